@@ -93,3 +93,25 @@ sum of its own beside the inflow, and it gives up the late evening, when movers 
 
 Small areas stay poor under every estimator. A 250 m area either has the avenue in it or has not, and a region of 400 m or
 more does not say which.
+
+## A floor for `visits`
+
+The estimate could be under `peak.count`, which no true number of visits can. The accuracy study's windows were moved to other
+times of day (seed 101, and 102 too at 17:00; areas of 500 or more people; Halvern / Port Ansel at 400,000 phones):
+
+| 20 minutes from | Answers under their peak | By at most | Median error | With the peak as a floor |
+|---|---|---|---|---|
+| 14:30, as the stadium fills | 4% / 8% | 9% / 6% | 10.5% / 12.1% | 10.5% / 12.1% |
+| 17:00 | 3% / 5% | 10% / 9% | 9.6% / 10.7% | 9.6% / 10.7% |
+| 21:00 | 79% / 93% | 9% / 7% | 12.9% / 17.9% | 11.8% / 16.4% |
+| 03:00 | 98% / 99% | 6% / 6% | 1.1% / 1.1% | 1.1% / 1.1% |
+
+The guess had been that the filling stadium would be the worst case. It is never under its peak, since its crowd is dense enough to
+keep vectors. The bad case is a feed that gives no speeds: 480 phones that appeared in a 60 m circle gave 12 visits and a peak of 301.
+
+A second disorder showed in a service area of one whole tile and three slivers. Each left 19 users to the rest object, the whole tile
+had four fifths of its region, and so that tile had a `count` of 80 and a `max` of 43.
+
+Both fixes change closed answers, which are promised for ever. A mark in each manifest would switch by itself, but it would have to be
+in the ledger's entry too, and older nodes would refuse both in a rolling upgrade. An added field would leave `count` wrong. So the
+switch is a time among the cluster's fixed parameters: 1970 for a new cluster, and the operator's choice for an old one.

@@ -74,7 +74,7 @@ public final class Counter {
 
   /** Answers a plan, for work that has already been charged and has its turn. */
   public <T> CompletableFuture<T> answer(Plan plan, Worker worker, Function<Answer, T> finish) {
-    Timeline timeline = new Timeline(plan, frame.k());
+    Timeline timeline = new Timeline(plan, frame);
     return readPast(plan, timeline, worker)
         .thenCompose(done -> newest(plan.window()))
         .thenCompose(

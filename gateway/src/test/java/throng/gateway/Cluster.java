@@ -63,11 +63,16 @@ public final class Cluster {
   }
 
   public Cluster(long seed, ClockSource clock) {
+    this(seed, Parameters.defaults(BOUNDS, clock));
+  }
+
+  public Cluster(long seed, Parameters parameters) {
     List<Node> nodes = Stream.concat(nodes(Role.STORAGE, SERVERS), nodes(Role.GATEWAY, 2)).toList();
     Place station = new Place(1, "Quay Station", wkt(STATION), Place.ALWAYS, Place.FOREVER);
+    List<Place> places = parameters.bounds().equals(BOUNDS) ? List.of(station) : List.of();
     PartnerKey key = new PartnerKey("harborline", PartnerKey.hashOf(KEY), 1e6, 1e9, false);
-    Catalog catalog = new Catalog(1, nodes, List.of(station), List.of(key), List.of());
-    world = new World(seed, Parameters.defaults(BOUNDS, clock), catalog);
+    Catalog catalog = new Catalog(1, nodes, places, List.of(key), List.of());
+    world = new World(seed, parameters, catalog);
     for (Node node : catalog.nodes(Role.STORAGE)) {
       servers.add(world.start(node, context -> StorageService.start(context)));
     }

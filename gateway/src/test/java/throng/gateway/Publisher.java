@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import throng.model.Block;
@@ -91,6 +92,10 @@ public final class Publisher {
   }
 
   public void publish(long epoch, CloakedObjects objects) {
+    publish(epoch, objects, this::randomRest);
+  }
+
+  void publish(long epoch, CloakedObjects objects, Supplier<Rest> rest) {
     Placement placement = new Placement(catalog, parameters.epochs());
     List<Digest> digests = new ArrayList<>();
     for (Block block : Partitions.split(grid, epoch, objects)) {
@@ -102,9 +107,7 @@ public final class Publisher {
           new Publishing.Blocks(List.of(bytes)),
           Placement.COPIES);
     }
-    Box box = grid.tileBox(0).union(grid.tileBox(grid.tiles() - 1 - world.random().nextInt(20)));
-    Rest rest = new Rest(box, parameters.k() + world.random().nextInt(500));
-    Manifest manifest = manifest(epoch, digests, rest);
+    Manifest manifest = manifest(epoch, digests, rest.get());
     releases.put(epoch, new Release(objects, manifest));
     announce(manifest);
   }
@@ -197,6 +200,11 @@ public final class Publisher {
       var call = network.call(ranking.get(i), method, request, CALL_MILLIS);
       taken += world.await(call.handle((done, failure) -> failure == null)) ? 1 : 0;
     }
+  }
+
+  private Rest randomRest() {
+    Box box = grid.tileBox(0).union(grid.tileBox(grid.tiles() - 1 - world.random().nextInt(20)));
+    return new Rest(box, parameters.k() + world.random().nextInt(500));
   }
 
   /** Objects of every size and motion class, which leave some tiles blank. */

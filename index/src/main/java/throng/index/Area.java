@@ -145,8 +145,8 @@ public final class Area {
     return new Outline(Sweep.of(rings, -east * from, -north * from, slide));
   }
 
-  /** What the rest object, which never moves, adds to one epoch. */
-  public Total rest(@Nullable Rest rest) {
+  /** What the rest object, which never moves, adds to the epoch that it belongs to. */
+  public Total rest(long epoch, @Nullable Rest rest) {
     if (rest == null) {
       return Total.ZERO;
     }
@@ -155,12 +155,7 @@ public final class Area {
       last = new Measured(rest.box(), shape.share(rest.box()));
       lastRest = last;
     }
-    return new Total(
-        Wide.of(rest.weight() * Share.count(last.share)),
-        (long) rest.weight() * Share.min(last.share),
-        Counts.mostOf(rest, frame, tiles()) * Share.max(last.share),
-        Wide.ZERO,
-        Wide.ZERO);
+    return RestShare.of(frame, epoch, rest, last.share, tiles()).total();
   }
 
   Frame frame() {

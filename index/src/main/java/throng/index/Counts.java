@@ -3,7 +3,6 @@ package throng.index;
 import java.util.Objects;
 import throng.model.Input;
 import throng.model.Output;
-import throng.model.Rest;
 
 /**
  * One area's numbers for each of a run of epochs. They are integers, so the parts from different
@@ -83,16 +82,6 @@ public final class Counts {
   /** Adds an object that has a {@link Share} to one epoch. */
   public void addObject(long epoch, long weight, long share) {
     add(epoch, weight * Share.count(share), weight * Share.min(share), weight * Share.max(share));
-  }
-
-  /**
-   * The most users of a rest object that can be in some tiles. Each tile left it fewer than k and
-   * the margin, unless it took a group back, and then it weighs less than 2k.
-   */
-  static long mostOf(Rest rest, Frame frame, int tiles) {
-    return rest.weight() < 2L * frame.k()
-        ? rest.weight()
-        : Math.min(rest.weight(), (long) frame.mostLeftOver() * tiles);
   }
 
   /** The numbers of one epoch. */

@@ -193,7 +193,7 @@ public final class DualSpaceIndex {
             }
           });
     }
-    map.addTiles(frame, blankTiles, rest);
+    map.addTiles(frame, epoch, blankTiles, rest);
     return map;
   }
 

@@ -43,21 +43,20 @@ public final class HeatMap {
     int lastColumn = raster.columnAt(east);
     for (int row = raster.rowAt(south), lastRow = raster.rowAt(north); row <= lastRow; row++) {
       for (int column = firstColumn; column <= lastColumn; column++) {
-        add(at(column, row), cell(column, row).share(west, south, east, north), weight, weight);
+        add(at(column, row), cell(column, row).share(west, south, east, north), weight);
       }
     }
   }
 
   /** Adds what depends on the tiles that each cell overlaps. */
-  void addTiles(Frame frame, BitSet blank, @Nullable Rest rest) {
+  void addTiles(Frame frame, long epoch, BitSet blank, @Nullable Rest rest) {
     for (int row = 0; row < raster.rows(); row++) {
       for (int column = 0; column < raster.columns(); column++) {
         Rectangle cell = cell(column, row);
         if (cell.west() < cell.east() && cell.south() < cell.north()) {
           int tiles = addBlankTiles(frame.grid(), cell, blank, at(column, row));
           if (rest != null) {
-            int most = (int) Counts.mostOf(rest, frame, tiles);
-            add(at(column, row), cell.share(rest.box()), rest.weight(), most);
+            add(at(column, row), RestShare.of(frame, epoch, rest, cell.share(rest.box()), tiles));
           }
         }
       }
@@ -79,10 +78,16 @@ public final class HeatMap {
     return (east - west + 1) * (north - south + 1);
   }
 
-  private void add(int at, long share, int weight, int most) {
+  private void add(int at, long share, int weight) {
     count[at] += weight * Share.count(share);
     min[at] += weight * Share.min(share);
-    max[at] += most * Share.max(share);
+    max[at] += weight * Share.max(share);
+  }
+
+  private void add(int at, RestShare rest) {
+    count[at] += rest.fixedCount();
+    min[at] += rest.min();
+    max[at] += rest.max();
   }
 
   private Rectangle cell(int column, int row) {

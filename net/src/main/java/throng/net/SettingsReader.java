@@ -51,6 +51,9 @@ final class SettingsReader {
 
   private Settings settings(Path file) {
     Optional<String> name = required("name", new TypeReference<String>() {});
+    if (unread.get("parameters") instanceof ObjectNode fixed) {
+      fixed.putIfAbsent("revisedFrom", fixed.textNode(Parameters.NEVER_REVISED));
+    }
     Optional<Parameters> parameters = required("parameters", new TypeReference<Parameters>() {});
     Optional<Catalog> catalog = required("catalog", new TypeReference<Catalog>() {});
     String listen = optional("listen", new TypeReference<String>() {}).orElse("");

@@ -100,12 +100,29 @@ class ServerTest extends RigTest {
   }
 
   @Test
+  void settingsFromBeforeTheRevisionKeepTheFirstRulesAndTheirForm() throws IOException {
+    rig.node("s1", Role.STORAGE);
+    Path folder = rig.folder("s1");
+    assertThat(Settings.read(folder).parameters().firstRevisedEpoch()).isZero();
+    Path file = folder.resolve(Settings.FILE);
+    ObjectNode json = (ObjectNode) Json.MAPPER.readTree(file.toFile());
+    json.withObject("/parameters").remove("revisedFrom");
+    Files.write(file, Json.write(json));
+
+    Settings old = Settings.read(folder);
+    old.write(folder);
+
+    assertThat(old.parameters().revisedFrom()).isEmpty();
+    assertThat(Json.MAPPER.readTree(file.toFile())).isEqualTo(json);
+  }
+
+  @Test
   void everyProblemInTheSettingsIsNamed() throws IOException {
     Node node = rig.node("s1", Role.STORAGE);
     Path file = rig.folder("s1").resolve(Settings.FILE);
     ObjectNode json = (ObjectNode) Json.MAPPER.readTree(file.toFile());
     json.put("lsten", "x").remove("name");
-    json.withObject("/parameters").put("k", 1).put("graceMillis", -1);
+    json.withObject("/parameters").put("k", 1).put("graceMillis", -1).put("revisedFrom", "noon");
     json.withObject("/routes").put("a:1", "nowhere");
     json.withObject("/catalog/nodes/0").put("port", 70_000);
     Files.write(file, Json.write(json));
@@ -116,6 +133,7 @@ class ServerTest extends RigTest {
             "lsten is not a setting",
             "k must be",
             "grace must be",
+            "revisedFrom must be",
             "must both be host:port",
             "can't have port 70000");
 

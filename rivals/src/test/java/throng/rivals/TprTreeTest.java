@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import throng.index.Area;
 import throng.index.Counts;
-import throng.index.PlainScan;
+import throng.index.DualSpaceIndex;
 import throng.model.Block;
 
 class TprTreeTest {
@@ -15,24 +15,22 @@ class TprTreeTest {
   private static final long NOW = RECORDING.firstEpoch;
   private static final List<Block> BLOCKS = RECORDING.epoch(NOW);
   private static final TprTree TREE = new TprTree(RECORDING.frame, NOW, BLOCKS, 90);
+  private static final DualSpaceIndex SHIPPED = new DualSpaceIndex(RECORDING.frame, NOW, BLOCKS);
 
   @ParameterizedTest
   @EnumSource(Outlines.class)
-  void everyAnswerEqualsAPlainScan(Outlines outline) {
+  void everyAnswerEqualsThatOfTheShippedIndex(Outlines outline) {
     long people = 0;
     for (byte[] encoded : outline.draw(RECORDING, 5)) {
       Area area = Area.decode(RECORDING.frame, encoded);
       Counts counts = new Counts(NOW + 5, 30);
       TREE.count(area, counts);
+      Counts expected = new Counts(NOW + 5, 30);
+      SHIPPED.count(area, expected);
       for (long epoch = NOW + 5; epoch < NOW + 35; epoch++) {
-        Counts scanned = new Counts(epoch, 1);
-        for (Block block : BLOCKS) {
-          PlainScan.moved(area, block, epoch, scanned);
-        }
-        assertThat(counts.total(epoch, 1)).isEqualTo(scanned.total(epoch, 1));
+        assertThat(counts.total(epoch, 1)).isEqualTo(expected.total(epoch, 1));
       }
-      assertThat(TREE.people(area, NOW + 5, 30))
-          .isEqualTo(PlainScan.people(area, BLOCKS, 4.5, 34.5));
+      assertThat(TREE.people(area, NOW + 5, 30)).isEqualTo(SHIPPED.people(area, NOW + 5, 30));
       people += TREE.people(area, NOW + 5, 30).max();
     }
     assertThat(people).isPositive();

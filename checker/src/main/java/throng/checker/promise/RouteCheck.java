@@ -15,8 +15,6 @@ import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Route;
 import throng.checker.scan.CellCheck;
 import throng.checker.scan.History;
-import throng.checker.scan.Window;
-import throng.model.Epochs;
 import throng.model.Json;
 
 /**
@@ -30,7 +28,6 @@ public final class RouteCheck {
   private static final Splitter COMMAS = Splitter.on(',');
 
   private final CellCheck cells;
-  private final Epochs epochs;
   private final int k;
   private final Findings findings;
   private final Map<JsonNode, JsonNode> closedCounts = new HashMap<>();
@@ -38,7 +35,6 @@ public final class RouteCheck {
   public RouteCheck(History history, Findings findings) {
     this.findings = findings;
     cells = new CellCheck(history);
-    epochs = history.parameters().epochs();
     k = history.parameters().k();
   }
 
@@ -102,12 +98,10 @@ public final class RouteCheck {
   }
 
   private List<String> ofDevices(JsonNode answer, JsonNode count) {
-    long missing =
-        count.path("gaps").valueStream().mapToLong(gap -> Window.of(gap, epochs).length()).sum();
     double people =
         Math.max(count.at("/people/count").asDouble(), count.at("/peak/count").asDouble());
     ObjectNode expected = Json.MAPPER.createObjectNode();
-    if (2 * missing > Window.of(count, epochs).length() || count.path("coverage").asDouble() < 1) {
+    if (!count.path("gaps").isEmpty() || count.path("coverage").asDouble() < 1) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else if (people < k) {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");

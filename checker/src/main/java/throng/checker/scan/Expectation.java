@@ -147,7 +147,8 @@ final class Expectation {
         window.last() > window.newest()
             ? answer.at("/people/count").asDouble()
             : present.firstEntry().getValue().count() + inflow;
-    expect("/people", new Numbers(Math.max(min, Math.min(max, count)), min, max));
+    double least = history.revised(window.last()) ? highest(present.values()).count() : min;
+    expect("/people", new Numbers(Math.max(least, Math.min(max, count)), min, max));
   }
 
   private void expectDistinct(Place named) {

@@ -42,6 +42,7 @@ public final class History {
   record Objects(IntList shapes, IntList weights, BitSet tiles) {}
 
   private final Parameters parameters;
+  private final long firstRevisedEpoch;
   private final Grid grid;
   private final Motions motions;
   private final List<Shape> shapes = new ArrayList<>();
@@ -51,6 +52,7 @@ public final class History {
 
   public History(Parameters parameters) {
     this.parameters = parameters;
+    this.firstRevisedEpoch = parameters.firstRevisedEpoch();
     this.grid = parameters.grid();
     this.motions = parameters.motions();
   }
@@ -121,6 +123,10 @@ public final class History {
 
   public Parameters parameters() {
     return parameters;
+  }
+
+  boolean revised(long epoch) {
+    return epoch >= firstRevisedEpoch;
   }
 
   Grid grid() {

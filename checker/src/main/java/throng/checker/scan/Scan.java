@@ -189,9 +189,11 @@ public final class Scan {
       if (overlap.any()) {
         int weight = objects.weights().getInt(i);
         boolean capped = history.shape(number).rest() && weight >= 2L * k;
-        count += weight * overlap.share();
+        long most = capped ? Math.min(weight, (k - 1L + margin) * tiles.cardinality()) : weight;
+        count +=
+            Math.min(weight * overlap.share(), history.revised(epoch) ? (double) most : weight);
         min += overlap.all() ? weight : 0;
-        max += capped ? Math.min(weight, (k - 1L + margin) * tiles.cardinality()) : weight;
+        max += most;
       }
     }
     return new Numbers(count, (double) min, (double) max);

@@ -12,6 +12,7 @@ import throng.gateway.question.Window;
 import throng.gateway.read.Stretch;
 import throng.index.Area;
 import throng.index.Counts;
+import throng.index.Frame;
 import throng.index.Total;
 import throng.index.Visits;
 import throng.model.Durations;
@@ -26,7 +27,7 @@ public final class Timeline {
   private final Plan plan;
   private final Window window;
   private final Area area;
-  private final int k;
+  private final Frame frame;
   private final List<Piece> pieces = new ArrayList<>();
   private final List<Answer.Gap> gaps = new ArrayList<>();
   private long next;
@@ -40,9 +41,9 @@ public final class Timeline {
   /** Those who meet the area in the predicted part; in a mixed window, from the newest epoch on. */
   private @Nullable Total passing;
 
-  public Timeline(Plan plan, int k) {
+  public Timeline(Plan plan, Frame frame) {
     this.plan = plan;
-    this.k = k;
+    this.frame = frame;
     window = plan.window();
     area = plan.area();
     next = window.first();
@@ -66,7 +67,7 @@ public final class Timeline {
     for (long epoch = window.split(); epoch < window.end(); epoch++) {
       addEpoch(epoch, predicted, newest);
     }
-    passing = prediction.passing().plus(area.rest(newest.rest()));
+    passing = prediction.passing().plus(rest(newest));
     return this;
   }
 
@@ -93,7 +94,7 @@ public final class Timeline {
         null,
         List.copyOf(gaps),
         whole.isEmpty() ? null : coverage,
-        whole.isEmpty() ? null : (k - 1L) * blankTiles,
+        whole.isEmpty() ? null : (frame.k() - 1L) * blankTiles,
         area.clipped());
   }
 
@@ -101,7 +102,7 @@ public final class Timeline {
     Total total = summed.sum().total();
     for (Summary summary : summed.present()) {
       reach(summary.epoch(), summary);
-      total = total.plus(area.rest(summary.rest()));
+      total = total.plus(rest(summary));
     }
     blankTiles = Math.max(blankTiles, summed.sum().mostBlankTiles());
     stored = stored.plus(total);
@@ -111,12 +112,16 @@ public final class Timeline {
   private Total addEpoch(long epoch, Counts counts, Summary source) {
     reach(epoch, source);
     blankTiles = Math.max(blankTiles, counts.blankTiles(epoch));
-    Total total = counts.total(epoch).plus(area.rest(source.rest()));
+    Total total = counts.total(epoch).plus(rest(source));
     if (pieces.isEmpty()) {
       firstEpoch = total;
     }
     append(new Piece(epoch, 1, total));
     return total;
+  }
+
+  private Total rest(Summary source) {
+    return area.rest(source.epoch(), source.rest());
   }
 
   private void reach(long epoch, Summary source) {
@@ -184,6 +189,10 @@ public final class Timeline {
     double count = Visits.estimate(firstEpoch, lastStoredEpoch, stored);
     if (passing != null) {
       count += Math.max(0, passing.count() - lastStoredEpoch.count());
+    }
+    if (frame.revised(window.end() - 1)) {
+      // Vectors miss those who arrive without one, but all who were there at once had come.
+      count = Math.max(count, compared.stream().mapToDouble(Piece::meanCount).max().orElseThrow());
     }
     return Answer.People.of(
         Math.max((double) min, Math.min((double) whole.max(), count)),

@@ -69,10 +69,14 @@ record DeviceCountRoute(Frame frame, Calendar calendar, Counter counter) impleme
 
   private Devices devices(Answer answer) {
     BigDecimal people = answer.people().count();
-    if (people == null || !Evidence.suffices(answer)) {
+    // A mean can skip a gap, but a sum lacks all who came and went in it.
+    boolean partial =
+        !answer.gaps().isEmpty()
+            && frame.revised(frame.epochs().at(answer.to().toEpochMilli() - 1));
+    if (people == null || partial || !Evidence.suffices(answer)) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
-    // The estimate of visits can miss arrivals, but those there at the busiest moment were there.
+    // In data from before the rules were revised, the estimate of visits can be under the peak.
     double devices = people.max(requireNonNull(answer.peak().count())).doubleValue();
     if (devices < frame.k()) {
       return new Devices(Status.DENSITY_BELOW_PRIVACY_THRESHOLD, null);

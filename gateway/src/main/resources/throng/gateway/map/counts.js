@@ -25,7 +25,7 @@ const UNITS = {
 function headline({ people, peak, withheld_at_most }) {
   if (people.count === null) return [element("strong", "No data", "missing")];
   if (isWithheld(people, withheld_at_most)) return [element("strong", "Withheld", "missing")];
-  // The estimate of visits can miss arrivals, but those there at the busiest moment were there.
+  // In data from before the rules were revised, the estimate of visits can be under the peak.
   const count = people.method === "visits" ? Math.max(people.count, peak.count) : people.count;
   return [element("strong", whole(count)), element("span", ` ${UNITS[people.method]}`)];
 }

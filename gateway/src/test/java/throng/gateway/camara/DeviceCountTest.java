@@ -115,10 +115,10 @@ class DeviceCountTest extends OperationTest {
   }
 
   @Test
-  void aPeriodThatIsMostlyGapsOrHasExpiredHasNoCount() {
+  void aPeriodThatHasAGapOrHasExpiredHasNoCount() {
     assertCounts(
-        valid(times(FIRST - 6, NOW)), "SUPPORTED_AREA", Cluster.question(SQUARE, FIRST, NOW, ""));
-    assertNoCount(valid(times(FIRST - 7, NOW)), "TIME_INTERVAL_NO_DATA_FOUND");
+        valid(times(FIRST, NOW)), "SUPPORTED_AREA", Cluster.question(SQUARE, FIRST, NOW, ""));
+    assertNoCount(valid(times(FIRST - 1, NOW)), "TIME_INTERVAL_NO_DATA_FOUND");
     long expired = cluster.publisher.expiredBefore - 1;
     assertNoCount(valid(times(expired, expired + 1)), "TIME_INTERVAL_NO_DATA_FOUND");
 

@@ -23,7 +23,7 @@ import throng.gateway.read.Stretch;
 import throng.index.Area;
 import throng.index.Counts;
 import throng.index.Forecast;
-import throng.model.Parameters;
+import throng.index.Frame;
 
 /**
  * Predicts people present through an afternoon, with the gateway's own classes, and compares each
@@ -90,6 +90,7 @@ final class FutureTrial {
   private final Population population;
   private final Samples<Method> samples;
   private final Zones zones;
+  private final Frame frame;
   private final List<Area> areas;
 
   FutureTrial(Population population, Samples<Method> samples) {
@@ -104,7 +105,8 @@ final class FutureTrial {
             Zone.circle(stadium.longitude(), stadium.latitude(), 2000));
     Simulation ordinary = population.living(Scenario.RUSH);
     zones = Zones.withRandom(landmarks, ordinary, EMPTYING.first, ZONES_OF_A_WIDTH);
-    areas = zones.asked(new Pipeline(Design.SHIPPED, population.city()).frame);
+    frame = new Pipeline(Design.SHIPPED, population.city()).frame;
+    areas = zones.asked(frame);
   }
 
   void run() {
@@ -163,7 +165,7 @@ final class FutureTrial {
     for (int minutes : MINUTES_AHEAD) {
       long then = now + (long) minutes * Population.EPOCHS_A_MINUTE;
       Plan plan = Pipeline.plan(areas.get(zone), then, then + 1, now).withForecast(true);
-      Timeline timeline = new Timeline(plan, Parameters.DEFAULT_K);
+      Timeline timeline = new Timeline(plan, frame);
       newest.ifPresent(it -> timeline.add(it.summary(), Prediction.of(plan, it.index())));
       Answer straight = timeline.answer(Optional.empty());
       Stretch trend = like.apply(now - TREND).stored.get(zone);
@@ -188,7 +190,7 @@ final class FutureTrial {
 
   private @Nullable BigDecimal present(Moment moment, int zone, long now) {
     Plan plan = Pipeline.plan(areas.get(zone), now, now + 1, now);
-    Timeline timeline = new Timeline(plan, Parameters.DEFAULT_K);
+    Timeline timeline = new Timeline(plan, frame);
     timeline.add(moment.stored.get(zone));
     return timeline.answer(Optional.empty()).people().count();
   }

@@ -89,7 +89,7 @@ final class PastTrial {
         BigDecimal visits = stored.people(area, START, end).count();
         Plan plan = Pipeline.plan(area, end - 1, end, START);
         Answer ahead =
-            new Timeline(plan, stored.pipeline.frame.k())
+            new Timeline(plan, stored.pipeline.frame)
                 .add(opening.summary(), Prediction.of(plan, opening.index()))
                 .answer(Optional.empty());
         stored.samples.add(group, Measure.VISITS, Samples.error(visits, entries.visits(zone)));
@@ -158,7 +158,7 @@ final class PastTrial {
           releases.subList((int) (first - START), (int) (end - START)).stream()
               .map(release -> release.summary(List.of()))
               .toList();
-      Timeline timeline = new Timeline(Pipeline.plan(area, first, end, end), pipeline.frame.k());
+      Timeline timeline = new Timeline(Pipeline.plan(area, first, end, end), pipeline.frame);
       timeline.add(new Stretch.Detailed(summaries, () -> counts));
       return timeline.answer(Optional.empty()).people();
     }

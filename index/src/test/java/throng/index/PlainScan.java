@@ -10,11 +10,11 @@ import throng.model.Motions;
 import throng.model.Partitions;
 
 /** Counts by looking at every object in turn. This is what an index must equal, bit for bit. */
-public final class PlainScan {
+final class PlainScan {
   private PlainScan() {}
 
   /** As {@link History#count}, for one block. */
-  public static void stored(Area area, Block block, Counts into) {
+  static void stored(Area area, Block block, Counts into) {
     moved(area, block, block.epoch(), into);
     Grid grid = area.frame().grid();
     CloakedObjects objects = block.objects();
@@ -33,7 +33,7 @@ public final class PlainScan {
   }
 
   /** As {@link DualSpaceIndex#count}, for one block and one epoch. */
-  public static void moved(Area area, Block block, long epoch, Counts into) {
+  static void moved(Area area, Block block, long epoch, Counts into) {
     Frame frame = area.frame();
     Grid grid = frame.grid();
     CloakedObjects objects = block.objects();
@@ -55,7 +55,7 @@ public final class PlainScan {
   }
 
   /** As {@link DualSpaceIndex#people}, between two times in epochs after the reference time. */
-  public static Total people(Area area, Collection<Block> blocks, double from, double to) {
+  static Total people(Area area, Collection<Block> blocks, double from, double to) {
     Frame frame = area.frame();
     Counts sum = new Counts(0, 1);
     for (int motion = 0; motion < frame.motions().size(); motion++) {
