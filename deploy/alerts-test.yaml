@@ -41,3 +41,14 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="ThrongNoGateway"}', value: 1}
+
+  - name: a feed that falls silent pages
+    interval: 1m
+    input_series:
+      - {series: 'throng_ledger_leader{instance="p1"}', values: 1x5}
+      - {series: 'throng_coverage{instance="p1"}', values: 1 1 0.5x3}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="ThrongCoverageLow"}', eval_time: 1m, exp_samples: []}
+      - expr: count(ALERTS{alertname="ThrongCoverageLow", alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{}', value: 1}]

@@ -41,6 +41,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: More than 0.5% of reports miss their epoch.
+      - alert: ThrongCoverageLow
+        # A gap has no coverage; other alerts are for those.
+        expr: (0 < throng_coverage < 0.99) and on(instance) throng_ledger_leader == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Counts are short. A feed has fallen silent, or proxies are cut off.
       - alert: ThrongCountsFailing
         expr: >
           sum(rate(throng_gateway_requests_total{status=~"5.."}[5m]))

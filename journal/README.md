@@ -14,6 +14,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
+- [How an epoch knows what it lacks](coverage.md)
 - [What a proxy spends its time on](proxy-cost.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)
 - [A Raft log whose members may forget](ledger.md)

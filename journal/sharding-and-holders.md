@@ -35,16 +35,7 @@ three times: to reduce them, to find each phone's first row once the shard is fr
 and to give verdicts. The price is that the keyed hash of a phone's name runs in the feed, outside the
 servers' CPU figure.
 
-Numbering a feed's parcels from 0 in each epoch and shard gave loss detection for nothing: a hole in a
-sequence lowers the epoch's `coverage`. We took that for complete, and it was not: a missing tail leaves no
-hole. A fault run paused every node through an epoch's end, 47% of its reports were refused, and `coverage`
-was 1. A holder now says if it stood still as the epoch ended, or had no room. An end-of-epoch marker from
-each feed would also show a feed that is cut off, but one feed that died would then void the whole city's epoch.
-
-A run on separate machines found another case. Two proxies, cut off together but in reach of the feed, gave receipts for 41% of
-the reports, and the others took them for dead. The first fix doubted only those of their shards that reached nobody else, so that
-two proxies that were merely down would not lower `coverage`. The next run broke it: a thousand reports from another feed filled
-every shard. All their shards are now doubted. A `coverage` that is too low costs answers; one that is too high gives wrong ones.
+Numbering a feed's parcels also seemed to give loss detection for nothing. [It did not](coverage.md).
 
 ## A shard map in the ledger, or none
 

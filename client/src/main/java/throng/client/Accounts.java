@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import throng.client.wire.Shards;
+import throng.model.Node;
 import throng.net.Loop;
 
 /** Every parcel that waits for verdicts, by epoch and shard. Each gets them exactly once, here. */
@@ -28,6 +29,11 @@ final class Accounts {
 
     /** The shards about which a proxy is being asked. */
     final Set<Integer> asking = new HashSet<>();
+
+    /**
+     * The proxies that lacked a ruling when last asked. Each gets its turn again after the rest.
+     */
+    final Set<Node> stumped = new HashSet<>();
 
     /** The proxies that have restarted since the epoch's first parcel. */
     final Set<String> restarted = new HashSet<>();

@@ -72,13 +72,16 @@ final class Collector {
   }
 
   private void ask(Account account) {
+    if (proxies.all().stream().filter(proxies::answers).allMatch(account.stumped::contains)) {
+      account.stumped.clear();
+    }
     Map<Node, List<Integer>> byProxy = new LinkedHashMap<>();
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       Integer wanted = shard;
       if (!account.asking.contains(wanted)
           && account.shards.get(shard).stream().anyMatch(parcel -> !parcel.answered)) {
         proxies
-            .pick(shard)
+            .pick(shard, account.stumped)
             .ifPresent(to -> byProxy.computeIfAbsent(to, unused -> new ArrayList<>()).add(wanted));
       }
     }
@@ -96,7 +99,7 @@ final class Collector {
           answer.rulings().forEach(ruling -> apply(account.shards.get(ruling.shard()), ruling));
           if (answer.rulings().size() < question.shards.size()) {
             // It may be behind the ledger for long, as on a full disk, so another is asked next.
-            proxies.avoid(question.proxy);
+            account.stumped.add(question.proxy);
           }
           withdraw(question);
           onVerdicts.run();

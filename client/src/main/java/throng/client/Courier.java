@@ -29,6 +29,7 @@ final class Courier {
   private final Proxies proxies;
   private final Outbox outbox;
   private final Accounts accounts;
+  private final Docket docket;
   private final Runnable onReceipt;
   private final List<Flight> flights = new ArrayList<>();
   private Deque<Pending> queue = new ArrayDeque<>();
@@ -49,12 +50,19 @@ final class Courier {
   }
 
   Courier(
-      long feed, Loop loop, Proxies proxies, Outbox outbox, Accounts accounts, Runnable onReceipt) {
+      long feed,
+      Loop loop,
+      Proxies proxies,
+      Outbox outbox,
+      Accounts accounts,
+      Docket docket,
+      Runnable onReceipt) {
     this.feed = feed;
     this.loop = loop;
     this.proxies = proxies;
     this.outbox = outbox;
     this.accounts = accounts;
+    this.docket = docket;
     this.onReceipt = onReceipt;
   }
 
@@ -88,9 +96,9 @@ final class Courier {
     }
   }
 
-  /** The oldest epoch with a parcel that lacks a receipt, or {@code otherwise} if that is older. */
-  long oldestUnreceipted(long otherwise) {
-    long oldest = otherwise;
+  /** The oldest epoch with a parcel that lacks a receipt, or {@link Long#MAX_VALUE}. */
+  long oldestUnreceipted() {
+    long oldest = Long.MAX_VALUE;
     for (Pending parcel : queue) {
       oldest = parcel.unreceipted ? Math.min(oldest, parcel.epoch) : oldest;
     }
@@ -162,10 +170,15 @@ final class Courier {
 
   private void land(Flight flight, Receipt receipt, boolean exposed) {
     flights.remove(flight);
-    boolean waitsForSlowerFeed = receipt == Receipt.OVERLOADED && flight.epoch > closedThrough + 2;
+    boolean waitsForSlowerFeed =
+        receipt == Receipt.OVERLOADED
+            && FeedProtocol.beyondSlowestFeed(flight.epoch, closedThrough + 1);
     for (Pending parcel : flight.parcels) {
       if (waitsForSlowerFeed) {
         parcel.seekingSince = loop.elapsedMillis();
+      }
+      if (receipt == Receipt.HELD) {
+        docket.enter(parcel);
       }
       parcel.exposures -= exposed ? 0 : 1;
       // A parcel that waited for room until its epoch closed was not sent late.

@@ -5,12 +5,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.net.Loop;
 
-/** Under the feed clock, tells every proxy how far time may move. */
+/** Tells every proxy how far this feed has got, and how much it has sent. */
 final class Pacer {
   private static final long RENEW_MILLIS = 1000;
 
@@ -25,7 +26,7 @@ final class Pacer {
   Pacer(long feed, Loop loop, Proxies proxies) {
     this.loop = loop;
     this.proxies = proxies;
-    progress = new Progress(feed, Epochs.NONE, false);
+    progress = new Progress(feed, Epochs.NONE, false, List.of());
   }
 
   /** Completes once so many proxies wait for this feed that time can't pass it. */
@@ -39,8 +40,8 @@ final class Pacer {
         && (calls == 0 || proxies.all().stream().allMatch(this::informedOrSilent));
   }
 
-  void tell(long epoch, boolean done) {
-    Progress next = new Progress(progress.feed(), epoch, done);
+  void tell(long epoch, boolean done, List<Due> due) {
+    Progress next = new Progress(progress.feed(), epoch, done, due);
     long renew = joined.isDone() ? RENEW_MILLIS : RENEW_MILLIS / 5;
     if (!next.equals(progress)) {
       informed.clear();

@@ -28,6 +28,9 @@ final class Pending {
   /** Why it would be missing, should the ledger decide its epoch without it. */
   Verdict ifMissing = Verdict.UNAVAILABLE;
 
+  /** Whether it is in the feed's {@link Docket}. */
+  boolean due;
+
   boolean answered;
 
   private Rows rows;

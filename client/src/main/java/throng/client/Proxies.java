@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -114,8 +115,14 @@ final class Proxies {
 
   /** The best proxy for a shard, of those that answer. */
   Optional<Node> pick(int shard) {
+    return pick(shard, Set.of());
+  }
+
+  Optional<Node> pick(int shard, Set<Node> except) {
     return reached.isDone()
-        ? shards.preference(shard).stream().filter(this::answers).findFirst()
+        ? shards.preference(shard).stream()
+            .filter(proxy -> answers(proxy) && !except.contains(proxy))
+            .findFirst()
         : Optional.empty();
   }
 

@@ -30,10 +30,20 @@ final class Session {
   private final Epochs epochs;
   private final Courier courier;
   private final Collector collector;
-  private final @Nullable Pacer pacer;
+  private final Pacer pacer;
+  private final Docket docket = new Docket();
+  private final boolean feedClock;
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
   private Outbox.Contents taken = new Outbox.Contents(List.of(), Epochs.NONE, false);
   private long takenAt;
+
+  /**
+   * Under the wall clock, the current epoch. Rows that are taken for an earlier one are overdue.
+   */
+  private long current = Epochs.NONE;
+
+  /** Under the wall clock, a feed that ends with its first rows never tells its progress. */
+  private boolean pacing;
 
   /** The newest epoch that is known to take no more reports. */
   private volatile long closedThrough = Epochs.NONE;
@@ -43,21 +53,22 @@ final class Session {
     this.loop = loop;
     parameters = settings.parameters();
     epochs = parameters.epochs();
-    boolean feedClock = parameters.clock() == ClockSource.FEED;
+    feedClock = parameters.clock() == ClockSource.FEED;
     outbox = new Outbox(loop, feedClock, this::flush);
     proxies = new Proxies(settings, loop, network, this::flush, this::restarted);
     Accounts accounts = new Accounts(loop, outbox, listener);
-    courier = new Courier(feed, loop, proxies, outbox, accounts, this::review);
+    courier = new Courier(feed, loop, proxies, outbox, accounts, docket, this::review);
     collector = new Collector(feed, loop, proxies, accounts, this::review);
-    pacer = feedClock ? new Pacer(feed, loop, proxies) : null;
+    pacer = new Pacer(feed, loop, proxies);
+    pacing = feedClock;
     loop.execute(this::start);
   }
 
   /** Completes once reports can be sent. */
   CompletableFuture<Void> connected() {
-    return pacer == null
-        ? proxies.reached()
-        : CompletableFuture.allOf(proxies.reached(), pacer.joined());
+    return feedClock
+        ? CompletableFuture.allOf(proxies.reached(), pacer.joined())
+        : proxies.reached();
   }
 
   /** Completes once the outbox has ended and every report has its verdict. */
@@ -77,11 +88,11 @@ final class Session {
       return Verdict.LATE;
     }
     // The cheap test settles nearly every report; only near the limit is the clock read.
-    if (pacer != null || (closedThrough != Epochs.NONE && epoch <= closedThrough + 2)) {
+    if (feedClock || (closedThrough != Epochs.NONE && epoch <= closedThrough + 2)) {
       return null;
     }
-    long current = clockEpoch();
-    return current != Epochs.NONE && epoch > current + 1 ? Verdict.FUTURE : null;
+    long now = clockEpoch();
+    return now != Epochs.NONE && epoch > now + 1 ? Verdict.FUTURE : null;
   }
 
   private void start() {
@@ -104,7 +115,7 @@ final class Session {
   private void tick() {
     long now = proxies.nowMillis();
     boolean linger =
-        pacer == null
+        !feedClock
             && now != View.NO_TIME
             && loop.elapsedMillis() - takenAt < LINGER_MILLIS
             && !outbox.holdsRowsBefore(epochs.at(now + TICK_MILLIS));
@@ -125,21 +136,31 @@ final class Session {
     long now = proxies.nowMillis();
     long closed = Math.max(closedThrough, proxies.published());
     if (now != View.NO_TIME) {
-      long lateness = pacer == null ? parameters.graceMillis() + FeedProtocol.LATE_MILLIS : 0;
+      long lateness = feedClock ? 0 : parameters.graceMillis() + FeedProtocol.LATE_MILLIS;
       closed = Math.max(closed, epochs.at(now - lateness) - 1);
     }
     closedThrough = closed;
+    for (Pending parcel : parcels) {
+      if (parcel.epoch > closed && parcel.epoch >= current) {
+        docket.enter(parcel);
+      }
+    }
+    current = feedClock ? current : Math.max(current, clockEpoch());
+    pacing |= !docket.isEmpty() && !taken.ended();
     courier.send(parcels, closed);
     collector.collect(closed);
     review();
   }
 
   private void review() {
-    if (pacer != null) {
-      long epoch = courier.oldestUnreceipted(taken.position());
-      pacer.tell(epoch, taken.ended() && epoch == taken.position());
+    docket.forgetBefore(proxies.published());
+    if (pacing) {
+      long unreceipted = courier.oldestUnreceipted();
+      boolean done = taken.ended() && unreceipted == Long.MAX_VALUE;
+      long epoch = feedClock ? Math.min(unreceipted, taken.position()) : current;
+      pacer.tell(epoch, done, docket.before(done ? Long.MAX_VALUE : epoch));
     }
-    if (outbox.finished() && (pacer == null || pacer.finished())) {
+    if (outbox.finished() && (!pacing || pacer.finished())) {
       finished.complete(null);
     }
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the epoch of the manifest before, or {@link Epochs#NONE}; those between are gaps
  * @param previousDigest the digest of that manifest's encoding
  * @param blocks the digest of each partition's block; none if this epoch is a gap
- * @param wholeShards of {@code shards}, how many are known to have lost no report
+ * @param wholeShards of {@code shards}, how many shards' worth of its reports were tallied
  * @param expiredBefore epochs before this one have expired; it never falls
  * @param places in a slot's last epoch, that slot's counts
  */

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import throng.client.wire.Shards;
@@ -31,8 +30,8 @@ final class Census {
   private final Shards shards;
   private final Map<String, Inventory> holders = new TreeMap<>();
 
-  /** Proxies that are known to have held none of the epoch, having been down throughout. */
-  private final Set<String> absent = new HashSet<>();
+  /** Proxies that may have had reports which no other knows of. */
+  private final Set<String> doubtful = new HashSet<>();
 
   private final Set<String> silent = new HashSet<>();
 
@@ -51,13 +50,15 @@ final class Census {
     for (Node proxy : proxies) {
       String name = proxy.name();
       Inventory inventory = inventories.get(name);
-      if (inventory != null && inventory.uptimeMillis() < age) {
+      if (inventory == null && !downThroughout(name)) {
+        silent.add(name);
+      } else if (inventory != null && inventory.uptimeMillis() < age) {
         restarted.add(name);
-      } else if (inventory == null) {
-        boolean unheard =
-            holders.size() >= 2
-                && holders.values().stream().allMatch(each -> each.absent().contains(name));
-        (unheard ? absent : silent).add(name);
+      }
+      if (inventory == null
+          || restarted.contains(name)
+          || (inventory.epoch() == epoch && inventory.missed())) {
+        doubtful.add(name);
       }
     }
   }
@@ -100,29 +101,23 @@ final class Census {
   }
 
   /**
-   * Counts the shards that lost no parcel with a receipt. Each such parcel is on two proxies, so it
-   * takes the loss of both of a shard's holders, or else shows as a hole in a feed's sequence.
+   * The share of a feed's reports that must have reached the tallies. A receipt means two copies,
+   * so that is all of them unless two proxies are in doubt. Two that seem down may be cut off
+   * together, and still give receipts for the shards that feeds send to them first.
    */
-  int wholeShards(Set<String> lost, IntPredicate hasHole) {
-    return (int)
-        IntStream.range(0, Shards.COUNT)
-            .filter(hasHole.negate())
-            .filter(shard -> !mayBeOutOfReach(shard, Sets.union(lost, absent)))
-            .filter(
-                shard ->
-                    !shards.preference(shard).stream()
-                        .map(Node::name)
-                        .filter(name -> !absent.contains(name))
-                        .limit(2)
-                        .allMatch(lost::contains))
-            .count();
+  double reach(Set<String> unheard) {
+    Set<String> lost = Sets.union(unheard, doubtful);
+    return lost.size() < 2
+        ? 1
+        : IntStream.range(0, Shards.COUNT)
+                .filter(shard -> !lost.contains(shards.preference(shard).get(0).name()))
+                .count()
+            / (double) Shards.COUNT;
   }
 
-  /** Two proxies that seem down may be cut off together, and still give feeds receipts. */
-  private boolean mayBeOutOfReach(int shard, Set<String> unheard) {
-    return !absent.isEmpty()
-        && unheard.size() >= 2
-        && unheard.contains(shards.preference(shard).get(0).name());
+  private boolean downThroughout(String proxy) {
+    return holders.size() >= 2
+        && holders.values().stream().allMatch(each -> each.absent().contains(proxy));
   }
 
   private List<Task> tasks(int rank, Predicate<Duty> wanted) {

@@ -13,7 +13,7 @@ import throng.net.Loop;
  * feed is connected, the furthest that any got. It never goes back.
  */
 final class FeedClock {
-  private static final int MAX_FEEDS = 10_000;
+  static final int MAX_FEEDS = 10_000;
 
   /** A feed that has sent the last epoch of all stands one past it. */
   private static final long MAX_EPOCH = Epochs.MAX + 1;
@@ -21,7 +21,7 @@ final class FeedClock {
   /**
    * After a start, time stands still this long, so that the first feed back can't pass the rest.
    */
-  private static final long REJOIN_MILLIS = 2500;
+  static final long REJOIN_MILLIS = 2500;
 
   private final Loop loop;
   private final long startedAt;

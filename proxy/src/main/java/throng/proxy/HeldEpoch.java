@@ -8,10 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.Parcel;
 import throng.client.wire.Shards;
@@ -20,12 +22,16 @@ import throng.model.Grid;
 import throng.net.Loop;
 import throng.proxy.ProxyProtocol.Copy;
 import throng.proxy.ProxyProtocol.Duty;
+import throng.proxy.ProxyProtocol.FeedRows;
 import throng.proxy.ProxyProtocol.Inventory;
 import throng.proxy.ProxyProtocol.Pull;
 import throng.proxy.ProxyProtocol.Tallied;
 
 /** What one proxy holds of one epoch, in memory only, and the work done on it once it is frozen. */
 final class HeldEpoch {
+  /** The memory that a parcel takes besides its rows. */
+  static final int PARCEL_BYTES = 80;
+
   private final long epoch;
   private final Grid grid;
   private final Loop loop;
@@ -34,6 +40,7 @@ final class HeldEpoch {
   private final List<Shard> shards = Stream.generate(Shard::new).limit(Shards.COUNT).toList();
   private int newestPlace = Integer.MAX_VALUE;
   private boolean missed;
+  private long bytes;
 
   /** Every fetch so far. Ruling waits for them, since they may bring what was decided. */
   private CompletableFuture<?> fetching = CompletableFuture.completedFuture(null);
@@ -54,7 +61,7 @@ final class HeldEpoch {
     copy.batch().parcels().forEach(this::add);
   }
 
-  /** Notes that this proxy could not take some reports, which would leave no hole at the end. */
+  /** Notes that this proxy could not take some reports. */
   void markMissed() {
     missed = true;
   }
@@ -64,10 +71,10 @@ final class HeldEpoch {
   }
 
   long bytes() {
-    return shards.stream().mapToLong(Shard::bytes).sum();
+    return bytes;
   }
 
-  Inventory inventory(long uptimeMillis) {
+  Inventory inventory(long uptimeMillis, List<Progress> dockets) {
     return new Inventory(
         epoch,
         shards.stream().mapToLong(Shard::digest).toArray(),
@@ -76,7 +83,8 @@ final class HeldEpoch {
         peers.silentSince(openedAt),
         loop.elapsedMillis() - openedAt,
         uptimeMillis,
-        missed);
+        missed,
+        dockets);
   }
 
   List<Parcel> parcels(Pull pull) {
@@ -110,7 +118,9 @@ final class HeldEpoch {
   }
 
   private void add(Parcel parcel) {
-    shards.get(parcel.shard()).add(parcel);
+    if (shards.get(parcel.shard()).add(parcel)) {
+      bytes += parcel.rows().length + PARCEL_BYTES;
+    }
   }
 
   /** Fetches missing parcels, a shard at a time, and gives the sources that could not be asked. */
@@ -145,19 +155,21 @@ final class HeldEpoch {
         () -> {
           IntArrayList keys = new IntArrayList(rows);
           ByteArrayOutputStream visits = new ByteArrayOutputStream();
-          List<Integer> holes = new ArrayList<>();
+          Map<Long, Long> byFeed = new TreeMap<>();
           long duplicates = 0;
           for (Map.Entry<Integer, List<Parcel>> shard : parcels.entrySet()) {
             Winners found = winners(shard.getKey(), shard.getValue());
             found.collect(keys, visits);
             duplicates += found.duplicates();
-            if (found.hasHole()) {
-              holes.add(shard.getKey());
+            for (Parcel parcel : shard.getValue()) {
+              byFeed.merge(parcel.feed(), (long) Shard.rows(parcel), Long::sum);
             }
           }
           Tally tally = Tally.of(grid, keys.elements(), keys.size());
+          List<FeedRows> feeds = new ArrayList<>();
+          byFeed.forEach((feed, count) -> feeds.add(new FeedRows(feed, count)));
           return new Tallied(
-              tally, digests, holes, List.copyOf(unreached), visits.toByteArray(), duplicates);
+              tally, digests, feeds, List.copyOf(unreached), visits.toByteArray(), duplicates);
         });
   }
 

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.Batch;
+import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
@@ -34,6 +35,7 @@ final class Holder {
   private final Grid grid;
   private final ClusterClock clock;
   private final Peers peers;
+  private final Dockets dockets;
   private final long maxBytes;
   private final long startedAt;
   private final NavigableMap<Long, HeldEpoch> held = new TreeMap<>();
@@ -45,9 +47,10 @@ final class Holder {
   private record Ruled(long at, CompletableFuture<Map<Integer, Map<Long, Ruling>>> rulings) {}
 
   /** It refuses reports while it holds {@code maxBytes} of them. */
-  Holder(NodeContext context, ClusterClock clock, Peers peers, long maxBytes) {
+  Holder(NodeContext context, ClusterClock clock, Peers peers, Dockets dockets, long maxBytes) {
     this.clock = clock;
     this.peers = peers;
+    this.dockets = dockets;
     this.maxBytes = maxBytes;
     loop = context.loop();
     grid = context.settings().parameters().grid();
@@ -156,7 +159,7 @@ final class Holder {
    * only half the room, lest they fill what it needs to move on.
    */
   private boolean hasRoomFor(long epoch) {
-    int shares = !clock.wall() && epoch > clock.current() + 1 ? 2 : 1;
+    int shares = !clock.wall() && FeedProtocol.beyondSlowestFeed(epoch, clock.current()) ? 2 : 1;
     long bytes = held.values().stream().mapToLong(HeldEpoch::bytes).sum();
     return bytes < maxBytes / shares
         && (held.size() < MAX_EPOCHS / shares || held.containsKey(epoch));
@@ -176,9 +179,10 @@ final class Holder {
           List.of(),
           0,
           uptime,
-          false);
+          false,
+          dockets.all());
     }
-    return oldest.getValue().inventory(uptime);
+    return oldest.getValue().inventory(uptime, dockets.all());
   }
 
   private HeldEpoch frozen(long epoch) {

@@ -1,10 +1,13 @@
 package throng.proxy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Ask;
+import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
 import throng.cloak.Tally;
@@ -57,6 +60,7 @@ final class ProxyProtocol {
    * @param absent the proxies that it has not heard from since it got the first
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
+   * @param dockets what each feed last told it; null from release 0.2.0
    */
   record Inventory(
       long epoch,
@@ -66,7 +70,8 @@ final class ProxyProtocol {
       List<String> absent,
       long ageMillis,
       long uptimeMillis,
-      boolean missed) {}
+      boolean missed,
+      @Nullable List<Progress> dockets) {}
 
   static final Method<Freeze, Inventory> FREEZE =
       cbor(112, "freeze", Freeze.class, Inventory.class);
@@ -80,17 +85,25 @@ final class ProxyProtocol {
    * The tally of some shards.
    *
    * @param digests for each duty, of the parcels that were tallied
-   * @param holes the shards in which some feed's sequence has a hole
+   * @param feeds whose rows they were; null from release 0.2.0
    * @param unreached the sources that could not be asked
    * @param visits the tallied {@link HeldRows} that are in a named place
    */
   record Tallied(
       Tally tally,
       long[] digests,
-      List<Integer> holes,
+      @Nullable List<FeedRows> feeds,
       List<String> unreached,
       byte[] visits,
-      long duplicates) {}
+      long duplicates) {
+    /** A sealer of release 0.2.0 needs this field during a rolling upgrade. */
+    @JsonProperty
+    List<Integer> holes() {
+      return List.of();
+    }
+  }
+
+  record FeedRows(long feed, long rows) {}
 
   /** Fetch what you lack from the sources, then tally. */
   static final Method<Duties, Tallied> TALLY = cbor(113, "tally", Duties.class, Tallied.class);

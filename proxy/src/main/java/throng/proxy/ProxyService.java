@@ -12,6 +12,7 @@ import throng.ledger.Ledger;
 import throng.ledger.RatisLedger;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.Credentials;
@@ -43,6 +44,7 @@ public final class ProxyService implements Service {
   private final Loop loop;
   private final Epochs epochs;
   private final FeedClock feeds;
+  private final Dockets dockets;
   private final ClusterClock clock;
   private final Peers peers;
   private final Holder holder;
@@ -83,7 +85,8 @@ public final class ProxyService implements Service {
     feeds = new FeedClock(loop);
     clock = new ClusterClock(context.self().name(), context.settings().parameters(), loop, feeds);
     peers = new Peers(context, clock, this::onTime);
-    holder = new Holder(context, clock, peers, maxHeldBytes);
+    dockets = new Dockets(epochs);
+    holder = new Holder(context, clock, peers, dockets, maxHeldBytes);
     intake = new Intake(context, clock, peers, holder, metrics);
     decisions = new Decisions(context, ledger, this::onDecided);
     StorageTier storage = new StorageTier(context, decisions);
@@ -100,6 +103,7 @@ public final class ProxyService implements Service {
     metrics.gauge(
         "throng_seal_lag_seconds", "How long the next epoch is overdue", () -> lag() / 1e3);
     metrics.gauge("throng_clock_skew_seconds", "This clock less the cluster's", () -> skew() / 1e3);
+    metrics.gauge("throng_coverage", "The newest epoch's coverage", this::coverage);
     metrics.gauge("throng_held_reports", "Reports in this proxy's memory", holder::rows);
     metrics.gauge(
         "throng_ledger_leader", "1 on the leader", () -> decisions.ledger().leading() ? 1 : 0);
@@ -157,7 +161,10 @@ public final class ProxyService implements Service {
   }
 
   private Empty onProgress(FeedProtocol.Progress progress) {
-    if (!clock.wall() && feeds.heard(progress)) {
+    boolean moved = !clock.wall() && feeds.heard(progress);
+    // Before time moves, since that may close the epoch that this accounts for.
+    dockets.heard(progress);
+    if (moved) {
       peers.announce();
     }
     return Empty.VALUE;
@@ -174,6 +181,7 @@ public final class ProxyService implements Service {
   private void onDecided() {
     adopt(decisions.catalog());
     holder.onDecided(decisions.now());
+    dockets.onDecided(decisions.now().lastEpoch());
     onTime();
     publisher.poll();
   }
@@ -196,6 +204,11 @@ public final class ProxyService implements Service {
     }
     long grace = context.settings().parameters().graceMillis();
     return Math.max(0, clock.nowMillis() - epochs.endMillis(published + 1) - grace);
+  }
+
+  private double coverage() {
+    Manifest last = decisions.now().last();
+    return last == null ? 0 : last.coverage();
   }
 
   private long skew() {

@@ -1,6 +1,5 @@
 package throng.proxy;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,7 +49,6 @@ final class Sealer {
   private final NodeContext context;
   private final Loop loop;
   private final Parameters parameters;
-  private final Epochs epochs;
   private final ClusterClock clock;
   private final Peers peers;
   private final Decisions decisions;
@@ -85,7 +83,6 @@ final class Sealer {
     this.metrics = metrics;
     loop = context.loop();
     parameters = context.settings().parameters();
-    epochs = parameters.epochs();
   }
 
   /** Starts an attempt, if one is due and none is under way. */
@@ -140,7 +137,8 @@ final class Sealer {
     long oldest = Census.oldest(inventories);
     long epoch = visitors.firstToSeal(decided, oldest == Epochs.NONE ? through : oldest);
     Census census = new Census(epoch, peers.all(), peers.shards(), inventories);
-    if (worthWaiting(census, census.silent())) {
+    Coverage coverage = new Coverage(epoch, inventories.values());
+    if ((oldest != Epochs.NONE && coverage.tooEarly()) || worthWaiting(census, census.silent())) {
       failed.clear();
       return CompletableFuture.completedFuture(false);
     }
@@ -149,16 +147,20 @@ final class Sealer {
       base = Long.MIN_VALUE;
       return CompletableFuture.completedFuture(true);
     }
-    return seal(decided, epoch, census, inventories);
+    return seal(decided, epoch, census, coverage);
   }
 
   /** Makes a gap of every undecided epoch up to one. */
   private CompletableFuture<Boolean> skip(Decided decided, long epoch) {
-    return seal(decided, epoch, new Census(epoch, List.of(), peers.shards(), Map.of()), Map.of());
+    return seal(
+        decided,
+        epoch,
+        new Census(epoch, List.of(), peers.shards(), Map.of()),
+        new Coverage(epoch, List.of()));
   }
 
   private CompletableFuture<Boolean> seal(
-      Decided decided, long epoch, Census census, Map<String, Inventory> inventories) {
+      Decided decided, long epoch, Census census, Coverage coverage) {
     census.unions().forEach(task -> unite(epoch, task));
     List<Task> tasks = census.tallies();
     return tally(epoch, tasks)
@@ -170,8 +172,8 @@ final class Sealer {
               if (worthWaiting(census, unheard)) {
                 return CompletableFuture.completedFuture(false);
               }
-              unheard.addAll(incomplete(epoch, inventories));
-              Draft draft = draft(epoch, decided, census, unheard, tasks, tallies);
+              int whole = coverage.wholeShards(tallies, census.reach(unheard));
+              Draft draft = draft(epoch, decided, census, whole, tasks, tallies);
               return loop.offload(() -> draft.seal(parameters))
                   .thenCompose(outcome -> decide(decided, outcome));
             });
@@ -184,20 +186,6 @@ final class Sealer {
     long now = loop.elapsedMillis();
     hopingSince = Math.min(hopingSince, now);
     return now - hopingSince < (clock.wall() ? HOPE_MILLIS : REPLAY_HOPE_MILLIS);
-  }
-
-  /**
-   * The proxies whose losses no hole would show. One that restarted during an epoch leaves holes;
-   * one that restarted after it, or missed its end, leaves no trace.
-   */
-  private Set<String> incomplete(long epoch, Map<String, Inventory> inventories) {
-    return Maps.filterValues(
-            inventories,
-            each ->
-                (each.epoch() == epoch && each.missed())
-                    || (clock.wall()
-                        && clock.nowMillis() - each.uptimeMillis() > epochs.endMillis(epoch)))
-        .keySet();
   }
 
   /** A second holder catches up in the background; only verdicts after a further fault need it. */
@@ -227,11 +215,10 @@ final class Sealer {
       long epoch,
       Decided decided,
       Census census,
-      Set<String> lost,
+      int wholeShards,
       List<Task> tasks,
       List<Tallied> tallies) {
     long[] digests = new long[Shards.COUNT];
-    Set<Integer> holes = new HashSet<>();
     int next = 0;
     for (Task task : tasks) {
       List<Duty> duties = task.duties();
@@ -239,7 +226,6 @@ final class Sealer {
       for (int i = 0; i < duties.size(); i++) {
         digests[duties.get(i).shard()] = tallied.digests()[i];
       }
-      holes.addAll(tallied.holes());
     }
     return new Draft(
         epoch,
@@ -248,7 +234,7 @@ final class Sealer {
         decided.lastBlocks(),
         tallies,
         ImmutableLongArray.copyOf(digests),
-        census.wholeShards(lost, holes::contains),
+        wholeShards,
         census.newestPlace(),
         visitors.log(decided));
   }

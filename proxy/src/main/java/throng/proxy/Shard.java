@@ -16,9 +16,6 @@ final class Shard {
   /** The digest of no parcels. */
   static final long EMPTY = 0;
 
-  /** The memory that a parcel takes besides its rows. */
-  static final int PARCEL_BYTES = 80;
-
   private final List<Parcel> parcels = new ArrayList<>();
   private final LongSet fingerprints = new LongOpenHashSet();
   private long digest = EMPTY;
@@ -29,14 +26,20 @@ final class Shard {
     return HashCommon.murmurHash3(parcel.feed() + HashCommon.murmurHash3(parcel.sequence() + 1L));
   }
 
-  /** Adds a parcel, unless it is a resend. */
-  void add(Parcel parcel) {
+  static int rows(Parcel parcel) {
+    return parcel.rows().length / HeldRows.BYTES;
+  }
+
+  /** Adds a parcel, or returns false if it is a resend. */
+  boolean add(Parcel parcel) {
     long fingerprint = fingerprint(parcel);
-    if (fingerprints.add(fingerprint)) {
-      parcels.add(parcel);
-      digest += fingerprint;
-      rows += parcel.rows().length / HeldRows.BYTES;
+    if (!fingerprints.add(fingerprint)) {
+      return false;
     }
+    parcels.add(parcel);
+    digest += fingerprint;
+    rows += rows(parcel);
+    return true;
   }
 
   long digest() {
@@ -45,10 +48,6 @@ final class Shard {
 
   int rows() {
     return rows;
-  }
-
-  long bytes() {
-    return (long) rows * HeldRows.BYTES + (long) parcels.size() * PARCEL_BYTES;
   }
 
   long[] fingerprints() {

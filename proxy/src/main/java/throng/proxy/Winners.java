@@ -53,18 +53,6 @@ final class Winners {
     return winnersKey.size();
   }
 
-  /** Whether a feed's sequence skips a number, which shows that a parcel was lost. */
-  boolean hasHole() {
-    for (int i = 0; i < parcels.size(); i++) {
-      Parcel parcel = parcels.get(i);
-      boolean follows = i > 0 && parcels.get(i - 1).feed() == parcel.feed();
-      if (parcel.sequence() != (follows ? parcels.get(i - 1).sequence() + 1 : 0)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Adds each winner's key to {@code keys}, and its row to {@code visits} if it is in a place. */
   void collect(IntArrayList keys, ByteArrayOutputStream visits) {
     int first = 0;

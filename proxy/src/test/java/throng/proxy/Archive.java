@@ -101,6 +101,14 @@ final class Archive {
     return catalogs.size();
   }
 
+  /** How many users an epoch's objects hold. */
+  int weight(Manifest manifest) {
+    return (manifest.rest() == null ? 0 : manifest.rest().weight())
+        + blocks(manifest.epoch()).stream()
+            .flatMapToInt(block -> block.objects().weights().stream())
+            .sum();
+  }
+
   List<Manifest> manifests() {
     return manifests.values().stream().map(stored -> Manifest.decode(stored.bytes)).toList();
   }

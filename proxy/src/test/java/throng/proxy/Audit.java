@@ -56,11 +56,7 @@ final class Audit {
     List<Report> counted = with(sent, Verdict.COUNTED);
     int unknown = with(sent, Verdict.UNKNOWN).size();
     assertThat(counted.stream().map(Report::phone)).as("P3: once").doesNotHaveDuplicates();
-    int stored = manifest.rest() == null ? 0 : manifest.rest().weight();
-    stored +=
-        town.archive.blocks(manifest.epoch()).stream()
-            .flatMapToInt(block -> block.objects().weights().stream())
-            .sum();
+    int stored = town.archive.weight(manifest);
     assertThat(stored).as("P3: weight").isBetween(counted.size(), counted.size() + unknown);
     if (unknown > 0) {
       return;

@@ -31,7 +31,8 @@ class CensusTest {
     List<Node> proxies = List.of(proxy("a"), proxy("b"));
     int[] rows = new int[Shards.COUNT];
     Arrays.fill(rows, rowsAShard);
-    Inventory held = new Inventory(EPOCH, new long[Shards.COUNT], rows, 0, List.of(), 0, 0, false);
+    Inventory held =
+        new Inventory(EPOCH, new long[Shards.COUNT], rows, 0, List.of(), 0, 0, false, List.of());
     return new Census(EPOCH, proxies, new Shards(proxies), Map.of("a", held, "b", held)).tallies();
   }
 

@@ -66,16 +66,18 @@ class SealingTest {
 
   @ParameterizedTest
   @CsvSource({"1, 1.0", "3, 0.0"})
-  void coverageFallsIfEveryHolderStandsStillThroughAnEpochsEnd(int paused, double coverage) {
+  void withoutADocketCoverageFallsIfEveryHolderStandsStillThroughAnEpochsEnd(
+      int paused, double coverage) {
     Town town = new Town(1, 3, 10_000, ClockSource.WALL);
     Feed feed = town.feed("a");
     long epoch = town.sendCrowd(feed, 1000, town.world.nowMillis()).get(0).epoch;
+    CompletableFuture<Void> endsWithItsFirstRows = feed.finish();
     town.world.runFor(1000);
     for (Machine<?> proxy : town.proxies.subList(0, paused)) {
       proxy.pause();
       town.world.schedule(15_000, proxy::resume);
     }
-    town.finish(feed);
+    town.world.await(endsWithItsFirstRows);
 
     assertThat(town.archive.manifests())
         .filteredOn(manifest -> manifest.epoch() == epoch)

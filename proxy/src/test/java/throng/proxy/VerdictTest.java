@@ -102,7 +102,7 @@ class VerdictTest {
   @Test
   void fullProxiesRefuseTheRestAndCountWhatTheyTook() {
     Town small =
-        new Town(1, 3, 10_000, ClockSource.WALL, 50 * (HeldRows.BYTES + Shard.PARCEL_BYTES));
+        new Town(1, 3, 10_000, ClockSource.WALL, 50 * (HeldRows.BYTES + HeldEpoch.PARCEL_BYTES));
     Feed feed = small.feed("a");
     for (int phone = 0; phone < 300; phone++) {
       small.send(feed, new Report("p" + phone, small.world.nowMillis(), 45.0005, 10.0005, 0, 0));
@@ -123,7 +123,7 @@ class VerdictTest {
   void aFeedThatRunsAheadWaitsForASlowOneAndLeavesItRoom() {
     int crowd = 30;
     Town small =
-        new Town(1, 3, 10_000, ClockSource.FEED, 100 * (HeldRows.BYTES + Shard.PARCEL_BYTES));
+        new Town(1, 3, 10_000, ClockSource.FEED, 100 * (HeldRows.BYTES + HeldEpoch.PARCEL_BYTES));
     Feed slow = small.feed("slow");
     Feed fast = small.feed("fast");
     slow.advanceTo(100);

@@ -2,6 +2,8 @@ package throng.client.wire;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.Codec;
@@ -42,13 +44,37 @@ public final class FeedProtocol {
 
   public static final Method<Watch, View> WATCH = cbor(101, "watch", Watch.class, View.class);
 
+  /** How many of a feed's rows an epoch should count. */
+  public record Due(long epoch, long rows) {}
+
   /**
-   * Under the feed clock, sent to every proxy on each change and once a second.
+   * Sent to every proxy on each change and once a second. It moves the feed clock, and under either
+   * clock it lets the proxies tell how much of an epoch they lack.
    *
-   * @param epoch the feed has receipts for all that it will ever send of earlier epochs
-   * @param done it will send nothing more, so time need not wait for it
+   * @param epoch the feed has passed all earlier epochs; under the feed clock, with every receipt
+   * @param done it will send nothing more, so nothing need wait for it
+   * @param due for the epochs that it has passed, from the newest published; null if it won't say
    */
-  public record Progress(long feed, long epoch, boolean done) {}
+  public record Progress(long feed, long epoch, boolean done, @Nullable List<Due> due) {
+    public static final int MAX_DUE = 128;
+
+    public boolean passed(long other) {
+      return done || epoch > other;
+    }
+
+    public long rowsOf(long wanted) {
+      return dues().filter(each -> each.epoch == wanted).mapToLong(Due::rows).sum();
+    }
+
+    /** The feed's size: the most rows of any recent epoch. */
+    public long usualRows() {
+      return dues().mapToLong(Due::rows).max().orElse(0);
+    }
+
+    private Stream<Due> dues() {
+      return due == null ? Stream.empty() : due.stream();
+    }
+  }
 
   public static final Method<Progress, Empty> PROGRESS =
       cbor(102, "progress", Progress.class, Empty.class);
@@ -75,6 +101,11 @@ public final class FeedProtocol {
   public static final Method<Ask, Rulings> ASK = cbor(103, "ask", Ask.class, Rulings.class);
 
   private FeedProtocol() {}
+
+  /** Under the feed clock, whether the slowest feed may not send an epoch yet. */
+  public static boolean beyondSlowestFeed(long epoch, long currentEpoch) {
+    return epoch > currentEpoch + 1;
+  }
 
   private static <Q, R> Method<Q, R> cbor(int id, String name, Class<Q> in, Class<R> out) {
     return new Method<>(id, name, Codec.cbor(in), Codec.cbor(out), FEEDS);

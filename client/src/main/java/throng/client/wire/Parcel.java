@@ -12,7 +12,7 @@ import throng.model.FormatException;
  * </pre>
  *
  * @param feed a random number that names one run of a feed
- * @param sequence counts the feed's parcels of this epoch and shard from 0, so that a loss shows
+ * @param sequence counts the feed's parcels of this epoch and shard from 0
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Parcel(long feed, int sequence, int shard, byte[] rows) {

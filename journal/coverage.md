@@ -1,0 +1,48 @@
+# How an epoch knows what it lacks
+
+## The problem
+
+An epoch is decided for ever, even if some reports never reached the sealer. Its `coverage` is then all that tells a partner that
+the count is short. Too high, it gives wrong answers; too low, it costs answers, since the CAMARA APIs have no field for it and
+must say "no data".
+
+## Three tries at inferring it from the proxies
+
+| Rule | What broke it |
+|---|---|
+| A shard is whole unless both holders are lost, or a feed's sequence of parcels has a hole. | A missing tail leaves no hole. With every node paused through an epoch's end, 47% of its reports were refused, and coverage was 1. |
+| Also doubt a holder that stood still, or had no room. | Two proxies, cut off together but in reach of the feed, gave receipts for 41% of the reports. The others took them for dead, and coverage was 1. |
+| Also doubt the shards of two proxies that have been unheard all epoch. | In the epoch in which the split began they had been heard: 0.90, with 75% counted. And two proxies that were merely down gave 0.6 with nothing lost. |
+
+A variant of the last doubted only the shards that reached nobody else. A thousand reports from a second feed filled every shard.
+
+Each patch answered one fault run, and the next run found another. The reason is that three proxies can't tell a dead pair from a
+cut-off pair by any rule: what they see is the same. Only the feed knows what it sent.
+
+## Ask the feed
+
+We had thought of an end-of-epoch marker at the start, and dropped it because one small feed that died would void every shard of the
+city's epoch. That objection was to measuring by whole shards, not to the marker. Measured in reports, a feed weighs what it sends.
+
+So each feed tells every proxy one number an epoch, in the call that already moved the feed clock, and coverage is a division.
+Holes, the pairs of holders and the three special cases went. The manifest still stores 128ths, which keeps its format, and tells
+storage no more about the withheld than it did.
+
+- **A count for each shard**, so that "whole shards" could stay, would have made a lost last second read as coverage 0.
+- **Stragglers.** Counting every report that a feed is given would put coverage under 1 in every epoch of a real network, where a few always
+  come too late. A report counts if it came before its epoch's end, or got a receipt.
+- **JSON requests** give no docket. They live inside a proxy, so on the far side of a split nobody would hear it. They are
+  taken to be spread evenly over the proxies, as the third rule had it.
+
+## A feed that dies
+
+A feed has a random name for each run, so one that restarts looks like a death and a birth. Remembering the dead for a fixed time
+would halve coverage after each crash. Forgetting at once would show a district with no feed as empty. So a silent feed is remembered
+until the total is back, by half of its size, since loads drift. The limit of an hour is for a feed that was killed for good. Most
+proxies must miss a feed, or one that slept through its closing would count it dead.
+
+## What the simulation found
+
+`CoverageTest` compares each epoch's coverage with the share that storage got. Its seed 104 restarted four proxies, which sealed an
+epoch 200 ms later from the one row that had reached them: coverage 1, before any docket came. A sealer now waits until most proxies
+have been up for 2.5 s. Then 3,000 seeds passed.
