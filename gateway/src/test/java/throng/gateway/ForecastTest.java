@@ -1,12 +1,15 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static throng.gateway.Cluster.START;
 import static throng.gateway.Cluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
@@ -87,6 +90,27 @@ class ForecastTest {
     assertExactOnly(cluster.count(BY_STEPS).json());
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 8", "8, 7"})
+  void aFewLostReportsAreNoTrend(int eighthsBefore, int eighthsNow) {
+    publishShort(START - 30, eighthsBefore);
+    publishShort(START, eighthsNow);
+
+    JsonNode answer = cluster.count(BY_STEPS).json();
+
+    assertThat(answer.at("/forecast/mean").asDouble())
+        .isCloseTo(answer.at("/mean/count").asDouble(), withinPercentage(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 8", "8, 6"})
+  void anEpochThatLostManyIsAsAGap(int eighthsBefore, int eighthsNow) {
+    publishShort(START - 30, eighthsBefore);
+    publishShort(START, eighthsNow);
+
+    assertExactOnly(cluster.count(BY_STEPS).json());
+  }
+
   @Test
   void silentStorageCostsOnlyTheForecast() {
     grow(0);
@@ -105,6 +129,12 @@ class ForecastTest {
   private void grow(int epochsAgo) {
     publish(START - epochsAgo - 30, 5000);
     publish(START - epochsAgo, 10_000);
+  }
+
+  /** Some eighths of a steady crowd. */
+  private void publishShort(long epoch, int eighths) {
+    cluster.publisher.wholeShards = eighths * Publisher.SHARDS / 8;
+    publish(epoch, eighths * 2000);
   }
 
   private void publish(long epoch, int people) {

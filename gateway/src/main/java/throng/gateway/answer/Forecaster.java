@@ -19,8 +19,13 @@ import throng.protocol.Summary;
 
 /** Puts a {@link Forecast} beside the exact numbers of an open window, and changes none of them. */
 public final class Forecaster {
+  /** A larger loss may have fallen far more on some areas than on others. */
+  private static final double MIN_COVERAGE = 0.875;
+
   private final Plan plan;
   private final Window window;
+
+  /** As if no report had been lost, or a loss would be taken for a trend. */
   private final Map<Long, Double> stored = new HashMap<>();
 
   /** Takes what {@link throng.gateway.read.Precedents} read for the plan. */
@@ -31,7 +36,10 @@ public final class Forecaster {
       if (stretch instanceof Stretch.Detailed detailed) {
         Counts counts = detailed.counts().get();
         for (Summary summary : detailed.present()) {
-          stored.put(summary.epoch(), counts.count(summary.epoch()) + rest(summary));
+          if (summary.coverage() >= MIN_COVERAGE) {
+            double count = counts.count(summary.epoch()) + rest(summary);
+            stored.put(summary.epoch(), count / summary.coverage());
+          }
         }
       }
     }
@@ -45,6 +53,7 @@ public final class Forecaster {
    */
   public Answer addTo(Answer exact, Optional<Snapshot> newest, Counts predicted) {
     return newest
+        .filter(snapshot -> snapshot.summary().coverage() >= MIN_COVERAGE)
         .flatMap(snapshot -> forecast(snapshot, predicted))
         .map(forecast -> addTo(exact, forecast))
         .orElseGet(
@@ -55,7 +64,7 @@ public final class Forecaster {
     return Forecast.of(
         plan.epochs(),
         window.newest(),
-        epoch -> stored.getOrDefault(epoch, Double.NaN),
+        epoch -> stored.getOrDefault(epoch, Double.NaN) * newest.summary().coverage(),
         epoch -> {
           Counts moved = predicted;
           if (!moved.covers(epoch)) {
