@@ -13,20 +13,12 @@ public final class Raster {
   private final double[] xs;
   private final double[] ys;
 
-  private Raster(Grid grid, double[] xs, double[] ys) {
+  /** Takes the rising edges of the cells. What lies outside the service area counts nothing. */
+  Raster(Grid grid, double[] xs, double[] ys) {
     checkSize(xs.length - 1, ys.length - 1);
     this.grid = grid;
     this.xs = xs;
     this.ys = ys;
-  }
-
-  /** Takes the rising edges of the cells. What lies outside the service area counts nothing. */
-  public static Raster of(Frame frame, double[] longitudes, double[] latitudes) {
-    Grid grid = frame.grid();
-    return new Raster(
-        grid,
-        edges(longitudes.length, i -> Polygons.snap(grid.x(longitudes[i]))),
-        edges(latitudes.length, i -> Polygons.snap(grid.y(latitudes[i]))));
   }
 
   /** The quadtree's squares of {@code 2^level} cells a side that meet a view. */
@@ -100,11 +92,6 @@ public final class Raster {
   private static double[] edges(int count, IntToDoubleFunction edge) {
     double[] edges = new double[count];
     Arrays.setAll(edges, edge);
-    for (int i = 1; i < count; i++) {
-      if (!(edges[i] > edges[i - 1])) {
-        throw new IllegalArgumentException("the edges of a raster's cells must rise");
-      }
-    }
     return edges;
   }
 

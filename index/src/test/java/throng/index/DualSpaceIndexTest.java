@@ -156,10 +156,18 @@ class DualSpaceIndexTest {
       Bounds view = new Bounds(west, south, west + 0.1, south + 0.1);
       return Raster.cells(samples.frame, view, samples.random.nextInt(8));
     }
-    return Raster.of(
-        samples.frame,
-        DoubleStream.iterate(west, x -> x + 0.0071).limit(20).toArray(),
-        DoubleStream.iterate(south, y -> y + 0.0043).limit(20).toArray());
+    return new Raster(
+        samples.grid,
+        DoubleStream.iterate(west, x -> x + 0.0071)
+            .limit(20)
+            .map(samples.grid::x)
+            .map(Polygons::snap)
+            .toArray(),
+        DoubleStream.iterate(south, y -> y + 0.0043)
+            .limit(20)
+            .map(samples.grid::y)
+            .map(Polygons::snap)
+            .toArray());
   }
 
   private static Counts window(Samples samples) {
