@@ -33,10 +33,7 @@ final class Entrance {
     if (early) {
       return Optional.of(Member.STARTING);
     }
-    long fence = survey.fence();
-    if (survey.coldStart()) {
-      fence = Math.max(fence, Position.termAt(survey.term(), Instant.now()));
-    }
+    long fence = survey.fence(Instant.now());
     if (fence > 0) {
       survey = survey(fence);
     }

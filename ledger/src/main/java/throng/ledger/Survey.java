@@ -1,5 +1,6 @@
 package throng.ledger;
 
+import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -69,12 +70,19 @@ final class Survey {
 
   /**
    * The term that the voters must first promise to keep to; 0 if their answers stand as they are.
-   *
-   * <p>A leader that has not answered may hold an entry that this member acknowledged and then
-   * forgot. One more copy would commit it, above the floor. So unless the leader or every voter has
+   * When all start together, their disks may be from a backup, so they leave behind every term that
+   * they could have reached by {@code now}.
+   */
+  long fence(Instant now) {
+    return Math.max(termToEndDoubt(), coldStart() ? Position.termAt(term(), now) : 0);
+  }
+
+  /**
+   * A leader that has not answered may hold an entry that this member acknowledged and then forgot.
+   * One more copy would commit it, above the floor. So unless the leader or every voter has
    * answered, its term must end.
    */
-  long fence() {
+  private long termToEndDoubt() {
     if (forced && !recoveryUnderWay()) {
       return Position.firstTermOf(Position.generationOf(term()) + 1);
     }
@@ -90,7 +98,7 @@ final class Survey {
   }
 
   /** Whether this is a voter, and every voter that it can hear is at its gate too. */
-  boolean coldStart() {
+  private boolean coldStart() {
     return roster().votes(self.name()) && voters.stream().noneMatch(voter -> voter.state().open());
   }
 

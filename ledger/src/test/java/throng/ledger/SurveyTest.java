@@ -3,6 +3,7 @@ package throng.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import throng.ledger.Standing.State;
 
 class SurveyTest {
   private static final Position LOG = new Position(4, 100);
+  private static final Instant CLOCK_AT_ZERO = Instant.EPOCH;
 
   @ParameterizedTest(name = "{0} voters need {1} others")
   @CsvSource({"1, 0", "3, 2", "4, 2", "5, 3"})
@@ -42,11 +44,23 @@ class SurveyTest {
   @Test
   void aTermEndsUnlessItsLeaderOrEveryoneAnswered() {
     Roster roster = roster("abcde", "");
-    assertThat(survey(roster, "bcd").fence()).isEqualTo(LOG.term() + 1);
-    assertThat(survey(roster, "bcde").fence()).isZero();
+    assertThat(survey(roster, "bcd").fence(CLOCK_AT_ZERO)).isEqualTo(LOG.term() + 1);
+    assertThat(survey(roster, "bcde").fence(CLOCK_AT_ZERO)).isZero();
     List<Standing> withLeader = new ArrayList<>(answers(roster, "bc"));
     withLeader.add(new Standing("d", State.LEADING, LOG.term(), LOG, roster));
-    assertThat(new Survey(blank("a", roster), withLeader).fence()).isZero();
+    assertThat(new Survey(blank("a", roster), withLeader).fence(CLOCK_AT_ZERO)).isZero();
+  }
+
+  @Test
+  void onlyAColdStartMovesToTheClocksTerm() {
+    Roster roster = roster("abc", "");
+    Instant now = Instant.parse("2027-01-05T17:00:00Z");
+    assertThat(survey(roster, "bc").fence(now))
+        .isEqualTo(Position.termAt(LOG.term(), now))
+        .isGreaterThan(LOG.term() + 1);
+    List<Standing> withOpen = new ArrayList<>(answers(roster, "b"));
+    withOpen.add(new Standing("c", State.OPEN, LOG.term(), LOG, roster));
+    assertThat(new Survey(blank("a", roster), withOpen).fence(now)).isZero();
   }
 
   @Test
@@ -66,7 +80,7 @@ class SurveyTest {
     assertThat(new Survey(self, List.of(blank("b", roster))).shortfall()).isPresent();
     Survey survey = new Survey(self, List.of(blank("b", roster), blank("c", roster)));
     assertThat(survey.shortfall()).isEmpty();
-    assertThat(survey.fence()).isEqualTo(Position.firstTermOf(1));
+    assertThat(survey.fence(CLOCK_AT_ZERO)).isEqualTo(Position.firstTermOf(1));
   }
 
   @Test
@@ -74,7 +88,7 @@ class SurveyTest {
     Roster roster = roster("abc", "");
     Survey survey =
         new Survey(blank("a", roster), List.of(marked("b", roster), blank("c", roster)));
-    assertThat(survey.fence()).isEqualTo(Position.firstTermOf(1));
+    assertThat(survey.fence(CLOCK_AT_ZERO)).isEqualTo(Position.firstTermOf(1));
   }
 
   @Test
@@ -107,7 +121,7 @@ class SurveyTest {
     List<Standing> leader = List.of(new Standing("b", State.LEADING, LOG.term(), LOG, roster));
     Survey survey = new Survey(marked("a", roster), leader);
     assertThat(survey.shortfall()).isPresent();
-    assertThat(survey.fence()).isZero();
+    assertThat(survey.fence(CLOCK_AT_ZERO)).isZero();
   }
 
   private static Survey survey(Roster roster, String answering) {
