@@ -18,6 +18,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a proxy spends its time on](proxy-cost.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)
 - [A Raft log whose members may forget](ledger.md)
+- [Who a feed believes](stolen-proxy-key.md)
 - [Moving the feed clock with a recording](replaying-recordings.md)
 
 ## Storage and indexes

@@ -60,6 +60,28 @@ and 10 storage servers on 3 cores, for 30 s after 25 s of warm-up:
 A noticed epoch's manifest may be on one server, and final there. So the gap waits until every server has
 answered. That can hold a cluster up, but only after a disaster that fell within one publication.
 
+## When storage goes back too
+
+A restore puts storage back and empties the ledger. Under the feed clock, the epochs published after the backup were then open
+again, and a second cloak of other reports could be subtracted from the first. At first we only documented that.
+
+No node can know what came after the backup, so only the operator can say. The design question was when to ask.
+
+| Option | Why not, or why |
+|---|---|
+| Mark the backup | A backup is a plain copy of running servers' folders. It would take a command that everyone must remember to use. |
+| Notice that the files are copies, by inode or change time | It misses a disk snapshot, and stops a cluster that was only moved. |
+| Let feeds remember what they saw published | Their folders come from the same backup, and a JSON feed has none. |
+| Close everything up to the wall clock | A recording of the past could never be continued. |
+| **Ask whenever the ledger goes on from storage's manifest** | The runbook restores no ledger, so this always happens. The ledger's state already shows it: a manifest, and no decision. |
+
+The answer is recorded as an ordinary gap, so no format changed, and it is one atomic entry. The price: a feed-clock cluster that
+lost only its ledger now needs the command too, and gives up one epoch.
+
+Two cases are beyond any design. If every disk, the ledgers' too, is put back to one instant, each node reads exactly the bytes that
+it would after a power cut at that instant, and with no wall clock it has no other input. It must go on in one case, so it goes on in
+both. And a backup from before the first epoch is a new cluster. The runbook therefore says to leave the proxies' disks out.
+
 ## Three copies before the manifest
 
 The plan was to acknowledge at two copies and keep the release in the ledger until a third. But the

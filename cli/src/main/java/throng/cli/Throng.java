@@ -49,6 +49,7 @@ import throng.model.Durations;
       KeyCommands.class,
       NodeCommands.class,
       CertCommands.class,
+      ReopenCommand.class,
       InitCommand.class,
       ServeCommand.class,
       BenchCommand.class,

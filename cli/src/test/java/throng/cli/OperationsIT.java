@@ -167,6 +167,7 @@ class OperationsIT {
     JsonNode before = feedAndCount(0);
     throng.ok("key", "create", "leaked", "--dir", DIR);
     copy(DIR, "backup");
+    feedAndCount(50);
     throng.ok("key", "revoke", "leaked", "--dir", DIR);
     throng.ok("down", "--dir", DIR);
     for (int i = 1; i <= 4; i++) {
@@ -180,6 +181,11 @@ class OperationsIT {
     throng.ok("up", "--dir", DIR);
     assertThat(count(0)).isEqualTo(before);
     assertThat(throng.ok("key", "list", "--dir", DIR).out()).containsPattern("leaked .*revoked");
+    assertThat(throng.ok("status", "--dir", DIR).out()).contains("throng reopen");
+
+    throng.ok("reopen", "--after", Crowd.epoch(52), "--dir", DIR);
+    Path again = Crowd.write(home, Crowd.rows(50, 53));
+    assertThat(throng.ok("feed", "--dir", DIR, again).out()).contains("late 120");
     assertThat(feedAndCount(100).at("/mean/count").asDouble()).isEqualTo(Crowd.SIZE);
   }
 

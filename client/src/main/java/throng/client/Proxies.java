@@ -1,5 +1,6 @@
 package throng.client;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.FeedProtocol;
@@ -38,12 +41,11 @@ final class Proxies {
   private final boolean feedClock;
   private final Runnable onPublished;
   private final Consumer<String> onRestart;
-  private final Map<String, Link> links = new HashMap<>();
+  private final Map<Address, Link> links = new HashMap<>();
   private final CompletableFuture<Void> reached = new CompletableFuture<>();
 
-  private List<Node> nodes;
+  private Roll roll;
   private Shards shards;
-  private long catalog;
   private long published = Epochs.NONE;
   private long heardAt;
   private volatile String lastFailure = "no answer";
@@ -53,7 +55,18 @@ final class Proxies {
   /** The cluster's time; under the wall clock, less {@link Loop#elapsedMillis}. */
   private volatile long time = View.NO_TIME;
 
+  /** A name alone is not enough: a false roll may give a proxy another address. */
+  private record Address(String name, String host, int port) {
+    Address(Node proxy) {
+      this(proxy.name(), proxy.host(), proxy.port());
+    }
+  }
+
   private static final class Link {
+    /** Its last answer, while it answers. */
+    @Nullable View view;
+
+    boolean believed;
     int owed;
     long quietSince;
     boolean failed;
@@ -74,19 +87,15 @@ final class Proxies {
     this.onRestart = onRestart;
     feedClock = settings.parameters().clock() == ClockSource.FEED;
     heardAt = loop.elapsedMillis();
-    catalog = settings.catalog().version();
-    nodes = settings.catalog().nodes(Role.PROXY);
-    shards = new Shards(nodes);
+    roll = new Roll(settings.catalog().version(), settings.catalog().nodes(Role.PROXY));
+    shards = new Shards(roll.proxies());
   }
 
   void start() {
-    adopt(catalog, nodes);
+    watchAll();
   }
 
-  /**
-   * Completes when most proxies have answered, or one has and the others have failed. The settings
-   * may name a proxy that has since been removed, and it must not get reports for being the first.
-   */
+  /** Completes once the proxies agree on a {@link Roll}. Until then, none is believed. */
   CompletableFuture<Void> reached() {
     return reached;
   }
@@ -96,7 +105,7 @@ final class Proxies {
   }
 
   List<Node> all() {
-    return nodes;
+    return roll.proxies();
   }
 
   long published() {
@@ -127,7 +136,7 @@ final class Proxies {
   }
 
   boolean answers(Node proxy) {
-    Link link = links.get(proxy.name());
+    Link link = links.get(new Address(proxy));
     return link != null
         && !link.failed
         && loop.elapsedMillis() >= link.avoidUntil
@@ -136,12 +145,12 @@ final class Proxies {
 
   /** Leaves a proxy alone for a moment. */
   void avoid(Node proxy) {
-    links.getOrDefault(proxy.name(), new Link()).avoidUntil = loop.elapsedMillis() + REDIAL_MILLIS;
+    link(proxy).avoidUntil = loop.elapsedMillis() + REDIAL_MILLIS;
   }
 
   /** Makes a call that should be answered promptly. */
   <Q, R> CompletableFuture<R> call(Node proxy, Method<Q, R> method, Q request) {
-    Link link = links.getOrDefault(proxy.name(), new Link());
+    Link link = link(proxy);
     if (link.owed++ == 0) {
       link.quietSince = loop.elapsedMillis();
     }
@@ -159,29 +168,36 @@ final class Proxies {
     closed = true;
   }
 
-  private void adopt(long version, List<Node> proxies) {
-    catalog = version;
-    nodes = proxies;
-    shards = new Shards(proxies);
-    links.keySet().retainAll(proxies.stream().map(Node::name).toList());
-    for (Node proxy : proxies) {
-      if (!links.containsKey(proxy.name())) {
-        Link link = new Link();
-        link.failed = true;
-        links.put(proxy.name(), link);
+  private Link link(Node proxy) {
+    return links.getOrDefault(new Address(proxy), new Link());
+  }
+
+  /** Watches the proxies of the roll, and those in any newer roll that one of them gives. */
+  private void watchAll() {
+    List<Node> wanted = new ArrayList<>(roll.proxies());
+    for (Node proxy : roll.proxies()) {
+      Optional.ofNullable(link(proxy).view)
+          .flatMap(roll::newer)
+          .ifPresent(newer -> wanted.addAll(newer.proxies()));
+    }
+    links.keySet().retainAll(wanted.stream().map(Address::new).collect(Collectors.toSet()));
+    for (Node proxy : wanted) {
+      Link link = new Link();
+      link.failed = true;
+      if (links.putIfAbsent(new Address(proxy), link) == null) {
         watch(proxy, link, Epochs.NONE, true);
       }
     }
   }
 
   private void watch(Node proxy, Link link, long seen, boolean immediately) {
-    if (closed || !link.equals(links.get(proxy.name()))) {
+    if (closed || !link.equals(links.get(new Address(proxy)))) {
       return;
     }
     loop.when(
         network.call(proxy, FeedProtocol.WATCH, new Watch(seen, immediately), CALL_MILLIS),
         view -> {
-          learn(proxy, link, view);
+          learn(link, view);
           watch(proxy, link, view.published(), false);
         },
         failure -> redial(proxy, link, failure));
@@ -189,15 +205,23 @@ final class Proxies {
 
   private void redial(Node proxy, Link link, CallException failure) {
     link.failed = true;
+    link.view = null;
     String name = proxy.name() + ": ";
     lastFailure = name + String.valueOf(failure.getMessage()).replace(name, "");
     review(link);
     loop.schedule(REDIAL_MILLIS, () -> watch(proxy, link, Epochs.NONE, true));
   }
 
-  private void learn(Node proxy, Link link, View view) {
-    heardAt = loop.elapsedMillis();
+  private void learn(Link link, View view) {
     link.failed = false;
+    link.view = view;
+    link.believed = false;
+    review(link);
+  }
+
+  private void believe(Node proxy, Link link, View view) {
+    heardAt = loop.elapsedMillis();
+    link.believed = true;
     if (link.boot != 0 && link.boot != view.boot()) {
       onRestart.accept(proxy.name());
     }
@@ -208,27 +232,44 @@ final class Proxies {
       long reported = view.nowMillis() - (feedClock ? 0 : loop.elapsedMillis());
       time = Math.max(feedClock || time == View.NO_TIME ? time : time - 1, reported);
     }
-    if (view.catalog() > catalog) {
-      adopt(view.catalog(), view.proxies());
-    }
     if (view.published() > published) {
       published = view.published();
       onPublished.run();
     }
-    review(link);
   }
 
   private void review(Link tried) {
     tried.tried = true;
-    long answering = links.values().stream().filter(link -> !link.failed).count();
-    if (2 * answering > links.size()
-        || (answering > 0 && links.values().stream().allMatch(link -> link.tried))) {
+    watchAll();
+    Map<String, View> views = new HashMap<>();
+    links.forEach(
+        (address, link) -> {
+          if (link.view != null) {
+            views.put(address.name(), link.view);
+          }
+        });
+    Optional<Roll> agreed =
+        roll.agreed(views.values(), links.values().stream().allMatch(link -> link.tried));
+    agreed.filter(next -> !next.equals(roll)).ifPresent(this::adopt);
+    if (agreed.isPresent() || reached.isDone()) {
+      for (Node proxy : roll.proxies()) {
+        Link link = link(proxy);
+        if (link.view != null && !link.believed) {
+          believe(proxy, link, link.view);
+        }
+      }
       reached.complete(null);
     }
-    boolean alone = answering == 0 && silentMillis() >= CALL_MILLIS;
+    boolean alone = views.isEmpty() && silentMillis() >= CALL_MILLIS;
     if (alone && reached.isDone() && !warned && !closed) {
       LOG.warn("no proxy answers this feed ({})", lastFailure);
     }
     warned = alone;
+  }
+
+  private void adopt(Roll next) {
+    roll = next;
+    shards = new Shards(next.proxies());
+    watchAll();
   }
 }

@@ -6,13 +6,13 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import throng.cluster.ClusterStatus.Member;
 import throng.model.Catalog;
@@ -20,10 +20,10 @@ import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
 import throng.net.CallException;
-import throng.net.Empty;
 import throng.net.Endpoint;
 import throng.net.Method;
 import throng.protocol.Administration;
+import throng.protocol.Administration.Closed;
 import throng.protocol.Administration.Current;
 
 /** An operator's client of a running cluster. Its methods block, and any thread may call them. */
@@ -84,25 +84,11 @@ public final class Operator implements Closeable {
     return current().catalog();
   }
 
-  /** Asks all proxies, since any one may be behind. */
   Current current() throws IOException {
-    List<Member> proxies = ask(knownCatalog().nodes(Role.PROXY));
-    return read(proxies);
+    return learn(CatalogReading.of(this, ask(knownCatalog().nodes(Role.PROXY))));
   }
 
-  private Current read(List<Member> proxies) throws IOException {
-    Member best =
-        proxies.stream()
-            .max(Comparator.comparingLong(Operator::version).thenComparing(Member::ready))
-            .filter(member -> member.answer() != null)
-            .orElseThrow(
-                () ->
-                    new IOException(
-                        "no proxy answers; is the cluster up? " + proxies.get(0).describe()));
-    return learn(call(best.node(), Administration.READ, Empty.VALUE));
-  }
-
-  private static long version(Member member) {
+  static long version(Member member) {
     return member.answer() == null ? -1 : member.answer().catalog();
   }
 
@@ -121,7 +107,7 @@ public final class Operator implements Closeable {
     List<Member> proxies = new ClusterStatus(members).nodes(Role.PROXY);
     if (proxies.stream().anyMatch(proxy -> version(proxy) > knownCatalog().version())) {
       try {
-        members = ask(read(proxies).catalog().nodes());
+        members = ask(learn(CatalogReading.of(this, proxies)).catalog().nodes());
       } catch (IOException ledgerNotUp) {
         // A proxy gives the catalog only once its ledger is up. Its status says what it waits for.
       }
@@ -154,15 +140,30 @@ public final class Operator implements Closeable {
   }
 
   private Current propose(Catalog proposal) throws IOException {
-    List<Current> decided = new ArrayList<>();
+    return learn(insist(Member::ready, Administration.PROPOSE, proposal));
+  }
+
+  /**
+   * Lets a restored cluster take reports again, after the last epoch that it may have been fed.
+   *
+   * @return the last epoch that is closed, which may be a later one
+   */
+  public long reopen(long fed) throws IOException {
+    return insist(Member::leader, Administration.REOPEN, new Closed(fed)).epoch();
+  }
+
+  /** Calls the proxies that are fit for it, in turn, until one has carried out the request. */
+  private <Q, R> R insist(Predicate<Member> fit, Method<Q, R> method, Q request)
+      throws IOException {
+    List<R> decided = new ArrayList<>();
     AtomicReference<String> failure = new AtomicReference<>("no proxy is ready");
     Polling.until(
         PATIENCE,
         () -> {
           for (Member proxy : ask(knownCatalog().nodes(Role.PROXY))) {
-            if (proxy.ready() && decided.isEmpty()) {
+            if (fit.test(proxy) && decided.isEmpty()) {
               try {
-                decided.add(attempt(proxy.node(), Administration.PROPOSE, proposal));
+                decided.add(attempt(proxy.node(), method, request));
               } catch (CallException e) {
                 if (e.code() == CallException.Code.INVALID) {
                   throw new IllegalArgumentException(e.getMessage(), e);
@@ -176,7 +177,7 @@ public final class Operator implements Closeable {
     if (decided.isEmpty()) {
       throw new IOException("the ledger has not confirmed the change: " + failure.get());
     }
-    return learn(decided.get(0));
+    return decided.get(0);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,7 +94,7 @@ class OperatorTest {
 
   @Test
   void theLastGatewayThatRunsIsNotDrained() throws IOException {
-    run("proxy-1", "gateway-1");
+    run("proxy-1", "proxy-2", "gateway-1");
     Membership membership = new Membership(cluster.operator());
 
     assertThatIllegalArgumentException()
@@ -124,7 +125,7 @@ class OperatorTest {
 
   @Test
   void aRevokedOperatorLosesItsPartnerKeyAndNobodyElseDoes() throws IOException {
-    run("proxy-1");
+    run("proxy-1", "proxy-2");
     Path onCall = addOperator("on-call");
     assertThat(accepted(onCall)).isTrue();
 
@@ -137,7 +138,7 @@ class OperatorTest {
 
   @Test
   void aKeyThatARevokedOperatorSharedIsRevokedToo() throws IOException {
-    run("proxy-1");
+    run("proxy-1", "proxy-2");
     Folders.writePartnerKey(addOperator("on-call"), cluster.partnerKey());
 
     assertThat(Certificates.revoke(dir, "on-call").keys()).contains("first");
@@ -146,7 +147,7 @@ class OperatorTest {
 
   @Test
   void theClustersFolderOutlivesItsFirstOperator() throws IOException {
-    run("proxy-1");
+    run("proxy-1", "proxy-2");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Certificates.revoke(dir, "operator"))
         .withMessageContaining("add another operator");
@@ -163,7 +164,7 @@ class OperatorTest {
 
   @Test
   void aRevocationFromTheOperatorsOwnFolderReachesTheFoldersThatARestoreUses() throws IOException {
-    run("proxy-1");
+    run("proxy-1", "proxy-2");
     Certificates.revoke(dir.resolve("operator"), "feed");
     Files.writeString(cluster.folder().node("gateway-1").resolve(Settings.FILE), "{damaged");
 
@@ -173,6 +174,17 @@ class OperatorTest {
 
     assertThat(Settings.read(cluster.folder().node("proxy-2")).catalog().revoked())
         .containsExactly("feed");
+  }
+
+  @Test
+  void aCatalogThatOneProxyAloneGivesReachesNoFeedsSettings() throws IOException {
+    catalog = CatalogDraft.after(catalog).build();
+    Catalog forged = new Catalog(1000, catalog.nodes(), List.of(), List.of(), List.of("proxy-2"));
+    run("proxy-1", () -> forged);
+    run("proxy-2", "proxy-3");
+
+    assertThat(cluster.operator().catalog()).isEqualTo(catalog);
+    assertThat(Settings.read(dir.resolve("feed")).catalog().version()).isEqualTo(catalog.version());
   }
 
   private Path addOperator(String name) throws IOException {
@@ -186,30 +198,45 @@ class OperatorTest {
 
   private void run(String... names) throws IOException {
     for (String name : names) {
-      servers.add(
-          Server.start(
-              cluster.folder().node(name),
-              (context, credentials, http) -> {
-                context.router().answer(Administration.READ, request -> decide(catalog));
-                context.router().answer(Administration.PROPOSE, this::decide);
-                return new Stub();
-              }));
+      run(name, () -> catalog);
     }
+  }
+
+  private void run(String name, Supplier<Catalog> shown) throws IOException {
+    servers.add(
+        Server.start(
+            cluster.folder().node(name),
+            (context, credentials, http) -> {
+              context.router().answer(Administration.READ, request -> give(shown.get()));
+              context.router().answer(Administration.PROPOSE, this::decide);
+              return new Stub(shown);
+            }));
   }
 
   private Current decide(Catalog proposal) {
+    Current decided = give(proposal);
+    catalog = proposal;
+    return decided;
+  }
+
+  private Current give(Catalog shown) {
     if (!ledgerUp) {
       throw new CallException(CallException.Code.UNAVAILABLE, NO_LEDGER);
     }
-    catalog = proposal;
-    return new Current(proposal, 0);
+    return new Current(shown, 0);
   }
 
   private final class Stub implements Service {
+    private final Supplier<Catalog> shown;
+
+    Stub(Supplier<Catalog> shown) {
+      this.shown = shown;
+    }
+
     @Override
     public NodeStatus status() {
       List<String> problems = ledgerUp ? List.of() : List.of(NO_LEDGER);
-      return new NodeStatus(ledgerUp, false, Epochs.NONE, catalog.version(), true, problems);
+      return new NodeStatus(ledgerUp, false, Epochs.NONE, shown.get().version(), true, problems);
     }
 
     @Override

@@ -25,5 +25,16 @@ public final class Administration {
   public static final Method<Catalog, Current> PROPOSE =
       Method.of(21, "propose-catalog", Catalog.class, Current.class, Role.OPERATOR);
 
+  /** This epoch, and all before it, take no reports. */
+  public record Closed(long epoch) {}
+
+  /**
+   * Tells the leader of a restored cluster the last epoch that it may have been fed, and answers
+   * once the ledger has closed at least so much. It fails as {@code INVALID} if that epoch is open
+   * and the cluster does not wait for this.
+   */
+  public static final Method<Closed, Closed> REOPEN =
+      Method.of(22, "reopen", Closed.class, Closed.class, Role.OPERATOR);
+
   private Administration() {}
 }

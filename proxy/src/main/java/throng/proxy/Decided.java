@@ -44,6 +44,11 @@ record Decided(
     return last == null ? Epochs.NONE : last.epoch();
   }
 
+  /** Whether the newest manifest was taken from storage, and nothing has been decided since. */
+  boolean resumed() {
+    return last != null && recent.isEmpty();
+  }
+
   /** The newest epoch whose verdicts may be given. */
   long published() {
     return unpublished.isEmpty()

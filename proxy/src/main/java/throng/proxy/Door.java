@@ -1,7 +1,10 @@
 package throng.proxy;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import throng.model.Role;
 import throng.net.CallException;
 import throng.net.Method;
 import throng.net.NodeContext;
@@ -14,6 +17,7 @@ import throng.net.Router;
 final class Door implements Router {
   private final NodeContext outside;
   private boolean open;
+  private Supplier<Optional<String>> refusalOfFeeds = Optional::empty;
 
   Door(NodeContext outside) {
     this.outside = outside;
@@ -32,6 +36,11 @@ final class Door implements Router {
         outside.random(),
         outside.metrics(),
         outside.onCatalog());
+  }
+
+  /** Keeps feeds out, even once it is open, whenever this gives a reason. */
+  void refuseFeedsWhile(Supplier<Optional<String>> reason) {
+    refusalOfFeeds = reason;
   }
 
   boolean isOpen() {
@@ -54,6 +63,11 @@ final class Door implements Router {
             request -> {
               if (!open) {
                 throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is starting");
+              }
+              Optional<String> refusal =
+                  method.callers().contains(Role.FEED) ? refusalOfFeeds.get() : Optional.empty();
+              if (refusal.isPresent()) {
+                throw new CallException(CallException.Code.UNAVAILABLE, refusal.get());
               }
               return handler.apply(request);
             });

@@ -22,6 +22,7 @@ import throng.net.NodeContext;
 import throng.net.NodeStatus;
 import throng.net.Service;
 import throng.net.http.Routes;
+import throng.protocol.Administration;
 
 /**
  * A proxy. A report passes through its parts in this order: {@link Intake}, {@link Holder}, {@link
@@ -97,6 +98,10 @@ public final class ProxyService implements Service {
     new VerdictDesk(context, clock, peers, decisions, holder).serve(context.router());
     new CatalogDesk(context, clock, decisions, reconciler, publisher.catalogs())
         .serve(context.router());
+    context
+        .router()
+        .on(Administration.REOPEN, new Reopening(decisions, reconciler, sealer)::reopen);
+    door.refuseFeedsWhile(reconciler::refusalOfFeeds);
     // Outside the door: the feed clock waits only so long after a start for all feeds to be heard.
     node.router().answer(FeedProtocol.PROGRESS, this::onProgress);
 
@@ -122,6 +127,9 @@ public final class ProxyService implements Service {
       problems.add("waiting for a majority of the proxies' clocks");
     }
     boolean ready = problems.isEmpty() && door.isOpen();
+    if (reconciler.awaitsOperator()) {
+      problems.add(Reconciler.REOPEN);
+    }
     publisher.problem().ifPresent(problems::add);
     if (Math.abs(skew()) > SKEW_WARNING_MILLIS) {
       problems.add("its clock is %+d s off the cluster's".formatted(skew() / 1000));

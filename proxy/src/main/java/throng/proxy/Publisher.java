@@ -86,7 +86,7 @@ final class Publisher {
       oldest = unpublished.get(0).decision().epoch();
       oldestSince = now;
     }
-    if (now < notBefore || !reconciler.reconciled()) {
+    if (now < notBefore || !reconciler.caughtUp()) {
       return;
     }
     loop.when(catalogs.poll(), done -> {}, this::backOff);

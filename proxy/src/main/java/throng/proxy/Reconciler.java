@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import throng.model.Catalog;
+import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.Empty;
@@ -20,6 +21,10 @@ import throng.proxy.Entry.Resume;
  * is newest there, and it seals and publishes nothing until the ledger has got that far.
  */
 final class Reconciler {
+  static final String REOPEN =
+      "the cluster may have been restored from a backup, and takes no reports until"
+          + " 'throng reopen' says how far it had been fed";
+
   private static final long RETRY_MILLIS = 250;
 
   /** One of the majority may have lost its disk, so the others are given a while to answer too. */
@@ -72,8 +77,28 @@ final class Reconciler {
   }
 
   /** Whether the ledger is known to have every catalog and manifest that storage has. */
-  boolean reconciled() {
+  boolean caughtUp() {
     return !waiting() && missing().isEmpty();
+  }
+
+  /**
+   * Whether only the operator knows what was cloaked before the ledger was lost. Storage may be
+   * from a backup, and the feed clock, unlike the wall's, has gone back with it.
+   */
+  boolean awaitsOperator() {
+    return context.settings().parameters().clock() == ClockSource.FEED && decisions.now().resumed();
+  }
+
+  /** Whether an epoch may be sealed. */
+  boolean reconciled() {
+    return caughtUp() && !awaitsOperator();
+  }
+
+  /** Why feeds must stay away: a proxy with an old catalog would vouch for revoked proxies. */
+  Optional<String> refusalOfFeeds() {
+    return awaitsOperator()
+        ? Optional.of(REOPEN)
+        : lostCatalog().map(newer -> "this proxy's catalog is behind");
   }
 
   /** Epochs up to this one were decided. If the ledger has lost them, they must become a gap. */

@@ -151,7 +151,7 @@ final class Sealer {
   }
 
   /** Makes a gap of every undecided epoch up to one. */
-  private CompletableFuture<Boolean> skip(Decided decided, long epoch) {
+  CompletableFuture<Boolean> skip(Decided decided, long epoch) {
     return seal(
         decided,
         epoch,

@@ -72,12 +72,55 @@ class ReconcilingTest {
       town.world.runFor(200);
       town.storage.get(0).resume();
       town.awaitReady();
+      assertThat(town.reopen(EPOCH - 5)).as("seed %d", seed).isEqualTo(EPOCH + 1);
 
       Feed second = town.feed("second");
       List<Sent> again = town.sendCrowd(second, 12, EPOCH * 10_000);
       town.finish(second);
       assertThat(again).as("seed %d", seed).allMatch(each -> each.verdict == Verdict.LATE);
     }
+  }
+
+  @Test
+  void aRestoredClusterCloaksNothingThatItWasFedAfterTheBackup() {
+    Town town = restoredToItsFirstEpoch();
+    Feed second = town.feed("second");
+    List<Sent> again = town.sendCrowd(second, 12, (EPOCH + 1) * 10_000);
+    second.finish();
+    town.world.runFor(30_000);
+    assertThat(again).noneMatch(each -> each.verdict == Verdict.COUNTED);
+    assertThat(town.archive.manifests()).hasSize(1);
+    assertThat(town.proxies.get(0).service().status().problems()).contains(Reconciler.REOPEN);
+
+    assertThat(town.reopen(EPOCH + 50)).isEqualTo(EPOCH + 50);
+    town.world.runFor(1000);
+    town.proxies.forEach(Machine::restart);
+    town.awaitReady();
+    Feed third = town.feed("third");
+    List<Sent> late = town.sendCrowd(third, 12, (EPOCH + 50) * 10_000);
+    town.finish(third);
+    assertThat(late).allMatch(each -> each.verdict == Verdict.LATE);
+    assertCounts(town, (EPOCH + 51) * 10_000);
+    assertThat(town.archive.manifests()).map(Manifest::gap).containsExactly(false, true, false);
+  }
+
+  @Test
+  void aRestartDoesNotReopenARestoredCluster() {
+    Town town = restoredToItsFirstEpoch();
+    town.proxies.forEach(Machine::restart);
+    town.awaitReady();
+    Feed feed = town.feed("second");
+    town.world.runFor(10_000);
+    assertThat(feed.connected()).isNotDone();
+  }
+
+  @Test
+  void reopeningMayBeRepeatedButClosesNothingMore() {
+    Town town = restoredToItsFirstEpoch();
+    assertThat(town.reopen(EPOCH - 5)).isEqualTo(EPOCH + 1);
+    assertThat(town.reopen(EPOCH - 5)).isEqualTo(EPOCH + 1);
+    assertThatThrownBy(() -> town.reopen(EPOCH + 9)).hasMessageContaining("not waiting");
+    assertCounts(town, (EPOCH + 2) * 10_000);
   }
 
   @Test
@@ -125,8 +168,9 @@ class ReconcilingTest {
 
     only.start();
     town.awaitReady();
-    assertCounts(town, (EPOCH + 1) * 10_000);
-    assertThat(town.archive.manifests()).hasSize(2).noneMatch(Manifest::gap);
+    town.reopen(EPOCH);
+    assertCounts(town, (EPOCH + 2) * 10_000);
+    assertThat(town.archive.manifests()).map(Manifest::gap).containsExactly(false, true, false);
   }
 
   @Test
@@ -149,7 +193,8 @@ class ReconcilingTest {
     loseTheLedger(town);
     town.proxies.forEach(Machine::start);
     town.awaitReady();
-    assertCounts(town, (EPOCH + 1) * 10_000);
+    town.reopen(EPOCH);
+    assertCounts(town, (EPOCH + 2) * 10_000);
   }
 
   @Test
@@ -222,6 +267,16 @@ class ReconcilingTest {
 
     assertThat(Decided.NOTHING.apply(release).lastEpoch()).isEqualTo(EPOCH);
     assertThat(Decided.NOTHING.afterDisaster().apply(release).lastEpoch()).isEqualTo(Epochs.NONE);
+  }
+
+  /** Storage looks the same whether or not more epochs were published after its backup. */
+  private static Town restoredToItsFirstEpoch() {
+    Town town = new Town(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(town, EPOCH * 10_000);
+    loseTheLedger(town);
+    town.proxies.forEach(Machine::start);
+    town.awaitReady();
+    return town;
   }
 
   /** It goes on running, and never learns of it. */

@@ -206,10 +206,11 @@ class SealingTest {
     town.ledger.wipe();
     town.proxies.forEach(Machine::start);
     town.awaitReady();
+    town.reopen(EPOCH);
 
     Feed second = town.feed("second");
     List<Sent> again = town.sendCrowd(second, 12, EPOCH * 10_000);
-    List<Sent> next = town.sendCrowd(second, 12, (EPOCH + 1) * 10_000);
+    List<Sent> next = town.sendCrowd(second, 12, (EPOCH + 2) * 10_000);
     town.finish(second);
     assertThat(again).allMatch(each -> each.verdict == Verdict.LATE);
     assertThat(next).allMatch(each -> each.verdict == Verdict.COUNTED);

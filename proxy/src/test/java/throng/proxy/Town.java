@@ -16,7 +16,10 @@ import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Role;
+import throng.net.Network;
 import throng.net.NodeContext;
+import throng.protocol.Administration;
+import throng.protocol.Administration.Closed;
 import throng.testkit.Machine;
 import throng.testkit.World;
 
@@ -94,6 +97,18 @@ final class Town {
   void awaitReady() {
     world.runUntil(
         () -> proxies.stream().allMatch(each -> each.service().status().ready()), 20_000);
+  }
+
+  /** Gives the operator's word to a restored cluster, and returns the last closed epoch. */
+  long reopen(long fed) {
+    Network operator = world.client("operator-" + world.nowMillis(), Role.OPERATOR).network();
+    Node leader =
+        proxies.stream()
+            .filter(proxy -> proxy.service().status().leader())
+            .findFirst()
+            .orElseThrow()
+            .node();
+    return world.await(operator.call(leader, Administration.REOPEN, new Closed(fed), 5000)).epoch();
   }
 
   Feed feed(String name) {

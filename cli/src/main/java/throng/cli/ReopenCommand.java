@@ -1,0 +1,32 @@
+package throng.cli;
+
+import java.io.IOException;
+import java.time.Instant;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import throng.cluster.Operator;
+import throng.model.Epochs;
+
+/** {@code throng reopen}. */
+@Command(
+    name = "reopen",
+    description = "Let a restored cluster on the feed clock take reports again.")
+final class ReopenCommand extends ClusterCommand {
+  @Option(
+      names = "--after",
+      required = true,
+      paramLabel = "T",
+      description =
+          "The time of the latest report that it was ever fed, in RFC 3339. If in doubt, give a"
+              + " later one. Epochs up to it are closed for good.")
+  private Instant after;
+
+  @Override
+  protected void run() throws IOException {
+    try (Operator operator = Operator.open(dir())) {
+      Epochs epochs = operator.parameters().epochs();
+      long closed = operator.reopen(epochs.at(after.toEpochMilli()));
+      System.out.println("It takes reports from " + epochs.start(closed + 1) + " on.");
+    }
+  }
+}

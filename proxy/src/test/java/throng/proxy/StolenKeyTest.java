@@ -1,0 +1,150 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import throng.client.Feed;
+import throng.client.Verdict;
+import throng.client.wire.Batch;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.View;
+import throng.client.wire.Receipt;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.Network;
+import throng.net.Router;
+import throng.protocol.Administration;
+import throng.testkit.Machine;
+
+/** A feed's settings still name a proxy that was removed, and a thief answers in its name. */
+class StolenKeyTest {
+  private static final long FAR_AHEAD = 1000;
+  private static final Node STOLEN = proxy("stolen", 999);
+
+  private final Town town = new Town(1, 3, 10_000, ClockSource.WALL);
+  private final Catalog current = town.world.catalog();
+  private final List<Node> honest = current.nodes(Role.PROXY);
+  private final List<Batch> leaked = new ArrayList<>();
+
+  @Test
+  void aNewerCatalogFromOneProxyAloneIsNotBelieved() {
+    steal(STOLEN, FAR_AHEAD, STOLEN);
+    assertCountsOnceTheHonestAreBack(naming(STOLEN, honest.get(0), honest.get(1)));
+  }
+
+  @Test
+  void theOldCatalogIsNotBelievedWhileOnlyTheThiefAnswers() {
+    Node[] old = {STOLEN, honest.get(0), honest.get(1)};
+    steal(STOLEN, 0, old);
+    assertCountsOnceTheHonestAreBack(naming(old));
+  }
+
+  @Test
+  void aThiefHasOneVoiceAtAnyNumberOfAddresses() {
+    steal(STOLEN, FAR_AHEAD, STOLEN, proxy(STOLEN.name(), 998), proxy(STOLEN.name(), 997));
+    assertCountsOnceTheHonestAreBack(naming(STOLEN, honest.get(0), honest.get(1)));
+  }
+
+  @Test
+  void theLastProxyThatTheSettingsNameLeadsToTheOthers() {
+    steal(STOLEN, FAR_AHEAD, STOLEN);
+    town.world.client("gone", Role.PROXY).crash();
+    assertCountsOnceTheHonestAreBack(naming(STOLEN, proxy("gone", 998), honest.get(0)));
+  }
+
+  @Test
+  void twoThievesAreOutnumbered() {
+    Node other = proxy("also-stolen", 998);
+    steal(STOLEN, FAR_AHEAD, STOLEN, other);
+    steal(other, FAR_AHEAD, STOLEN, other);
+    assertCounts(naming(STOLEN, other, honest.get(0), honest.get(1), honest.get(2)));
+  }
+
+  @Test
+  void aProxyWhoseLedgerIsBehindDoesNotVouchForTheThief() {
+    Network operator = town.world.client("operator", Role.OPERATOR).network();
+    Catalog next =
+        new Catalog(2, current.nodes(), current.places(), List.of(), List.of(STOLEN.name()));
+    town.world.await(operator.call(honest.get(0), Administration.PROPOSE, next, 5000));
+    town.world.runFor(1000);
+    List<Node> before = List.of(STOLEN, honest.get(0), honest.get(1));
+    steal(STOLEN, 1, before.toArray(Node[]::new));
+    List<Node> nodes = new ArrayList<>(before);
+    nodes.addAll(current.nodes(Role.STORAGE));
+    town.world.setCatalog(new Catalog(1, nodes, current.places(), List.of(), List.of()));
+
+    Machine<ProxyService> stale = town.proxies.get(0);
+    stale.crash();
+    town.ledger.forgetSnapshot(stale.name());
+    town.ledger.cutOff().add(stale.name());
+    stale.start();
+    town.proxies.get(1).pause();
+    town.world.runFor(2000);
+    Feed feed = town.feed("a");
+    town.world.runFor(2000);
+
+    assertThat(feed.connected()).isNotDone();
+  }
+
+  private void assertCountsOnceTheHonestAreBack(Catalog settings) {
+    town.proxies.forEach(Machine::crash);
+    town.world.setCatalog(settings);
+    Feed feed = town.feed("a");
+    town.world.runFor(10_000);
+    assertThat(feed.connected()).isNotDone();
+
+    town.world.setCatalog(current);
+    town.proxies.forEach(Machine::start);
+    town.awaitReady();
+    assertCounts(feed);
+  }
+
+  private void assertCounts(Catalog settings) {
+    town.world.setCatalog(settings);
+    assertCounts(town.feed("a"));
+  }
+
+  private void assertCounts(Feed feed) {
+    town.world.await(feed.connected());
+    town.sendCrowd(feed, 500, town.world.nowMillis());
+    town.world.runFor(1000);
+    assertThat(leaked).isEmpty();
+    town.finish(feed);
+    assertThat(town.totals()).containsOnlyKeys(Verdict.COUNTED);
+  }
+
+  /** The thief also says that all epochs are published, which would make every report late. */
+  private void steal(Node proxy, long version, Node... claimed) {
+    Machine<?> thief = town.world.client(proxy.name(), Role.PROXY);
+    Router router = thief.context().router();
+    View view = new View(1, town.world.nowMillis(), Epochs.MAX, version, List.of(claimed));
+    router.on(
+        FeedProtocol.WATCH,
+        watch -> {
+          CompletableFuture<View> answer = new CompletableFuture<>();
+          long wait = watch.immediately() ? 0 : FeedProtocol.WATCH_MILLIS;
+          thief.loop().schedule(wait, () -> answer.complete(view));
+          return answer;
+        });
+    router.answer(
+        FeedProtocol.SUBMIT,
+        batch -> {
+          leaked.add(batch);
+          return Receipt.RETRY;
+        });
+  }
+
+  private static Catalog naming(Node... proxies) {
+    return new Catalog(0, List.of(proxies), List.of(), List.of(), List.of());
+  }
+
+  private static Node proxy(String name, int port) {
+    return new Node(name, Role.PROXY, "host", port, "", true, false);
+  }
+}
