@@ -148,7 +148,11 @@ terms and indexes for equal entries. A restore from a backup has the same flaw.
 | A random jump in the term at a cold start | The lost history could have the later terms, and win an election. |
 | **A cold start moves to a term that counts the clock's seconds** | New terms pass every lost one. A leader with a later term at an index that a member has applied then proves that member's log foreign. |
 
-A clock that was far ahead at an earlier cold start defeats this until time catches up; emptying that member's disk still mends it.
+"New terms pass every lost one" was wrong, as a review showed with a failing test. The lost history has the later terms if it had
+been through a recovery, or if one voter's clock was ahead at a cold start. The returning member then won an election, and all the
+*others* set their logs aside. The cure needs no clock: if a majority is through its gates and has never heard of the term of my last
+entry, that term was not elected in their history. Members at their gates prove nothing, since one of them may have an old disk.
+So if such a disk is put back while every voter is down, it still wins; `node recover` and storage then restore the ledger.
 
 The `unknown` verdicts had a second cause. Feeds kept asking the stuck proxy, since it answered, though with no rulings.
 They now turn to another. A proxy with a full disk for over 20 s would have done the same harm.

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 final class Entrance {
   private final Gate gate;
   private final Peers peers;
+  private final Faults faults;
   private final Supplier<Standing> self;
 
   /**
@@ -17,9 +18,10 @@ final class Entrance {
    */
   private final long notBeforeNanos = System.nanoTime() + Tuning.ELECTION_MAX.toNanos();
 
-  Entrance(Gate gate, Peers peers, Supplier<Standing> self) {
+  Entrance(Gate gate, Peers peers, Faults faults, Supplier<Standing> self) {
     this.gate = gate;
     this.peers = peers;
+    this.faults = faults;
     this.self = self;
   }
 
@@ -27,6 +29,11 @@ final class Entrance {
   Optional<String> knock() {
     boolean early = System.nanoTime() - notBeforeNanos < 0;
     Survey survey = survey(0);
+    if (survey.foreign()) {
+      // With its later terms it would win an election, and make all the others forget instead.
+      faults.stop(Faults.FOREIGN_LOG, Faults.Remedy.FORGET);
+      return Optional.of(Member.STARTING);
+    }
     if (survey.shortfall().isPresent()) {
       return survey.shortfall();
     }

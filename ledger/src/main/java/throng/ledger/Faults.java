@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The first reason why a {@link Member} must stop. Any thread may give one. */
 final class Faults {
+  static final String FOREIGN_LOG = "its log is of a history that the others have lost";
+
   enum Remedy {
     /** Check the folder, and start again through the gate. */
     RESTART,

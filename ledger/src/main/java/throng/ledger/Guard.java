@@ -203,7 +203,7 @@ final class Guard {
                 request.getEntriesList().stream().map(TermIndex::valueOf))
             .map(Position::of)
             .anyMatch(at -> at.index() <= applied.index() && at.term() > applied.term())) {
-      throw forget("its log is of a history that the others have lost");
+      throw forget(Faults.FOREIGN_LOG);
     }
   }
 

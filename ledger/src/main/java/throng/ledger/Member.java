@@ -67,7 +67,7 @@ final class Member implements Closeable {
       throws IOException {
     this.name = settings.name();
     this.folder = folder;
-    this.entrance = new Entrance(gate, peers, this::standing);
+    this.entrance = new Entrance(gate, peers, faults, this::standing);
     this.machine = new Machine(applier, folder, faults);
     this.guard = new Guard(gate, folder, faults, progress);
     this.transport = new Transport(peers, PeerService.of(this::answer, submit), guard, faults);

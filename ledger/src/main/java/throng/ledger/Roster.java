@@ -3,6 +3,7 @@ package throng.ledger;
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import java.util.Collection;
 import java.util.Comparator;
@@ -49,6 +50,12 @@ record Roster(
   /** The sets of voters of which a decision needs a majority each. */
   List<Set<String>> electorates() {
     return Stream.of(voters.keySet(), formerVoters.keySet()).filter(s -> !s.isEmpty()).toList();
+  }
+
+  boolean hasMajorityIn(Set<String> names) {
+    return electorates().stream()
+        .allMatch(
+            electorate -> Sets.intersection(electorate, names).size() >= majority(electorate));
   }
 
   boolean votes(String name) {

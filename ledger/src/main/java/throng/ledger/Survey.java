@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import throng.ledger.Standing.State;
 
@@ -20,12 +21,14 @@ final class Survey {
   private static final Comparator<Standing> BY_LOG = Comparator.comparing(Standing::last);
 
   private final Standing self;
+  private final List<Standing> answers;
   private final Standing newest;
   private final List<Standing> voters;
   private final boolean forced;
 
   Survey(Standing self, List<Standing> answers) {
     this.self = self;
+    this.answers = answers;
     this.newest = Collections.max(withSelf(answers).toList(), BY_LOG);
     this.voters = answers.stream().filter(answer -> roster().votes(answer.name())).toList();
     // A cluster that has a leader has lost no majority, whatever the operator thought.
@@ -46,6 +49,22 @@ final class Survey {
 
   long term() {
     return withSelf(voters).mapToLong(Standing::term).max().orElseThrow();
+  }
+
+  /**
+   * Whether this member's log is of a history that the others have lost. Its last entry's leader
+   * had a majority's votes, so one of any majority that is through its gates knows of that term.
+   */
+  boolean foreign() {
+    List<Standing> unaware =
+        answers.stream()
+            .filter(other -> other.state().open() && other.term() < self.last().term())
+            .toList();
+    Set<String> names = unaware.stream().map(Standing::name).collect(Collectors.toSet());
+    return unaware.stream()
+        .max(BY_LOG)
+        .filter(theirs -> theirs.roster().hasMajorityIn(names))
+        .isPresent();
   }
 
   /** Why these answers are too few; empty if they are enough. */

@@ -5,8 +5,11 @@ import static throng.ledger.Cluster.A_WHILE;
 import static throng.ledger.Cluster.eventually;
 import static throng.ledger.Cluster.throughout;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -146,32 +149,61 @@ class GateTest {
       cluster.start(cluster.all());
       IntStream.range(0, lost).forEach(n -> cluster.commit("lost " + n));
       cluster.awaitAgreement();
-      cluster.all().forEach(Proxy::stop);
-      Proxy returning = cluster.all().get(0);
-      Path kept = Files.move(returning.folder(), home.resolve("kept"));
-      Files.createDirectory(returning.folder());
-      for (Proxy proxy : cluster.all()) {
-        if (disks.equals("empty")) {
-          proxy.wipe();
-        } else {
-          proxy.restoreBackup();
-        }
-      }
-      cluster.writeOff();
-      cluster.start(cluster.all());
-      IntStream.range(0, since).forEach(n -> cluster.commit("since " + n));
-      cluster.awaitAgreement();
-
-      returning.stop();
-      Files.move(returning.folder(), home.resolve("replaced"));
-      Files.move(kept, returning.folder());
-      returning.start();
-      cluster.commit("after");
-      cluster.awaitAgreement();
-      assertThat(returning.diary().lines())
-          .contains("since 0", "after")
-          .noneMatch(line -> line.startsWith("lost"));
+      assertReturningDiskIsSetAside(cluster, disks.equals("empty"), since, home);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a recovery", "a fast clock"})
+  void soIsOneWhoseTermsAreLaterThanTheirs(String cause, @TempDir Path home) throws Exception {
+    try (Cluster cluster = Cluster.running(home, 3, 0)) {
+      if (cause.equals("a recovery")) {
+        cluster.all().forEach(Proxy::stop);
+        RatisLedger.recover(cluster.all().get(2).folder());
+        cluster.start(cluster.all());
+      } else {
+        long tomorrow = Position.termAt(0, Instant.now().plus(Duration.ofDays(1)));
+        Proxy fast = cluster.votersBut(cluster.leader()).get(0);
+        try (Peers peers = cluster.peersOf(fast)) {
+          eventually(() -> assertThat(peers.askAll(tomorrow)).hasSize(2));
+        }
+        eventually(
+            () -> assertThat(cluster.standingOf(fast).last().term()).isGreaterThan(tomorrow));
+      }
+      cluster.commit("lost");
+      cluster.awaitAgreement();
+      assertReturningDiskIsSetAside(cluster, true, 1, home);
+    }
+  }
+
+  /** All disks are emptied or restored; later, one member gets back the disk that it had. */
+  private static void assertReturningDiskIsSetAside(
+      Cluster cluster, boolean emptied, int since, Path home) throws IOException {
+    cluster.all().forEach(Proxy::stop);
+    Proxy returning = cluster.all().get(0);
+    Path kept = Files.move(returning.folder(), home.resolve("kept"));
+    Files.createDirectory(returning.folder());
+    for (Proxy proxy : cluster.all()) {
+      if (emptied) {
+        proxy.wipe();
+      } else {
+        proxy.restoreBackup();
+      }
+    }
+    cluster.writeOff();
+    cluster.start(cluster.all());
+    IntStream.range(0, since).forEach(n -> cluster.commit("since " + n));
+    cluster.awaitAgreement();
+
+    returning.stop();
+    Files.move(returning.folder(), home.resolve("replaced"));
+    Files.move(kept, returning.folder());
+    returning.start();
+    cluster.commit("after");
+    cluster.awaitAgreement();
+    assertThat(returning.diary().lines())
+        .contains("since 0", "after")
+        .noneMatch(line -> line.startsWith("lost"));
   }
 
   @Test

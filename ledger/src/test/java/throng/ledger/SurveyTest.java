@@ -64,6 +64,20 @@ class SurveyTest {
   }
 
   @Test
+  void onlyAMajorityThatIsThroughItsGatesProvesALogForeign() {
+    Roster roster = roster("abcde", "");
+    Standing self = new Standing("a", State.GATED, 9, new Position(9, 50), roster);
+    List<Standing> others = new ArrayList<>(answers(roster, "b"));
+    others.add(new Standing("c", State.FOLLOWING, 8, LOG, roster));
+    others.add(new Standing("d", State.LEADING, 8, LOG, roster));
+    assertThat(new Survey(self, others).foreign()).isFalse();
+    others.add(new Standing("e", State.OPEN, 9, LOG, roster));
+    assertThat(new Survey(self, others).foreign()).isFalse();
+    others.set(0, new Standing("b", State.OPEN, 8, LOG, roster));
+    assertThat(new Survey(self, others).foreign()).isTrue();
+  }
+
+  @Test
   void emptyDisksStartOnlyANewCluster() {
     Roster roster = roster("abc", "");
     List<Standing> blanks = List.of(blank("b", roster), blank("c", roster));
