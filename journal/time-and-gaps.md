@@ -60,6 +60,11 @@ and 10 storage servers on 3 cores, for 30 s after 25 s of warm-up:
 A noticed epoch's manifest may be on one server, and final there. So the gap waits until every server has
 answered. That can hold a cluster up, but only after a disaster that fell within one publication.
 
+Asking only after a start left one more hole. Of five voters, two are cut off, the other three publish an epoch, and two of those return
+with old disks. One of the first two then leads, has never restarted, and cloaks the epoch again. So a proxy also asks after each election
+that it wins. It does not wait for stragglers then, so a failover grows by one round trip. A proxy that is elected while it can't
+reach most of storage now seals nothing until it can.
+
 ## When storage goes back too
 
 A restore puts storage back and empties the ledger. Under the feed clock, the epochs published after the backup were then open

@@ -17,8 +17,9 @@ import throng.proxy.Entry.Resume;
 
 /**
  * Keeps a ledger that has lost its tail, as when every proxy's disk is lost or restored from a
- * backup, from deciding anything twice. After each start or recovery, the proxy asks storage what
- * is newest there, and it seals and publishes nothing until the ledger has got that far.
+ * backup, from deciding anything twice. After each start, recovery or election that it wins, the
+ * proxy asks storage what is newest there, and it seals and publishes nothing until the ledger has
+ * got that far.
  */
 final class Reconciler {
   static final String REOPEN =
@@ -43,7 +44,9 @@ final class Reconciler {
   private Decided seen = Decided.NOTHING;
   private Newest newest = Newest.NOTHING;
   private long majoritySince = Long.MAX_VALUE;
+  private long stragglersMillis = STRAGGLERS_MILLIS;
   private boolean heardEnough;
+  private boolean led;
   private boolean appending;
   private String lastFailure = "";
 
@@ -62,16 +65,25 @@ final class Reconciler {
       heard = new HashSet<>();
       startOver();
     }
+    boolean leading = decisions.ledger().leading();
+    if (leading && !led) {
+      // It may owe the lead to voters with old disks. Reports are waiting, so a majority must do.
+      long wait = heardEnough ? 0 : stragglersMillis;
+      heard = new HashSet<>();
+      startOver();
+      stragglersMillis = wait;
+    }
     seen = now;
+    led = leading;
     if (!heardEnough) {
       long time = loop.elapsedMillis();
       majoritySince = heardMajority() ? Math.min(majoritySince, time) : Long.MAX_VALUE;
-      heardEnough = unheard().isEmpty() || majoritySince <= time - STRAGGLERS_MILLIS;
+      heardEnough = unheard().isEmpty() || majoritySince <= time - stragglersMillis;
     }
     if (waiting()) {
       unheard().stream().filter(server -> asking.add(server.name())).forEach(this::ask);
     }
-    if (heardEnough && !appending && decisions.ledger().leading()) {
+    if (heardEnough && !appending && leading) {
       missing().ifPresent(this::append);
     }
   }
@@ -89,9 +101,9 @@ final class Reconciler {
     return context.settings().parameters().clock() == ClockSource.FEED && decisions.now().resumed();
   }
 
-  /** Whether an epoch may be sealed. */
+  /** Whether this proxy, as the leader, may seal an epoch. */
   boolean reconciled() {
-    return caughtUp() && !awaitsOperator();
+    return led && caughtUp() && !awaitsOperator();
   }
 
   /** Why feeds must stay away: a proxy with an old catalog would vouch for revoked proxies. */
@@ -130,7 +142,11 @@ final class Reconciler {
           "the ledger is behind storage, and waits for %s, which may have its last manifest"
               .formatted(String.join(", ", unheard().stream().map(Node::name).toList())));
     }
-    return missing().map(entry -> "the ledger is behind storage");
+    Decided now = decisions.now();
+    boolean gapIsDue = noticed() > now.lastEpoch() && !now.recovered() && !awaitsOperator();
+    return gapIsDue || missing().isPresent()
+        ? Optional.of("the ledger is behind storage")
+        : Optional.empty();
   }
 
   /** A manifest on a single server is final too, so a lost epoch is a gap only if none has it. */
@@ -171,6 +187,7 @@ final class Reconciler {
   private void startOver() {
     heardEnough = false;
     majoritySince = Long.MAX_VALUE;
+    stragglersMillis = STRAGGLERS_MILLIS;
   }
 
   private void ask(Node server) {

@@ -62,6 +62,17 @@ final class ModelLedger {
     snapshots.clear();
   }
 
+  /** Loses what the members that are cut off lack, as when the others come back with old disks. */
+  void forgetAllThatTheCutOffLack() {
+    int kept = cutOff.stream().mapToInt(name -> members.get(name).applied).max().orElseThrow();
+    log.subList(kept, log.size()).clear();
+    snapshots.values().removeIf(snapshot -> snapshot.applied > kept);
+  }
+
+  void elect(String member) {
+    leader = members.get(member);
+  }
+
   void forgetSnapshot(String member) {
     snapshots.remove(member);
   }

@@ -124,6 +124,30 @@ class ReconcilingTest {
   }
 
   @Test
+  void aProxyThatNeverStoppedAsksStorageAgainBeforeItLeads() {
+    Town town = new Town(1, 5, 10_000, ClockSource.WALL);
+    List<Machine<ProxyService>> ignorant = town.proxies.subList(0, 2);
+    List<Machine<ProxyService>> forgetful = town.proxies.subList(2, 5);
+    ignorant.forEach(proxy -> town.ledger.cutOff().add(proxy.name()));
+    Feed feed = town.feed("a");
+    town.world.runFor(3000);
+    town.sendCrowd(feed, 500, town.world.nowMillis());
+    town.finish(feed);
+    List<Manifest> published = town.archive.manifests();
+
+    forgetful.forEach(Machine::crash);
+    town.world.runFor(4000);
+    town.ledger.forgetAllThatTheCutOffLack();
+    town.ledger.cutOff().clear();
+    forgetful.subList(0, 2).forEach(Machine::start);
+    town.ledger.elect(ignorant.get(0).name());
+    town.world.runFor(30_000);
+
+    assertThat(town.archive.manifests()).startsWith(published.toArray(Manifest[]::new));
+    assertThat(town.archive.manifests()).hasSizeGreaterThan(published.size());
+  }
+
+  @Test
   void aForgedNoticeMakesNoGap() {
     Town town = new Town(1, 3, 10_000, ClockSource.WALL);
     Signed forged = new Signed(new Notice(Epochs.MAX).encode(), new byte[64]);
