@@ -26,6 +26,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Placement by space and time](placement.md)
 - [Logs by the hour, then segments](storage-layout.md)
 - [Repair without a mesh or a coordinator](storage-repair.md)
+- [Backing up servers that are running](backups.md)
 - [History as changes to subtree sums](history-segments.md)
 - [The moving-object index: dual space against a TPR-tree](moving-object-index.md)
 
