@@ -19,7 +19,8 @@ import throng.model.FormatException;
 
 /** Copies the leader's log to one follower, even one whose log has gone backwards. */
 final class Replicator extends GrpcLogAppender {
-  private static final Duration REDIAL_AFTER = Duration.ofSeconds(5);
+  /** After this, a follower is dialled afresh, and gets only heartbeats until it answers. */
+  static final Duration SILENCE = Duration.ofSeconds(5);
 
   private final Faults faults;
   private Timestamp dialled = Timestamp.currentTime();
@@ -50,7 +51,7 @@ final class Replicator extends GrpcLogAppender {
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
     try {
-      return super.newAppendEntriesRequest(callId, heartbeat);
+      return super.newAppendEntriesRequest(callId, heartbeat || silent());
     } catch (RaftLogIOException e) {
       // Without a cause, the entry was only purged meanwhile.
       if (e.getCause() != null && getFollower().getNextIndex() >= getRaftLog().getStartIndex()) {
@@ -58,6 +59,19 @@ final class Replicator extends GrpcLogAppender {
       }
       throw e;
     }
+  }
+
+  @Override
+  public boolean hasAppendEntries() {
+    return !silent() && super.hasAppendEntries();
+  }
+
+  /**
+   * Ratis would try five times a second, and keep each copy in memory until its call's time-out.
+   */
+  @Override
+  public @Nullable SnapshotInfo shouldInstallSnapshot() {
+    return silent() ? null : super.shouldInstallSnapshot();
   }
 
   @Override
@@ -77,7 +91,7 @@ final class Replicator extends GrpcLogAppender {
   /** Ratis may be blocked on a dead connection, so another thread calls this now and then. */
   void redialIfSilent() {
     Timestamp heard = Timestamp.latest(dialled, getFollower().getLastRpcResponseTime());
-    if (heard.elapsedTimeMs() > REDIAL_AFTER.toMillis()) {
+    if (heard.elapsedTimeMs() > SILENCE.toMillis()) {
       dialled = Timestamp.currentTime();
       transport().redial(getFollowerId());
     }
@@ -86,6 +100,10 @@ final class Replicator extends GrpcLogAppender {
   @Override
   public GrpcServicesImpl getServerRpc() {
     return transport().grpc();
+  }
+
+  private boolean silent() {
+    return getFollower().getLastRpcResponseTime().elapsedTimeMs() > SILENCE.toMillis();
   }
 
   private Transport transport() {

@@ -3,9 +3,12 @@ package throng.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.ledger.Cluster.eventually;
+import static throng.ledger.Cluster.throughout;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +81,28 @@ class ReplicationTest {
         cluster.awaitAgreement();
         assertThat(follower.diary().restores()).isGreaterThan(restores);
       }
+    }
+  }
+
+  /** The leader would notice the damage, and stop, if it read its snapshot to send it. */
+  @Test
+  void noSnapshotIsSentToAFollowerWhileItIsDown(@TempDir Path home) throws Exception {
+    try (Cluster cluster = Cluster.running(home, 3, 0)) {
+      Proxy leader = cluster.leader();
+      Proxy follower = cluster.votersBut(leader).get(0);
+      follower.stop();
+      throughout(Replicator.SILENCE, () -> assertThat(leader.problems()).isEmpty());
+      cluster.outgrowLog(leader, "missed");
+      throughout(Duration.ofSeconds(1), () -> assertThat(leader.problems()).isEmpty());
+
+      Path snapshot = leader.files("snapshot\\..*").get(0);
+      byte[] whole = Files.readAllBytes(snapshot);
+      Files.write(snapshot, new byte[whole.length]);
+      throughout(Cluster.A_WHILE, () -> assertThat(leader.problems()).isEmpty());
+
+      Files.write(snapshot, whole);
+      follower.start();
+      cluster.awaitAgreement();
     }
   }
 
