@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Report;
@@ -110,20 +111,23 @@ class CoverageTest {
     assertTrueThroughout(town, DOUBT);
   }
 
-  @Test
-  void aReplayOwnsUpToWhatACutOffMinorityHolds() {
+  /** Until the minority notices the split, it is slow, and the feed may resend most elsewhere. */
+  @ParameterizedTest
+  @CsvSource({"0, 1.0", "100, 1.0", "1000, 0.8"})
+  void aReplayOwnsUpToWhatACutOffMinorityHolds(int splitMillis, double coverageBelow) {
     Town town = new Town(1, 5, EPOCH_MILLIS, ClockSource.FEED);
     Feed feed = town.feed("a");
     town.sendCrowd(feed, 1000, town.world.nowMillis());
     town.world.runFor(1000);
     split(town);
+    town.world.runFor(splitMillis);
     for (int phone = 1000; phone < 2000; phone++) {
       sendOne(town, feed, town.sent.get(0).report.timeMillis());
     }
     town.finish(feed);
 
     assertTrueThroughout(town, STEP);
-    assertThat(released(town)).singleElement().matches(each -> each.coverage() < 0.8);
+    assertThat(released(town)).singleElement().matches(each -> each.coverage() < coverageBelow);
   }
 
   @Test
