@@ -21,6 +21,7 @@ import throng.bench.questions.Asker;
 import throng.bench.questions.Audit;
 import throng.bench.questions.PeakSearch;
 import throng.bench.questions.QuestionMix;
+import throng.bench.questions.Transcript;
 import throng.bench.servers.Fault;
 import throng.bench.servers.Meter;
 import throng.bench.servers.MetricsGauge;
@@ -49,7 +50,8 @@ import throng.net.Credentials;
     name = "bench",
     description = "Measures a cluster under phones, counts and a fault, and checks its answers.")
 public final class BenchCommand implements Callable<Integer> {
-  private static final int WRONG_ANSWERS_SHOWN = 10;
+  /** Asking again is slow, so only so many closed windows of each kind are. */
+  private static final int MAX_REPEATS = 100;
 
   @Spec private CommandSpec spec;
   @Mixin private BenchOptions options;
@@ -120,8 +122,16 @@ public final class BenchCommand implements Callable<Integer> {
     return Credentials.load(Folders.operator(dir)).sslContext();
   }
 
-  /** Only a cluster of the benchmark's {@code own} gets the fault. */
   private Result measure(Path dir, Operator operator, Meter meter, @Nullable LocalCluster own)
+      throws IOException, InterruptedException {
+    try (Transcript transcript = new Transcript()) {
+      return measure(dir, operator, meter, own, transcript);
+    }
+  }
+
+  /** Only a cluster of the benchmark's {@code own} gets the fault. */
+  private Result measure(
+      Path dir, Operator operator, Meter meter, @Nullable LocalCluster own, Transcript transcript)
       throws IOException, InterruptedException {
     Parameters parameters = operator.parameters();
     if (parameters.clock() != ClockSource.WALL) {
@@ -133,7 +143,7 @@ public final class BenchCommand implements Callable<Integer> {
     String key = Folders.partnerKey(dir);
     List<URI> urls = catalog.nodes(Role.GATEWAY).stream().map(BenchCommand::https).toList();
     List<Partner> gateways = urls.stream().map(url -> new Partner(url, key, tls)).toList();
-    Answers answers = new Answers(options.samples);
+    Answers answers = new Answers(transcript);
     PeakSearch search = new PeakSearch(options.countsPerSecond, Result.MAX_COUNT_P99_MILLIS);
     Run run;
     try (Movers movers =
@@ -164,12 +174,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
     say("Checking the answers against the stored objects");
     History history = readHistory(operator, run.timetable());
-    Audit audit = new Audit(history);
-    audit.repeat(answers, gateways.get(0));
-    audit.date(answers, run.countableMillis());
-    audit.scan(answers);
+    transcript.finish();
+    Audit audit = new Audit(history, run.countableMillis());
+    audit.repeat(transcript, Math.min(MAX_REPEATS, options.samples), gateways.get(0));
+    audit.scan(transcript, options.samples, done -> say("%,d answers checked".formatted(done)));
     run.outcomes().forEach(audit::weigh);
-    audit.wrong().stream().limit(WRONG_ANSWERS_SHOWN).forEach(wrong -> say("WRONG: " + wrong));
+    audit.wrong().forEach(wrong -> say("WRONG: " + wrong));
     run.meter().crashed().forEach(name -> say("CRASHED: " + name));
     Result result = new Result(describe(catalog, run.timetable()), run, answers, history, audit);
     if (options.findPeak) {

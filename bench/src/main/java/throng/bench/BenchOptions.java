@@ -16,7 +16,6 @@ import throng.model.Parameters;
 final class BenchOptions {
   private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";
   private static final int MAX_COUNTS_PER_SECOND = 1_000_000;
-  private static final int MAX_SAMPLES = 100_000;
   private static final int MIN_EPOCHS = 2;
   private static final List<String> FOR_OWN_CLUSTER =
       List.of(
@@ -76,8 +75,8 @@ final class BenchOptions {
   @Option(
       names = "--samples",
       paramLabel = "N",
-      description = "Answers to check of each kind; a fifth as many predictions" + DEFAULT)
-  int samples = 100;
+      description = "For a quicker check, scan only so many answers of each kind (default: all).")
+  int samples = Integer.MAX_VALUE;
 
   @Option(
       names = "--fault",
@@ -132,7 +131,7 @@ final class BenchOptions {
         !findPeak || (countsPerSecond > 0 && !given.hasMatchedOption("--fault")),
         "--find-peak needs --counts-per-second over 0, and can't be used with --fault");
     require(stadiumShare >= 0 && stadiumShare <= 1, "--stadium-share must be from 0 to 1");
-    require(samples >= 1 && samples <= MAX_SAMPLES, "--samples must be from 1 to " + MAX_SAMPLES);
+    require(samples >= 1, "--samples must be at least 1");
     require(
         dir != null || (feed == null && !questionsOnly), "--feed and --questions-only need --dir");
     for (String option : FOR_OWN_CLUSTER) {

@@ -54,7 +54,7 @@ final class Run {
   private final List<Activity> activities = new ArrayList<>();
   private final NavigableMap<Long, Outcome> outcomes = new ConcurrentSkipListMap<>();
   private final ConcurrentMap<Long, Long> countableMillis = new ConcurrentHashMap<>();
-  private final Answers coldAnswers = new Answers(0);
+  private final Answers coldAnswers = new Answers();
   private final Meter meter;
 
   Run(Timetable timetable, Story story, Meter meter, Consumer<String> say) {
@@ -89,7 +89,7 @@ final class Run {
           long length = timetable.seconds(0, TRIAL_EPOCHS) * 1000;
           long from = warmUp(asker, mix, search.perSecond(), gateway);
           while (from + length <= timetable.millis(timetable.end())) {
-            Answers trial = new Answers(0);
+            Answers trial = new Answers();
             asker.ask(mix, search.perSecond(), from, from + length, List.of(answers, trial));
             asker.drain();
             say.accept("trial " + search.add(trial));

@@ -65,13 +65,15 @@ class SimulatedPhonesIT {
     try {
       JsonNode result =
           run(
-              "bench --dir live --phones 20000 --counts-per-second 10 --samples 5"
+              "bench --dir live --phones 20000 --counts-per-second 10"
                   + " --warmup 6s --duration 6s --json");
 
       assertThat(result.get("correct").asBoolean()).isTrue();
       assertThat(result.at("/reports/offered").asLong()).isEqualTo(60_000);
       assertThat(result.at("/checked/epochs").asInt()).isEqualTo(6);
-      assertThat(result.at("/checked/answers").asInt()).isPositive();
+      assertThat(result.at("/checked/answers").asInt())
+          .isPositive()
+          .isEqualTo(result.at("/count_ms/all/n").asInt() - result.get("counts_failed").asInt());
       assertThat(result.at("/roles/storage/total_mb").asInt()).isPositive();
       assertThat(result.get("server_cores").asDouble()).isPositive();
     } finally {

@@ -5,67 +5,43 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import throng.bench.Figures;
 import throng.bench.questions.QuestionMix.Question;
 import throng.model.Json;
 
 /**
- * How the measured questions fared: every one's time, and an even sample of the answers for {@link
- * Audit}. A question that fails is timed like any other. Any thread may record.
+ * How the measured questions fared. A question that fails is timed like any other. Any thread may
+ * record.
  */
 public final class Answers {
   private static final long AFTER_FAULT_NANOS = 10_000_000_000L;
 
-  /** A scan measures objects again for each future epoch, so fewer such answers are kept. */
-  private static final int FUTURE_COST = 5;
-
-  /** A question, the wall-clock time at which it was due, and the text of its answer. */
-  record Sample(Question question, long dueMillis, String answer) {}
-
-  /** Keeps each of the samples offered with the same chance. */
-  private final class Reservoir {
-    final List<Sample> kept = new ArrayList<>();
-    final int size;
-    long offered;
-
-    Reservoir(int size) {
-      this.size = size;
-    }
-
-    void offer(Sample sample) {
-      long place = random.nextLong(++offered);
-      if (kept.size() < size) {
-        kept.add(sample);
-      } else if (place < size) {
-        kept.set((int) place, sample);
-      }
-    }
-  }
-
-  private final SplittableRandom random = new SplittableRandom(0);
   private final Map<Kind, Histogram> micros = new EnumMap<>(Kind.class);
   private final Histogram lagMicros = Figures.histogram();
   private final Histogram freshMicros = Figures.histogram();
   private final Histogram afterFaultMicros = Figures.histogram();
-  private final Map<Kind, Reservoir> samples = new EnumMap<>(Kind.class);
-  private final Map<Kind, Reservoir> afterFaultSamples = new EnumMap<>(Kind.class);
+  private final Consumer<Transcript.Entry> keeper;
   private final Multiset<String> failures = TreeMultiset.create();
   private boolean faulted;
   private long faultNanos;
 
-  /** Keeps so many answers of each kind, and as many again from just after the fault. */
-  public Answers(int samplesAKind) {
+  /** Keeps only the times. */
+  public Answers() {
+    this(entry -> {});
+  }
+
+  public Answers(Transcript transcript) {
+    this(transcript::add);
+  }
+
+  private Answers(Consumer<Transcript.Entry> keeper) {
+    this.keeper = keeper;
     for (Kind kind : Kind.values()) {
       micros.put(kind, Figures.histogram());
-      int size = kind == Kind.FUTURE ? Math.max(1, samplesAKind / FUTURE_COST) : samplesAKind;
-      samples.put(kind, new Reservoir(size));
-      afterFaultSamples.put(kind, new Reservoir(size));
     }
   }
 
@@ -82,20 +58,12 @@ public final class Answers {
   synchronized void answered(Question question, long dueNanos, long doneNanos, String answer) {
     time(question, dueNanos, doneNanos);
     long dueMillis = System.currentTimeMillis() - (System.nanoTime() - dueNanos) / 1_000_000;
-    requireNonNull((afterFault(dueNanos) ? afterFaultSamples : samples).get(question.kind()))
-        .offer(new Sample(question, dueMillis, answer));
+    keeper.accept(new Transcript.Entry(question, dueMillis, afterFault(dueNanos), answer));
   }
 
   synchronized void failed(Question question, long dueNanos, long doneNanos, String cause) {
     time(question, dueNanos, doneNanos);
     failures.add(cause);
-  }
-
-  synchronized List<Sample> samples() {
-    List<Sample> all = new ArrayList<>();
-    afterFaultSamples.values().forEach(reservoir -> all.addAll(reservoir.kept));
-    samples.values().forEach(reservoir -> all.addAll(reservoir.kept));
-    return all;
   }
 
   /** Times in milliseconds. */

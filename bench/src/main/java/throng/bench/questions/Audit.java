@@ -1,15 +1,25 @@
 package throng.bench.questions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.IntConsumer;
 import throng.bench.phones.Outcome;
-import throng.bench.questions.Answers.Sample;
+import throng.bench.questions.Transcript.Entry;
 import throng.checker.scan.AnswerCheck;
 import throng.checker.scan.History;
 import throng.checker.scan.Window;
@@ -22,64 +32,87 @@ import throng.model.Json;
 public final class Audit {
   private static final long ROUNDING_MILLIS = 2;
 
+  /** So many answers are in memory at once. Those about one area share a scan. */
+  private static final int BATCH = 60_000;
+
+  private static final int MAX_DESCRIBED = 10;
+
   private final History history;
-  private final List<String> wrong = new ArrayList<>();
+  private final Map<Long, Long> countableMillis;
+  private final List<String> described = new ArrayList<>();
+  private int wrong;
   private int scanned;
   private int repeated;
   private int weighed;
 
-  private record Answer(JsonNode question, JsonNode json) {}
-
-  public Audit(History history) {
+  /** {@code countableMillis} has, by epoch, when every gateway had answered from it. */
+  public Audit(History history, Map<Long, Long> countableMillis) {
     this.history = history;
-  }
-
-  /** Compares each sampled answer with a plain scan of the stored objects, on all cores. */
-  public void scan(Answers answers) throws IOException {
-    Map<JsonNode, List<Answer>> byArea = new HashMap<>();
-    for (Sample sample : answers.samples()) {
-      JsonNode question = sample.question().body();
-      byArea
-          .computeIfAbsent(question.path("area"), area -> new ArrayList<>())
-          .add(new Answer(question, Json.MAPPER.readTree(sample.answer())));
-      scanned++;
-    }
-    wrong.addAll(
-        byArea.values().parallelStream().flatMap(same -> differences(same).stream()).toList());
+    this.countableMillis = countableMillis;
   }
 
   /**
-   * Expects each sampled answer to be about the window that was asked for. The scan takes an
-   * answer's word for when "now" was, and so would pass one that is stale.
+   * Compares answers with a plain scan of the stored objects, on all cores.
    *
-   * @param countableMillis by epoch, when every gateway had answered from it
+   * @param progress is told how many have been compared so far
    */
-  public void date(Answers answers, Map<Long, Long> countableMillis) throws IOException {
-    Epochs epochs = history.parameters().epochs();
-    for (Sample sample : answers.samples()) {
-      Window window = Window.of(Json.MAPPER.readTree(sample.answer()), epochs);
-      long millis = epochs.endMillis(window.last()) - epochs.startMillis(window.first());
-      long nextCountable = countableMillis.getOrDefault(window.newest() + 1, Long.MAX_VALUE);
-      if (millis != sample.question().kind().millis(epochs)) {
-        wrong.add("%s was answered for %d ms".formatted(sample.question().body(), millis));
-      } else if (nextCountable < sample.dueMillis() - ROUNDING_MILLIS) {
-        wrong.add(
-            "%s was answered as of %s, after a later epoch was countable"
-                .formatted(sample.question().body(), epochs.start(window.newest())));
+  public void scan(Transcript transcript, int mostOfAKind, IntConsumer progress)
+      throws IOException {
+    Iterator<List<Entry>> batches = Iterators.partition(transcript.read(mostOfAKind), BATCH);
+    while (batches.hasNext()) {
+      List<Entry> batch = batches.next();
+      batch.stream()
+          .collect(groupingBy(entry -> entry.question().body().path("area")))
+          .values()
+          .stream()
+          .sorted(Comparator.comparingInt(sameArea -> -sameArea.size()))
+          .map(sameArea -> ForkJoinPool.commonPool().submit(() -> scan(sameArea)))
+          .toList()
+          .forEach(ForkJoinTask::join);
+      scanned += batch.size();
+      progress.accept(scanned);
+    }
+  }
+
+  private void scan(List<Entry> sameArea) {
+    AnswerCheck check = new AnswerCheck(history, List.of(), sameArea.get(0).question().body());
+    for (Entry entry : sameArea) {
+      JsonNode question = entry.question().body();
+      JsonNode answer = parse(entry);
+      List<String> differences = new ArrayList<>(check.differences(question, answer));
+      misdating(entry, answer).ifPresent(differences::add);
+      if (!differences.isEmpty()) {
+        found(
+            "%s from %s, for %s"
+                .formatted(String.join("; ", differences), answer.path("from"), question));
       }
     }
   }
 
-  /** Asks again about each sampled window that was closed, and expects the same answer. */
-  public void repeat(Answers answers, Partner gateway) throws IOException {
-    for (Sample sample : answers.samples()) {
-      ObjectNode then = Json.MAPPER.readValue(sample.answer(), ObjectNode.class);
+  /** The scan takes an answer's word for when "now" was, and so would pass one that is stale. */
+  private Optional<String> misdating(Entry entry, JsonNode answer) {
+    Epochs epochs = history.parameters().epochs();
+    Window window = Window.of(answer, epochs);
+    long millis = window.length() * epochs.lengthMillis();
+    if (millis != entry.question().kind().millis(epochs)) {
+      return Optional.of("the window is " + millis + " ms");
+    }
+    long nextCountable = countableMillis.getOrDefault(window.newest() + 1, Long.MAX_VALUE);
+    return nextCountable < entry.dueMillis() - ROUNDING_MILLIS
+        ? Optional.of("an epoch after " + epochs.start(window.newest()) + " was countable")
+        : Optional.empty();
+  }
+
+  /** Asks again about some windows that were closed, and expects the same answers. */
+  public void repeat(Transcript transcript, int mostOfAKind, Partner gateway) throws IOException {
+    for (Entry entry : Lists.newArrayList(transcript.read(mostOfAKind))) {
+      ObjectNode then = parse(entry);
       if (then.path("closed").asBoolean()) {
-        ObjectNode question = sample.question().body().deepCopy();
+        ObjectNode question = entry.question().body();
         question.put("from", then.path("from").asText()).put("to", then.path("to").asText());
         ObjectNode now = gateway.count(question).deepCopy();
         if (!now.without("as_of").equals(then.without("as_of"))) {
-          wrong.add("%s was answered %s, and later %s".formatted(question, then, now));
+          found("%s was answered %s, and later %s".formatted(question, then, now));
         }
         repeated++;
       }
@@ -93,39 +126,34 @@ public final class Audit {
     long unknown = outcome.count(Verdict.UNKNOWN);
     if (stored < counted || stored > counted + unknown) {
       Instant start = history.parameters().epochs().start(epoch);
-      wrong.add(
+      found(
           "epoch %s stores %d people, but %d reports were counted and %d unknown"
               .formatted(start, stored, counted, unknown));
     }
     weighed++;
   }
 
-  /** What was wrong, one entry for each answer or epoch. */
-  public List<String> wrong() {
-    return List.copyOf(wrong);
+  /** What was wrong with the first few answers or epochs that were. */
+  public synchronized List<String> wrong() {
+    return List.copyOf(described);
   }
 
-  public ObjectNode totals() {
+  public synchronized ObjectNode totals() {
     return Json.MAPPER
         .createObjectNode()
         .put("answers", scanned)
         .put("repeats", repeated)
         .put("epochs", weighed)
-        .put("wrong", wrong.size());
+        .put("wrong", wrong);
   }
 
-  private List<String> differences(List<Answer> sameArea) {
-    AnswerCheck check = new AnswerCheck(history, List.of(), sameArea.get(0).question());
-    List<String> found = new ArrayList<>();
-    for (Answer answer : sameArea) {
-      List<String> differences = check.differences(answer.question(), answer.json());
-      if (!differences.isEmpty()) {
-        found.add(
-            "%s from %s, for %s"
-                .formatted(
-                    String.join("; ", differences), answer.json().path("from"), answer.question()));
-      }
+  private synchronized void found(String description) {
+    if (wrong++ < MAX_DESCRIBED) {
+      described.add(description);
     }
-    return found;
+  }
+
+  private static ObjectNode parse(Entry entry) {
+    return Json.read(entry.answer().getBytes(UTF_8), ObjectNode.class);
   }
 }

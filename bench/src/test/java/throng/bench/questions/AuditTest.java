@@ -3,8 +3,9 @@ package throng.bench.questions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import throng.bench.phones.Outcome;
@@ -28,39 +29,64 @@ class AuditTest {
 
   private final History history =
       new History(Parameters.defaults(City.HALVERN.bounds(), ClockSource.WALL));
-  private final Audit audit = new Audit(history);
+  private final Map<Long, Long> countableMillis = new HashMap<>(Map.of(0L, 0L));
+  private final Audit audit = new Audit(history, countableMillis);
+  private final Transcript transcript;
+  private final Answers answers;
+
+  AuditTest() throws IOException {
+    transcript = new Transcript();
+    answers = new Answers(transcript);
+  }
 
   @BeforeEach
   void storeFortyPeople() {
     history.add(0, new Shape(new Bounds(10, 45, 10.001, 45.001), 0, 0, false), 40);
   }
 
-  @Test
-  void anAnswerThatDiffersFromTheScanIsWrong() throws IOException {
-    Question question = new Question(Kind.NOW, true, Shapes.about(Shapes.circle(10, 45, 1000)));
-    Answers answers = new Answers(2);
-    answers.answered(question, 0, 1, ANSWER.replace("N", "40"));
-    answers.answered(question, 0, 1, ANSWER.replace("N", "20"));
-
-    audit.scan(answers);
-
-    assertThat(audit.wrong()).singleElement().asString().contains("/people/count is 20");
+  @AfterEach
+  void deleteTheTranscript() throws IOException {
+    transcript.close();
   }
 
   @Test
-  void aStaleAnswerOrOneAboutAnotherWindowIsWrong() throws IOException {
-    Answers answers = new Answers(2);
-    for (Kind kind : List.of(Kind.NOW, Kind.PAST)) {
-      Question question = new Question(kind, true, Shapes.about(Shapes.circle(10, 45, 1000)));
-      long now = System.nanoTime();
-      answers.answered(question, now, now, ANSWER.replace("N", "40"));
+  void oneWrongAnswerAmongThousandsIsFound() throws Exception {
+    for (int i = 0; i < 3000; i++) {
+      answer(Kind.NOW, i == 1234 ? "40.01" : "40");
     }
 
-    audit.date(answers, Map.of(0L, 0L));
-    assertThat(audit.wrong()).singleElement().asString().contains("for 10000 ms");
+    scan(Integer.MAX_VALUE);
 
-    audit.date(answers, Map.of(1L, 0L));
-    assertThat(audit.wrong()).hasSize(3).last().asString().contains("a later epoch was countable");
+    assertThat(audit.totals().get("answers").asInt()).isEqualTo(3000);
+    assertThat(audit.wrong()).singleElement().asString().contains("/people/count is 40.01");
+  }
+
+  @Test
+  void aSampleHasSoManyOfAKindAndAsManyFromAfterTheFault() throws Exception {
+    for (int i = 0; i < 500; i++) {
+      if (i == 400) {
+        answers.markFault();
+      }
+      answer(Kind.NOW, i < 400 ? "40" : "20");
+    }
+
+    scan(30);
+
+    assertThat(audit.totals().get("answers").asInt()).isEqualTo(60);
+    assertThat(audit.totals().get("wrong").asInt()).isEqualTo(30);
+  }
+
+  @Test
+  void aStaleAnswerOrOneAboutAnotherWindowIsWrong() throws Exception {
+    answer(Kind.NOW, "40");
+    answer(Kind.PAST, "40");
+    countableMillis.put(1L, 0L);
+
+    scan(1);
+
+    assertThat(audit.wrong()).hasSize(2);
+    assertThat(audit.wrong()).first().asString().contains("was countable");
+    assertThat(audit.wrong()).last().asString().contains("the window is 10000 ms");
   }
 
   @Test
@@ -69,5 +95,16 @@ class AuditTest {
     audit.weigh(0, new Outcome());
 
     assertThat(audit.wrong()).singleElement().asString().contains("stores 40 people");
+  }
+
+  private void answer(Kind kind, String count) {
+    Question question = new Question(kind, true, Shapes.about(Shapes.circle(10, 45, 1000)));
+    long now = System.nanoTime();
+    answers.answered(question, now, now, ANSWER.replace("N", count));
+  }
+
+  private void scan(int mostOfAKind) throws IOException, InterruptedException {
+    transcript.finish();
+    audit.scan(transcript, mostOfAKind, done -> {});
   }
 }

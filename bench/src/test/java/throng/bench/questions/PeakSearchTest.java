@@ -13,7 +13,7 @@ class PeakSearchTest {
   private final PeakSearch search = new PeakSearch(1000, 20);
 
   private void trial(long millis) {
-    Answers answers = new Answers(0);
+    Answers answers = new Answers();
     answers.answered(QUESTION, 0, millis * 1_000_000, "");
     search.add(answers);
   }
@@ -36,7 +36,7 @@ class PeakSearchTest {
     trial(5);
     assertThat(peak().isNull()).isTrue();
 
-    Answers refused = new Answers(0);
+    Answers refused = new Answers();
     refused.failed(QUESTION, 0, 1, "HTTP 503");
     search.add(refused);
     assertThat(peak().asInt()).isEqualTo(1000);

@@ -1,32 +1,28 @@
 package throng.checker.scan;
 
-import static org.locationtech.jts.algorithm.Area.ofRing;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.ToDoubleBiFunction;
+import java.util.stream.IntStream;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateArrays;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
-import org.locationtech.jts.geom.LineSegment;
 import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.prep.PreparedGeometry;
 import org.locationtech.jts.geom.prep.PreparedGeometryFactory;
-import org.locationtech.jts.geom.util.AffineTransformation;
 import org.locationtech.jts.geom.util.PolygonExtracter;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
-import org.locationtech.jts.operation.overlayng.RingClipper;
 import throng.model.Bounds;
 
 /**
@@ -39,11 +35,7 @@ public final class Area {
   /** How far the polygon that stands for a circle here may be from it, in metres. */
   private static final double CHORD_ERROR = 0.01;
 
-  /** In units: a micrometre. */
-  private static final double WIDEST_CRACK = 0.01;
-
   private static final double CLEARLY_PARTIAL = 1e-6;
-  private static final double CONVEX_WITHIN = 1e-12;
   private static final int FEWEST_CORNERS = 16;
   private static final GeometryFactory JTS = new GeometryFactory();
 
@@ -59,14 +51,14 @@ public final class Area {
   private final Envelope envelope;
   private final PreparedGeometry prepared;
   private final IndexedPointInAreaLocator locator;
-  private final Supplier<List<LineSegment>> edges;
+  private final List<Edges> rings;
 
   private Area(Geometry geometry) {
     this.geometry = geometry;
     this.envelope = geometry.getEnvelopeInternal();
     this.prepared = PreparedGeometryFactory.prepare(geometry);
     this.locator = new IndexedPointInAreaLocator(geometry);
-    this.edges = Suppliers.memoize(() -> edgesOf(geometry));
+    this.rings = ringsOf(geometry);
   }
 
   /**
@@ -148,9 +140,9 @@ public final class Area {
     return box.covers(envelope) ? this : new Area(intersection(JTS.toGeometry(box)));
   }
 
-  /** Whether a box meets the one around this area. If not, it adds nothing to any number. */
-  boolean isNear(Envelope box) {
-    return envelope.intersects(box);
+  /** The box around this area. What does not meet it adds nothing to any number. */
+  Envelope box() {
+    return envelope;
   }
 
   /** A region that only touches the area does not overlap it. */
@@ -158,109 +150,78 @@ public final class Area {
     if (!envelope.intersects(region)) {
       return Overlap.NONE;
     }
-    Geometry box = JTS.toGeometry(region);
-    if (!prepared.intersects(box)) {
-      return Overlap.NONE;
+    double share = 0;
+    for (Edges ring : rings) {
+      share += ring.areaUnder(region) / region.getArea();
     }
-    double share = prepared.containsProperly(box) ? 1 : clippedArea(region) / region.getArea();
     if (share > CLEARLY_PARTIAL && share < 1 - CLEARLY_PARTIAL) {
       return new Overlap(share, true, false);
     }
-    if (prepared.covers(box) || (share > CLEARLY_PARTIAL && onlyCracksIn(box))) {
+    Envelope around = region.copy();
+    around.expandBy(1);
+    if (sumNear(around, (from, to) -> Edges.shareIn(around, from, to)) == 0) {
+      return share > CLEARLY_PARTIAL ? Overlap.ALL : Overlap.NONE;
+    }
+    return closeCall(region);
+  }
+
+  /** Rounding hides whether a share is exactly none or all, so JTS decides. */
+  private Overlap closeCall(Envelope region) {
+    Geometry box = JTS.toGeometry(region);
+    if (prepared.covers(box)) {
       return Overlap.ALL;
     }
     double inside = intersection(box).getArea();
     return new Overlap(inside / region.getArea(), inside > 0, false);
   }
 
-  /** Joining the parts of a sweep in floating point leaves cracks of no width between them. */
-  private boolean onlyCracksIn(Geometry box) {
-    Geometry uncovered = OverlayNGRobust.overlay(box, geometry, OverlayNG.DIFFERENCE);
-    return uncovered.getArea() <= WIDEST_CRACK * uncovered.getLength() / 2;
-  }
-
-  /** Much quicker than an overlay, but rounding hides whether it is exactly none or all. */
-  private double clippedArea(Envelope region) {
-    RingClipper clipper = new RingClipper(region);
-    double inside = 0;
-    for (int i = 0; i < geometry.getNumGeometries(); i++) {
-      Polygon part = (Polygon) geometry.getGeometryN(i);
-      inside += ofRing(clipper.clip(part.getExteriorRing().getCoordinates()));
-      for (int hole = 0; hole < part.getNumInteriorRing(); hole++) {
-        inside -= ofRing(clipper.clip(part.getInteriorRingN(hole).getCoordinates()));
-      }
-    }
-    return inside;
-  }
-
   /** Every point that this area covers while it slides from one offset to another. */
-  Area sweep(Coordinate from, Coordinate to) {
-    List<Geometry> parts = new ArrayList<>(List.of(shifted(from), shifted(to)));
-    if (geometry.convexHull().getArea() <= geometry.getArea() * (1 + CONVEX_WITHIN)) {
-      return new Area(JTS.buildGeometry(parts).convexHull());
-    }
-    for (LineSegment edge : edges.get()) {
-      Coordinate[] corners = {
-        plus(edge.p0, from), plus(edge.p1, from), plus(edge.p1, to), plus(edge.p0, to)
-      };
-      parts.add(JTS.createMultiPointFromCoords(corners).convexHull());
-    }
-    parts.removeIf(part -> part.getDimension() < 2);
-    return new Area(OverlayNGRobust.union(parts));
+  Area sweep(Sweep sweep) {
+    return new Area(sweep.of(geometry, rings));
   }
 
   /** How many times a step carries a point, anywhere in a region, into this area. */
   double entries(Envelope region, Coordinate step) {
-    if (!envelope.intersects(region)) {
-      return 0;
-    }
-    Geometry box = JTS.toGeometry(region);
-    if (!prepared.intersects(box) || prepared.containsProperly(box)) {
-      return 0;
-    }
-    double crossing = 0;
-    for (LineSegment edge : edges.get()) {
-      double inwardX = edge.p1.y - edge.p0.y;
-      double inwardY = edge.p0.x - edge.p1.x;
-      double flow = step.x * inwardX + step.y * inwardY;
-      // An edge along a side belongs to the region on its outer side.
-      Coordinate outside =
-          plus(edge.p0, new Coordinate(-Math.signum(inwardX), -Math.signum(inwardY)));
-      boolean alongside =
-          (inwardY == 0 && (outside.x < region.getMinX() || outside.x > region.getMaxX()))
-              || (inwardX == 0 && (outside.y < region.getMinY() || outside.y > region.getMaxY()));
-      if (flow > 0 && !alongside && region.intersects(edge.p0, edge.p1)) {
-        crossing += flow * edge.toGeometry(JTS).intersection(box).getLength() / edge.getLength();
-      }
-    }
-    return crossing / region.getArea();
+    return sumNear(region, (from, to) -> crossing(from, to, region, step)) / region.getArea();
   }
 
-  /** The edges, each with the area on its right. */
-  private static List<LineSegment> edgesOf(Geometry geometry) {
-    List<LineSegment> edges = new ArrayList<>();
+  private static double crossing(Coordinate from, Coordinate to, Envelope region, Coordinate step) {
+    double inwardX = to.y - from.y;
+    double inwardY = from.x - to.x;
+    double flow = step.x * inwardX + step.y * inwardY;
+    // An edge along a side belongs to the region on its outer side.
+    double outsideX = from.x - Math.signum(inwardX);
+    double outsideY = from.y - Math.signum(inwardY);
+    boolean alongside =
+        (inwardY == 0 && (outsideX < region.getMinX() || outsideX > region.getMaxX()))
+            || (inwardX == 0 && (outsideY < region.getMinY() || outsideY > region.getMaxY()));
+    return flow > 0 && !alongside ? flow * Edges.shareIn(region, from, to) : 0;
+  }
+
+  private double sumNear(Envelope region, ToDoubleBiFunction<Coordinate, Coordinate> measure) {
+    double sum = 0;
+    for (Edges ring : rings) {
+      sum += ring.sumNear(region, measure);
+    }
+    return sum;
+  }
+
+  private static List<Edges> ringsOf(Geometry geometry) {
     Geometry rings = geometry.norm().getBoundary();
-    for (int r = 0; r < rings.getNumGeometries(); r++) {
-      Coordinate[] ring = rings.getGeometryN(r).getCoordinates();
-      for (int i = 1; i < ring.length; i++) {
-        edges.add(new LineSegment(ring[i - 1], ring[i]));
-      }
-    }
-    return edges;
-  }
-
-  private Geometry shifted(Coordinate offset) {
-    return AffineTransformation.translationInstance(offset.x, offset.y).transform(geometry);
-  }
-
-  private static Coordinate plus(Coordinate point, Coordinate offset) {
-    return new Coordinate(point.x + offset.x, point.y + offset.y);
+    return IntStream.range(0, rings.getNumGeometries())
+        .mapToObj(ring -> rings.getGeometryN(ring).getCoordinates())
+        .map(corners -> new Edges(CoordinateArrays.removeRepeatedPoints(corners)))
+        .toList();
   }
 
   private Geometry intersection(Geometry box) {
+    return polygonsOf(OverlayNGRobust.overlay(geometry, box, OverlayNG.INTERSECTION));
+  }
+
+  /** An overlay also gives the lines and points where shapes only touch. */
+  static Geometry polygonsOf(Geometry overlay) {
     List<Polygon> polygons = new ArrayList<>();
-    OverlayNGRobust.overlay(geometry, box, OverlayNG.INTERSECTION)
-        .apply(new PolygonExtracter(polygons));
+    overlay.apply(new PolygonExtracter(polygons));
     return JTS.createMultiPolygon(polygons.toArray(Polygon[]::new));
   }
 }

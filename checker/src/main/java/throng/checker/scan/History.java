@@ -14,9 +14,12 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
 import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.Box;
@@ -25,27 +28,60 @@ import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rest;
+import throng.model.Wgs84;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.Summary;
 
 /**
- * Stored objects as plain lists, one for each epoch, at 8 bytes an object. Fill it on one thread;
- * then any number may read it. An epoch that it knows nothing of is a gap.
+ * Stored objects as plain lists, one for each tile of each epoch, at about 25 bytes an object. Fill
+ * it on one thread; then any number may read it. An epoch that it knows nothing of is a gap.
  */
 public final class History {
   private static final String HEADER = "epoch,west,south,east,north,east_mps,north_mps,weight,kind";
 
   /**
-   * One epoch's objects: the number of each one's {@link #shape}, and its weight; and the tiles
-   * that are not blank.
+   * A {@link Shape}, with what every scan needs of it.
+   *
+   * @param region in the units of an {@link Area}
+   * @param tile where it lies; -1 for a rest object
+   * @param mixed whether a still object of that region is its tile's mixed one
    */
-  record Objects(IntList shapes, IntList weights, BitSet tiles) {}
+  record Placed(Shape shape, Envelope region, int tile, boolean mixed) {
+    boolean still() {
+      return shape.eastMps() == 0 && shape.northMps() == 0;
+    }
+  }
+
+  /** Some objects: the number of each one's {@link #shape}, its weight, and a box around all. */
+  record Group(IntList shapes, IntList weights, Envelope box) {
+    Group() {
+      this(new IntArrayList(), new IntArrayList(), new Envelope());
+    }
+
+    void add(int shape, int weight, Envelope region) {
+      shapes.add(shape);
+      weights.add(weight);
+      box.expandToInclude(region);
+    }
+  }
+
+  /**
+   * One epoch's objects.
+   *
+   * @param byTile all of them
+   * @param moving those with a vector, once more
+   * @param tiles those that are not blank
+   */
+  record Objects(Map<Integer, Group> byTile, List<Mover> moving, BitSet tiles) {}
 
   private final Parameters parameters;
   private final long firstRevisedEpoch;
   private final Grid grid;
   private final Motions motions;
-  private final List<Shape> shapes = new ArrayList<>();
+  private final double unitsPerMetreEast;
+  private final double unitsPerMetreNorth;
+  private final List<Envelope> tiles;
+  private final List<Placed> shapes = new ArrayList<>();
   private final Object2IntMap<Shape> shapeNumbers = new Object2IntOpenHashMap<>();
   private final Map<Long, Objects> objects = new HashMap<>();
   private final Map<Long, Summary> manifests = new HashMap<>();
@@ -55,6 +91,13 @@ public final class History {
     this.firstRevisedEpoch = parameters.firstRevisedEpoch();
     this.grid = parameters.grid();
     this.motions = parameters.motions();
+    double middle = (parameters.bounds().south() + parameters.bounds().north()) / 2;
+    this.unitsPerMetreEast = Area.UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLongitude(middle);
+    this.unitsPerMetreNorth = Area.UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLatitude(middle);
+    this.tiles =
+        IntStream.range(0, grid.tiles())
+            .mapToObj(tile -> Area.units(degrees(grid.tileBox(tile))))
+            .toList();
   }
 
   /**
@@ -104,21 +147,45 @@ public final class History {
   public void add(long epoch, Shape shape, int weight) {
     int number = shapeNumbers.computeIfAbsent(shape, unused -> shapes.size());
     if (number == shapes.size()) {
-      shapes.add(shape);
+      shapes.add(place(shape));
     }
+    Placed placed = shapes.get(number);
     Objects list = objectsOf(epoch);
-    list.shapes.add(number);
-    list.weights.add(weight);
-    if (!shape.rest()) {
-      int column = grid.columnAt((int) grid.x(shape.region().west()));
-      list.tiles.set(grid.tileAt(column, grid.rowAt((int) grid.y(shape.region().south()))));
+    list.byTile
+        .computeIfAbsent(placed.tile, unused -> new Group())
+        .add(number, weight, placed.region);
+    if (!placed.still()) {
+      list.moving.add(
+          Mover.of(placed.region, travel(shape.eastMps(), shape.northMps(), 1), weight));
     }
+    if (!shape.rest()) {
+      list.tiles.set(placed.tile);
+    }
+  }
+
+  private Placed place(Shape shape) {
+    Envelope region = Area.units(shape.region());
+    if (shape.rest()) {
+      return new Placed(shape, region, -1, false);
+    }
+    int column = grid.columnAt((int) grid.x(shape.region().west()));
+    int tile = grid.tileAt(column, grid.rowAt((int) grid.y(shape.region().south())));
+    boolean mixed =
+        region.equals(tiles.get(tile))
+            && grid.topLevel() > 0
+            && !grid.tileBox(tile).equals(grid.box(grid.region(tile, grid.topLevel() - 1, 0)));
+    return new Placed(shape, region, tile, mixed);
   }
 
   /** The number of users in an epoch's objects. */
   public long weight(long epoch) {
     Objects list = objects.get(epoch);
-    return list == null ? 0 : list.weights.intStream().asLongStream().sum();
+    return list == null
+        ? 0
+        : list.byTile.values().stream()
+            .flatMapToInt(group -> group.weights.intStream())
+            .asLongStream()
+            .sum();
   }
 
   public Parameters parameters() {
@@ -129,8 +196,15 @@ public final class History {
     return epoch >= firstRevisedEpoch;
   }
 
-  Grid grid() {
-    return grid;
+  /** How far a vector goes in some time, in the units of an {@link Area}. */
+  Coordinate travel(double eastMps, double northMps, double seconds) {
+    return new Coordinate(
+        eastMps * seconds * unitsPerMetreEast, northMps * seconds * unitsPerMetreNorth);
+  }
+
+  /** The region of each tile, in the units of an {@link Area}. */
+  List<Envelope> tiles() {
+    return tiles;
   }
 
   @Nullable Objects objects(long epoch) {
@@ -150,15 +224,11 @@ public final class History {
     return !manifests.isEmpty();
   }
 
-  int shapeCount() {
-    return shapes.size();
-  }
-
-  Shape shape(int number) {
+  Placed shape(int number) {
     return shapes.get(number);
   }
 
-  Bounds degrees(Box box) {
+  private Bounds degrees(Box box) {
     return new Bounds(
         grid.longitude(box.west()),
         grid.latitude(box.south()),
@@ -168,6 +238,6 @@ public final class History {
 
   private Objects objectsOf(long epoch) {
     return objects.computeIfAbsent(
-        epoch, unused -> new Objects(new IntArrayList(), new IntArrayList(), new BitSet()));
+        epoch, unused -> new Objects(new HashMap<>(), new ArrayList<>(), new BitSet()));
   }
 }

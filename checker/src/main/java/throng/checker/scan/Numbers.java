@@ -11,7 +11,7 @@ public record Numbers(double count, double min, double max) {
     return all.stream().reduce(Numbers::plus).map(sum -> sum.over(all.size())).orElse(GAP);
   }
 
-  private Numbers plus(Numbers other) {
+  Numbers plus(Numbers other) {
     return new Numbers(count + other.count, min + other.min, max + other.max);
   }
 

@@ -90,7 +90,7 @@ class ScanTest {
     for (int trial = 0; trial < 1000; trial++) {
       Coordinate from = new Coordinate(random.nextDouble(1e5), random.nextDouble(1e5));
       Coordinate to = new Coordinate(181 * from.x, 181 * from.y);
-      Area swept = Area.read(star(random)).sweep(from, to);
+      Area swept = Area.read(star(random)).sweep(new Sweep(from, to));
 
       // Every star holds its middle, so the track of that is wholly inside the sweep.
       for (int i = 0; i < 10; i++) {
