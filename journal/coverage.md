@@ -38,8 +38,16 @@ storage no more about the withheld than it did.
 
 A feed has a random name for each run, so one that restarts looks like a death and a birth. Remembering the dead for a fixed time
 would halve coverage after each crash. Forgetting at once would show a district with no feed as empty. So a silent feed is remembered
-until the total is back, by half of its size, since loads drift. The limit of an hour is for a feed that was killed for good. Most
+until the total is back, by half of its size. Only jumps count: a review showed that with 20 feeds, a morning's growth of 2%
+would pass for a successor. The limit of an hour is for a feed that was killed for good. Most
 proxies must miss a feed, or one that slept through its closing would count it dead.
+
+## A feed that is held up
+
+We first believed every docket. But `send` waits while a million reports lack a receipt, which is 2.5 s of a full city. Stalled
+proxies then keep the rest of the epoch out of the feed, and its docket is true to the little that got in. A review found this; our tests,
+at 100 reports a second, never filled a feed. An epoch in which the feed had no room, or stood still, is now taken to be as large as the
+one before.
 
 ## What the simulation found
 

@@ -4,33 +4,82 @@ import java.util.List;
 import java.util.TreeMap;
 import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Shards;
+import throng.model.Epochs;
 
 /** How many of this feed's rows each recent epoch should count. Only the feed can know that. */
 final class Docket {
-  private final TreeMap<Long, Long> rows = new TreeMap<>();
+  private final TreeMap<Long, Page> pages = new TreeMap<>();
+
+  /** Under the wall clock, the current epoch. */
+  private long open = Epochs.NONE;
+
+  private boolean heldUp;
+
+  private static final class Page {
+    long entered;
+
+    /** For an epoch in which the feed could not take all that its caller had. */
+    long estimated;
+
+    long rows() {
+      return Math.max(entered, estimated);
+    }
+  }
+
+  long open() {
+    return open;
+  }
+
+  boolean isEmpty() {
+    return pages.isEmpty();
+  }
 
   /** Enters a parcel that was made in time, or got a receipt all the same. */
   void enter(Pending parcel) {
     if (!parcel.due) {
       parcel.due = true;
-      rows.merge(parcel.epoch, (long) parcel.size(), Long::sum);
+      page(parcel.epoch).entered += parcel.size();
     }
   }
 
-  boolean isEmpty() {
-    return rows.isEmpty();
+  /**
+   * Follows the wall clock. An epoch in which the feed was held up, and that fell short of the one
+   * before, is taken to have had as many rows as that one.
+   *
+   * @param heldUpNow the feed has no room, or has stood still since the last call
+   */
+  void advance(long current, boolean heldUpNow) {
+    heldUp |= heldUpNow;
+    if (current <= open) {
+      return;
+    }
+    long usual = open == Epochs.NONE ? 0 : pages.getOrDefault(open - 1, new Page()).rows();
+    if (heldUp && usual > 0) {
+      for (long epoch = Math.max(open, current - Progress.MAX_DUE); epoch < current; epoch++) {
+        Page page = page(epoch);
+        page.estimated = page.entered < usual - usual / Shards.COUNT ? usual : 0;
+      }
+    }
+    open = current;
+    heldUp = false;
   }
 
-  /** The newest published epoch is kept, since it tells the proxies this feed's size. */
+  /** The newest published epoch is kept, since it tells the feed's size. */
   void forgetBefore(long published) {
-    while (!rows.isEmpty() && (rows.firstKey() < published || rows.size() > Progress.MAX_DUE)) {
-      rows.pollFirstEntry();
+    long first = open == Epochs.NONE ? published : Math.min(published, open - 1);
+    while (!pages.isEmpty() && (pages.firstKey() < first || pages.size() > Progress.MAX_DUE)) {
+      pages.pollFirstEntry();
     }
   }
 
   List<Due> before(long epoch) {
-    return rows.headMap(epoch).entrySet().stream()
-        .map(each -> new Due(each.getKey(), each.getValue()))
+    return pages.headMap(epoch).entrySet().stream()
+        .map(each -> new Due(each.getKey(), each.getValue().rows()))
         .toList();
+  }
+
+  private Page page(long epoch) {
+    return pages.computeIfAbsent(epoch, unused -> new Page());
   }
 }

@@ -22,6 +22,9 @@ final class Session {
    */
   private static final long LINGER_MILLIS = 500;
 
+  /** A feed that stands still this long may miss reports. */
+  private static final long STALL_MILLIS = 1000;
+
   final Outbox outbox;
   final Proxies proxies;
 
@@ -36,11 +39,7 @@ final class Session {
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
   private Outbox.Contents taken = new Outbox.Contents(List.of(), Epochs.NONE, false);
   private long takenAt;
-
-  /**
-   * Under the wall clock, the current epoch. Rows that are taken for an earlier one are overdue.
-   */
-  private long current = Epochs.NONE;
+  private long drivenAt;
 
   /** Under the wall clock, a feed that ends with its first rows never tells its progress. */
   private boolean pacing;
@@ -51,6 +50,7 @@ final class Session {
   @SuppressWarnings("NullAway.Init") // The callbacks first run on the loop, after start().
   Session(long feed, Settings settings, Loop loop, Network network, VerdictListener listener) {
     this.loop = loop;
+    drivenAt = loop.elapsedMillis();
     parameters = settings.parameters();
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
@@ -141,11 +141,15 @@ final class Session {
     }
     closedThrough = closed;
     for (Pending parcel : parcels) {
-      if (parcel.epoch > closed && parcel.epoch >= current) {
+      if (parcel.epoch > closed && parcel.epoch >= docket.open()) {
         docket.enter(parcel);
       }
     }
-    current = feedClock ? current : Math.max(current, clockEpoch());
+    if (!feedClock) {
+      boolean heldUp = !outbox.hasRoom() || loop.elapsedMillis() - drivenAt >= STALL_MILLIS;
+      docket.advance(clockEpoch(), heldUp && !taken.ended());
+      drivenAt = loop.elapsedMillis();
+    }
     pacing |= !docket.isEmpty() && !taken.ended();
     courier.send(parcels, closed);
     collector.collect(closed);
@@ -157,7 +161,7 @@ final class Session {
     if (pacing) {
       long unreceipted = courier.oldestUnreceipted();
       boolean done = taken.ended() && unreceipted == Long.MAX_VALUE;
-      long epoch = feedClock ? Math.min(unreceipted, taken.position()) : current;
+      long epoch = feedClock ? Math.min(unreceipted, taken.position()) : docket.open();
       pacer.tell(epoch, done, docket.before(done ? Long.MAX_VALUE : epoch));
     }
     if (outbox.finished() && (!pacing || pacer.finished())) {

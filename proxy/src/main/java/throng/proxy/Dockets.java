@@ -24,8 +24,10 @@ final class Dockets {
   private final Epochs epochs;
   private final Map<Long, Progress> feeds = new HashMap<>();
 
-  /** The size of all feeds together, when none was last missed. */
+  /** What all feeds together would send, if none were missed. */
   private long usualRows;
+
+  private long heardRows;
 
   Dockets(Epochs epochs) {
     this.epochs = epochs;
@@ -59,8 +61,11 @@ final class Dockets {
       heard += feed.passed(epoch) ? feed.usualRows() : 0;
       silent += feed.passed(epoch) ? 0 : feed.usualRows();
     }
-    // Loads drift, so half will do; and less than a shard's worth can't be told from drift.
-    if (silent == 0 || usualRows - heard <= silent / 2 + usualRows / Shards.COUNT) {
+    // A slow change is the city's own. Only a sudden one shows a load that was lost or taken up.
+    long drift = usualRows / Shards.COUNT;
+    usualRows += Math.abs(heard - heardRows) <= drift ? heard - heardRows : 0;
+    heardRows = heard;
+    if (silent == 0 || usualRows - heard <= silent / 2 + drift) {
       feeds.values().removeIf(feed -> !feed.passed(epoch));
       usualRows = heard;
     }

@@ -144,6 +144,53 @@ class CoverageTest {
   }
 
   @Test
+  void aCityThatWakesUpDoesNotStandInForADeadFeed() {
+    Town town = new Town(1, 3, EPOCH_MILLIS, ClockSource.WALL);
+    Feed steady = town.feed("steady");
+    Feed doomed = town.feed("doomed");
+    for (int epoch = 0; epoch < 30; epoch++) {
+      town.sendCrowd(steady, 1900 + 10 * epoch, town.world.nowMillis());
+      if (epoch < 3) {
+        town.sendCrowd(doomed, 100, town.world.nowMillis());
+      } else if (epoch == 3) {
+        town.world.machine("doomed").crash();
+      }
+      town.world.runFor(EPOCH_MILLIS);
+    }
+
+    assertThat(newest(town).coverage()).isBetween(0.94, 0.96);
+  }
+
+  @Test
+  void aFeedThatStoodStillDoesNotVouchForTheLittleThatItTook() {
+    Town town = new Town(1, 3, EPOCH_MILLIS, ClockSource.WALL);
+    Feed feed = town.feed("a");
+    load(town, 22_000, feed);
+    town.world.machine("a").pause();
+    town.world.runFor(8_000);
+    town.world.machine("a").resume();
+    town.world.runFor(5_000);
+
+    assertThat(newest(town).coverage()).isBetween(0.2, 0.25);
+  }
+
+  @Test
+  void norDoesAFeedThatHadNoRoom() {
+    Town town = new Town(1, 3, EPOCH_MILLIS, ClockSource.WALL, 1 << 26);
+    Feed feed = town.feed("a", (tag, epoch, verdict, sent, answered) -> {});
+    load(town, 22_000, feed);
+    town.world.isolate(List.of("a"));
+    for (int phone = 0; feed.hasRoom(); phone++) {
+      feed.offer(0, new Report("q" + phone, town.world.nowMillis() + EPOCH_MILLIS, 45, 10, 0, 0));
+    }
+    town.world.runFor(7_500);
+    town.world.heal();
+    town.world.runFor(5_000);
+
+    assertThat(newest(town).coverage()).isBetween(0.2, 0.25);
+  }
+
+  @Test
   void aFeedThatDiesIsForgottenAfterAnHour() {
     Town town = new Town(1, 3, 60_000, ClockSource.WALL);
     Feed steady = town.feed("steady");

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.VerdictListener;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
@@ -112,6 +113,10 @@ final class Town {
   }
 
   Feed feed(String name) {
+    return feed(name, this::answered);
+  }
+
+  Feed feed(String name, VerdictListener listener) {
     NodeContext context = world.client(name, Role.FEED).context();
     Feed feed =
         new Feed(
@@ -120,7 +125,7 @@ final class Town {
             new byte[16],
             context.loop(),
             context.network(),
-            this::answered);
+            listener);
     world.runFor(100);
     return feed;
   }
