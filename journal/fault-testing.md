@@ -15,7 +15,7 @@ mistakes. [docs/promises.md](../docs/promises.md) describes what was built.
 | How a short run reaches a slot's end | Every clock is offset so that the hour strikes mid-run | One run in five would have crossed a slot, and one in sixty the hour at which blocks change servers. |
 | Freshness with 2 s epochs | An epoch and 5 s | 15 s would let a failover take 12 s. The tests in `mvn verify` demand the plain 15 s, since nine JVMs may be sharing two cores. |
 | How to judge the other routes | Heat maps and densities by a scan of each cell; CSV and device counts by the count that they restate | A second scan for each format would repeat the first, and test the checker more than the gateway. |
-| How to judge `coverage` | By the share of reports that an epoch missed | The first check looked for holes in a feed's sequence. Feeds resend to a proxy that restarts, so holes hardly occur, and it passed a planted bug. |
+| How to judge `coverage` | By the share of reports that an epoch missed, from above and below | The first check looked for holes in a feed's sequence. Feeds resend to a proxy that restarts, so holes hardly occur, and it passed a planted bug. The second excused every partition of several proxies, which is just where `coverage` was wrong. |
 | Where planted bugs live | Patches, compiled into a copy of the jars | A switch in a server is a way to break a promise in production. |
 
 ## Bugs found in Throng

@@ -29,6 +29,7 @@ import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.Partner;
 import throng.model.Place;
+import throng.model.Role;
 
 /** One seed: a new cluster on this machine, under load and faults, checked for every promise. */
 public final class ChaosRun {
@@ -71,13 +72,15 @@ public final class ChaosRun {
             faults.add(clock.onMachine(clock.now()) + " (" + clock.now() + ") " + note);
           };
       rig.cluster().start(waiting -> {});
+      TrafficCheck received =
+          new TrafficCheck(spec.parameters(), rig.cluster().nodes(Role.STORAGE).size(), findings);
       try (Trial trial = new Trial(plan, access(rig), folder, clock, findings)) {
         Nemesis nemesis = new Nemesis(rig, schedule, findings, notes);
         List<Spell> excused = strain(trial, nemesis, notes);
-        check(trial, rig, traffic, excused, nemesis);
+        check(trial, rig, traffic, received, excused, nemesis);
       } catch (IOException | UncheckedIOException e) {
         findings.add(Promise.AVAILABLE, "the run could not go on: %s", e);
-        traffic.replay(new TrafficCheck(spec.parameters(), findings));
+        traffic.replay(received);
       }
     }
     return Outcome.of(plan, folder, findings);
@@ -114,7 +117,12 @@ public final class ChaosRun {
   }
 
   private void check(
-      Trial trial, Rig rig, Log<Message> traffic, List<Spell> excused, Nemesis nemesis)
+      Trial trial,
+      Rig rig,
+      Log<Message> traffic,
+      TrafficCheck received,
+      List<Spell> excused,
+      Nemesis nemesis)
       throws IOException {
     LeakCheck leaks = trial.newLeakCheck();
     for (NodeProcess node : rig.cluster().nodes()) {
@@ -127,7 +135,7 @@ public final class ChaosRun {
     rig.killAll();
     leaks.searchFiles(rig.cluster().folder().path());
     Map<Long, Long> acknowledged = trial.check(excused, nemesis.cutOff());
-    TrafficCheck received = new TrafficCheck(rig.cluster().parameters(), findings);
+
     traffic.replay(
         message -> {
           received.accept(message);

@@ -189,7 +189,7 @@ final class Trial implements Closeable {
     new ReportCheck(parameters, reports, findings).check(stored);
     new CountCheck(history, catalog.places(), reports, findings).check(asked);
     new RouteCheck(history, findings).check(asked);
-    new CoverageCheck(epochs, reports, cutOff, findings).check(stored.values());
+    new CoverageCheck(parameters, reports, excused, cutOff, findings).check(stored.values());
     List<Spell> unpromised = new ArrayList<>(excused);
     unpromised.add(new Spell(Long.MIN_VALUE, epochs.startMillis(firstEpoch + WARM_UP_EPOCHS) - 1));
     ServiceCheck service = new ServiceCheck(epochs, plan.freshWithin(), unpromised, findings);

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
+import throng.model.Grid;
 
 /**
  * What one feed sent in one epoch, and what it was told: a row for each of a range of phones. It is
@@ -101,6 +102,16 @@ public final class ReportSheet {
 
   public double latitude(int phone) {
     return latitudeE7(phone) / UNITS_PER_DEGREE;
+  }
+
+  /** The smallest region that holds a report, or -1 if it is outside the service area. */
+  public int finestRegion(Grid grid, int phone) {
+    double x = grid.x(longitude(phone));
+    double y = grid.y(latitude(phone));
+    if (x < 0 || y < 0 || x > grid.extent().east() || y > grid.extent().north()) {
+      return -1;
+    }
+    return grid.regionAt(0, grid.columnAt((int) x), grid.rowAt((int) y));
   }
 
   /** Metres a second. */

@@ -1,5 +1,6 @@
 package throng.checker.fault;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,9 +70,13 @@ final class Faults {
       plan.accept(blow.kind() + " every proxy");
       return lostLedger(blow.kind());
     }
-    if (blow.victim() == Victim.FEED) {
-      plan.accept(blow.kind() + " " + Rig.UNRULY_FEED);
-      return List.of(ofLinks(blow.kind(), Rig.UNRULY_FEED));
+    if (blow.victim() == Victim.TWO_PROXIES) {
+      return ofTwoProxies(blow.kind());
+    }
+    if (blow.victim() == Victim.FEED || blow.victim() == Victim.MAIN_FEED) {
+      String feed = blow.victim() == Victim.FEED ? Rig.UNRULY_FEED : Rig.FEED;
+      plan.accept(blow.kind() + " " + feed);
+      return List.of(ofLinks(blow.kind(), feed));
     }
     NodeProcess node = rig.cluster().node(choose(blow.victim()).name());
     plan.accept(
@@ -114,6 +119,26 @@ final class Faults {
         yield new Cut(rig.links(), one, other, random.nextInt(3) > 0);
       }
     };
+  }
+
+  /** In a split, each feed reaches both sides, or only one of them. */
+  private List<Fault> ofTwoProxies(Kind kind) {
+    List<String> rest = new ArrayList<>(Lists.transform(proxies, Node::name));
+    List<String> two =
+        List.of(rest.remove(random.nextInt(rest.size())), rest.remove(random.nextInt(rest.size())));
+    plan.accept(kind + " " + two);
+    if (kind == Kind.KILL) {
+      return List.of(new ProcessFaults.Kill(two.stream().map(rig.cluster()::node).toList()));
+    }
+    List<Fault> cuts = new ArrayList<>(List.of(new Cut(rig.links(), two, rest, true)));
+    for (String feed : List.of(Rig.FEED, Rig.UNRULY_FEED)) {
+      if (random.nextBoolean()) {
+        List<String> lost = random.nextBoolean() ? two : rest;
+        plan.accept(feed + " loses " + lost);
+        cuts.add(new Cut(rig.links(), List.of(feed), lost, true));
+      }
+    }
+    return cuts;
   }
 
   private List<Fault> lostLedger(Kind kind) {

@@ -21,7 +21,7 @@ public enum Kind {
   CUT_FROM_PROXIES,
   /** Its connections break, again and again. */
   FLAP,
-  /** The whole cluster falls into two sides. */
+  /** The whole cluster falls into two sides, or two proxies lose the others. */
   SPLIT,
   EMPTY_DISK,
   /** Comes back with its disk as it was at the start of the run. */

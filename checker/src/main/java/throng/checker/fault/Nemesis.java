@@ -69,19 +69,17 @@ public final class Nemesis {
       if (!round.withinBudget()) {
         beyondBudget.add(new Spell(started, clock.now() + epochs.lengthMillis()));
       }
-      if (round.losesLedger()) {
-        ledgerLost.add(new Spell(started, clock.now()));
-      }
       if (round.mayCutOffFeeds()) {
         cutOff.add(new Spell(started, clock.now()));
       }
+
       // A proxy that has just started holds nothing of the open epochs.
       clock.sleep(epochs.lengthMillis());
     }
     return beyondBudget;
   }
 
-  /** The rounds so far in which every proxy lost its disk. */
+  /** The times so far when every proxy was dead, and lost its disk. */
   public List<Spell> ledgerLost() {
     return List.copyOf(ledgerLost);
   }
@@ -130,6 +128,9 @@ public final class Nemesis {
                 String.join("; ", plan)));
     each(faults, Fault::follow);
     clock.sleep(hold);
+    if (round.losesLedger()) {
+      ledgerLost.add(new Spell(struck, clock.now()));
+    }
     each(faults, Fault::heal);
     return faults;
   }

@@ -15,7 +15,8 @@ record Round(Step step, long holdMillis, List<Blow> blows, long seed) {
   boolean withinBudget() {
     return count(Victim.LEADER, Victim.FOLLOWER) <= 1
         && count(Victim.STORAGE, Victim.OTHER_STORAGE) <= 1
-        && count(Victim.GATEWAY, Victim.PROXIES, Victim.EVERYONE) == 0;
+        && count(Victim.GATEWAY, Victim.MAIN_FEED) == 0
+        && count(Victim.TWO_PROXIES, Victim.PROXIES, Victim.EVERYONE) == 0;
   }
 
   boolean losesLedger() {
@@ -23,7 +24,8 @@ record Round(Step step, long holdMillis, List<Blow> blows, long seed) {
   }
 
   boolean mayCutOffFeeds() {
-    return (count(Victim.EVERYONE) > 0 || count(Victim.LEADER, Victim.FOLLOWER) > 1)
+    return (count(Victim.EVERYONE, Victim.MAIN_FEED, Victim.TWO_PROXIES) > 0
+            || count(Victim.LEADER, Victim.FOLLOWER) > 1)
         && blows.stream().anyMatch(blow -> blow.kind.cutsLinks());
   }
 

@@ -29,13 +29,24 @@ public final class Schedule {
   private static final long LONGEST_HOLD_MILLIS = 90_000;
   private static final int LONG_HOLD_ONE_IN = 12;
 
+  /** Long enough for several epochs to be sealed without whoever is cut off. */
+  private static final long LONGEST_INTAKE_HOLD_MILLIS = 15_000;
+
+  private static final int INTAKE_ROUND_ONE_IN = 5;
+
   private final SplittableRandom random;
+
+  /** Draws the rounds at the intake, which come between the others and change none of them. */
+  private final SplittableRandom intake;
+
   private final Set<Kind> kinds;
   private final Severity severity;
 
   /** A schedule of the faults in {@code kinds}, which is not empty. */
   public Schedule(long seed, Set<Kind> kinds, Severity severity) {
-    this.random = new SplittableRandom(seed).split();
+    SplittableRandom root = new SplittableRandom(seed);
+    this.random = root.split();
+    this.intake = root.split();
     this.kinds = Set.copyOf(kinds);
     this.severity = severity;
     boolean replaces = severity == Severity.WITHIN_BUDGET && kinds.contains(Kind.REPLACE);
@@ -52,6 +63,9 @@ public final class Schedule {
 
   /** The next round. It has no blows if those that it drew are not allowed. */
   Round next() {
+    if (severity == Severity.ANY && intake.nextInt(INTAKE_ROUND_ONE_IN) == 0) {
+      return nextAtIntake();
+    }
     boolean worst = severity == Severity.WORST_MOMENT;
     List<Step> steps = List.copyOf(EnumSet.range(worst ? Step.FREEZE : Step.TAKE, Step.ANSWER));
     Step step = steps.get(random.nextInt(steps.size()));
@@ -67,6 +81,15 @@ public final class Schedule {
       drawWithinBudget(blows);
     }
     return new Round(step, hold, blows, random.nextLong());
+  }
+
+  /** A round that keeps reports from the sealer in mid-epoch, and so puts coverage to the test. */
+  private Round nextAtIntake() {
+    Victim victim = intake.nextInt(4) == 0 ? Victim.MAIN_FEED : Victim.TWO_PROXIES;
+    List<Blow> blows = new ArrayList<>();
+    draw(intake, blows, victim, kind -> true);
+    long hold = intake.nextLong(SHORTEST_HOLD_MILLIS, LONGEST_INTAKE_HOLD_MILLIS);
+    return new Round(Step.TAKE, hold, blows, intake.nextLong());
   }
 
   private void drawWithinBudget(List<Blow> blows) {
@@ -110,9 +133,14 @@ public final class Schedule {
   }
 
   private void draw(List<Blow> blows, Victim victim, Predicate<Kind> allowed) {
+    draw(random, blows, victim, allowed);
+  }
+
+  private void draw(
+      SplittableRandom source, List<Blow> blows, Victim victim, Predicate<Kind> allowed) {
     List<Kind> choice = victim.kinds().stream().filter(kinds::contains).filter(allowed).toList();
     if (!choice.isEmpty()) {
-      blows.add(new Blow(choice.get(random.nextInt(choice.size())), victim));
+      blows.add(new Blow(choice.get(source.nextInt(choice.size())), victim));
     }
   }
 }

@@ -28,6 +28,10 @@ enum Victim {
   GATEWAY,
   /** The unruly feed. Mute, it stalls and resends through every proxy; deaf, it never reads. */
   FEED,
+  /** The well-behaved feed, which carries nearly every phone. */
+  MAIN_FEED,
+  /** Any two proxies. Split from the others, they can still give a feed its receipts. */
+  TWO_PROXIES,
   /** All the proxies, and so the whole ledger. */
   PROXIES,
   EVERYONE;
@@ -39,7 +43,8 @@ enum Victim {
       case STORAGE, OTHER_STORAGE ->
           EnumSet.complementOf(EnumSet.of(SPLIT, REPLACE, CUT_FROM_STORAGE));
       case GATEWAY -> EnumSet.of(KILL, PAUSE, RESTART, DEAFEN, CUT_FROM_STORAGE, CLOCK);
-      case FEED -> EnumSet.of(MUTE, DEAFEN, FLAP, ISOLATE);
+      case FEED, MAIN_FEED -> EnumSet.of(MUTE, DEAFEN, FLAP, ISOLATE);
+      case TWO_PROXIES -> EnumSet.of(KILL, SPLIT);
       case PROXIES -> EnumSet.of(Kind.EMPTY_DISK, Kind.OLD_DISK);
       case EVERYONE -> EnumSet.of(KILL, PAUSE, SPLIT, CUT_FROM_PROXIES);
     };

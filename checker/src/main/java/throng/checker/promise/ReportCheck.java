@@ -40,7 +40,7 @@ public final class ReportCheck {
     reports.forEach(
         epoch,
         (sheet, phone, fate) -> {
-          int region = finestRegion(sheet, phone);
+          int region = sheet.finestRegion(grid, phone);
           if (region < 0) {
             if (fate == Fate.RELEASED) {
               findings.add(Promise.P3, "epoch %d: a report from outside was counted", epoch);
@@ -83,15 +83,6 @@ public final class ReportCheck {
         }
       }
     }
-  }
-
-  private int finestRegion(ReportSheet sheet, int phone) {
-    double x = grid.x(sheet.longitude(phone));
-    double y = grid.y(sheet.latitude(phone));
-    if (x < 0 || y < 0 || x > grid.extent().east() || y > grid.extent().north()) {
-      return -1;
-    }
-    return grid.regionAt(0, grid.columnAt((int) x), grid.rowAt((int) y));
   }
 
   /** The class with the nearest of the table's speeds and of the eight headings. */

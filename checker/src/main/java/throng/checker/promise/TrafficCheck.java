@@ -56,6 +56,7 @@ public final class TrafficCheck implements Consumer<Message> {
   private final long epochsKept;
   private final Grid grid;
   private final Findings findings;
+  private final NoticeCheck notices;
   private final Map<Part, Block> blocks = new HashMap<>();
   private final Map<Part, Long> blockMillis = new HashMap<>();
   private final Map<Part, Digest> digests = new HashMap<>();
@@ -64,7 +65,8 @@ public final class TrafficCheck implements Consumer<Message> {
   private final Map<Long, List<Part>> unanswered = new HashMap<>();
   private final Table<Part, String, Long> syncedMillis = HashBasedTable.create();
 
-  public TrafficCheck(Parameters parameters, Findings findings) {
+  /** A check of a cluster that starts with so many storage servers. */
+  public TrafficCheck(Parameters parameters, int servers, Findings findings) {
     k = parameters.k();
     minCell = parameters.minCell();
     motions = parameters.motions().size();
@@ -72,6 +74,7 @@ public final class TrafficCheck implements Consumer<Message> {
     epochsKept = parameters.retentionMillis() / epochMillis;
     grid = parameters.grid();
     this.findings = findings;
+    notices = new NoticeCheck(servers, findings);
   }
 
   /** Takes the messages in the order in which they were passed on. */
@@ -87,6 +90,7 @@ public final class TrafficCheck implements Consumer<Message> {
         findings.add(Promise.P5, "%s sent storage what it may not: %s", message.caller(), e);
       }
     } else if (message.reply()) {
+      notices.onReply(message);
       for (Part part : unanswered.getOrDefault(message.callId(), List.of())) {
         syncedMillis.row(part).putIfAbsent(message.server(), message.millis());
       }
@@ -97,7 +101,7 @@ public final class TrafficCheck implements Consumer<Message> {
    * Call after the last message.
    *
    * @param acknowledgedMillis when each epoch's first report was acknowledged
-   * @param ledgerLost when every proxy lost its disk
+   * @param ledgerLost when every proxy was dead, and lost its disk
    */
   public void finish(
       NavigableMap<Long, StoredEpoch> stored,
@@ -150,7 +154,9 @@ public final class TrafficCheck implements Consumer<Message> {
       exactly(bytes, Catalog.decode(bytes).encode());
     } else if (method == Publishing.NOTICE.id()) {
       byte[] bytes = request(Publishing.NOTICE, message).content();
-      exactly(bytes, Notice.decode(bytes).encode());
+      Notice notice = Notice.decode(bytes);
+      exactly(bytes, notice.encode());
+      notices.onNotice(message, notice.epoch());
     } else if (method == Publishing.TIP.id()) {
       request(Publishing.TIP, message);
     } else {
@@ -169,6 +175,7 @@ public final class TrafficCheck implements Consumer<Message> {
     if (before != null) {
       findings.add(Promise.P6, "storage received two different blocks for %s", part);
     }
+    notices.onBlock(block.epoch());
     blocks.putIfAbsent(part, block);
     CloakedObjects objects = block.objects();
     for (int i = 0; i < objects.size(); i++) {
