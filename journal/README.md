@@ -48,3 +48,4 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Fault testing](fault-testing.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
+- [Checking every answer of a benchmark](checking-every-answer.md)

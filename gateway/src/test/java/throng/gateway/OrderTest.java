@@ -82,6 +82,17 @@ class OrderTest {
         .isGreaterThan(old.at("/peak/max").asDouble())
         .isGreaterThan(old.at("/people/count").asDouble());
 
+    String partlyGap =
+        """
+        {'area':{'areaType':'CIRCLE','center':{'latitude':45.003,'longitude':10.003},'radius':450},
+         'starttime':'%s','endtime':'%s'}
+        """;
+    String devices = "/region-device-count/v0.2/count";
+    assertThat(after.post(devices, partlyGap.formatted(time(START - 2), time(START + 2))).text())
+        .contains("count");
+    assertThat(after.post(devices, partlyGap.formatted(time(START - 2), time(START + 3))).text())
+        .contains("TIME_INTERVAL_NO_DATA_FOUND");
+
     JsonNode later = after.count(question(tile, START + 2, START + 4, "")).json();
     checkCount(later);
     assertThat(later.at("/people/count").asDouble()).isEqualTo(80 + 23);

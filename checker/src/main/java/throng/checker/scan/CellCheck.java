@@ -96,10 +96,10 @@ public final class CellCheck {
     }
   }
 
-  /** Whether no report was lost, and at least half of the epochs are not gaps. */
+  /** Whether no report was lost, and no epoch is a gap. */
   private boolean hasEnoughData(Window window) {
     List<Summary> released = history.released(window.epochs()).toList();
-    return 2L * released.size() >= window.length()
+    return released.size() == window.length()
         && released.stream().allMatch(epoch -> epoch.coverage() == 1);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
 import throng.index.Area;
+import throng.index.Frame;
 
 /** The answer to a {@link DensityQuestion}, field for field as partners get it. */
 record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
@@ -44,12 +45,12 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
     }
 
     /** The answer has no field for those withheld, so they go into the maximum. */
-    static Value of(String geohash, Area served, Answer answer, int k) {
+    static Value of(String geohash, Area served, Answer answer, Frame frame) {
       BigDecimal mean = answer.mean().count();
-      if (mean == null || !Evidence.suffices(answer)) {
+      if (mean == null || !Evidence.suffices(frame, answer)) {
         return without(geohash, DataType.NO_DATA);
       }
-      if (mean.doubleValue() < k) {
+      if (mean.doubleValue() < frame.k()) {
         return without(geohash, DataType.LOW_DENSITY);
       }
       double km2 = Ground.squareMetres(served) / SQUARE_METRES_PER_KM2;

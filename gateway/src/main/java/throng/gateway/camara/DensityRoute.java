@@ -132,6 +132,6 @@ record DensityRoute(Frame frame, Calendar calendar, Counter counter) implements 
     }
     Plan plan = part.plan().get();
     return counter.answer(
-        plan, worker, answer -> Value.of(part.geohash(), plan.area(), answer, frame.k()));
+        plan, worker, answer -> Value.of(part.geohash(), plan.area(), answer, frame));
   }
 }

@@ -69,11 +69,7 @@ record DeviceCountRoute(Frame frame, Calendar calendar, Counter counter) impleme
 
   private Devices devices(Answer answer) {
     BigDecimal people = answer.people().count();
-    // A mean can skip a gap, but a sum lacks all who came and went in it.
-    boolean partial =
-        !answer.gaps().isEmpty()
-            && frame.revised(frame.epochs().at(answer.to().toEpochMilli() - 1));
-    if (people == null || partial || !Evidence.suffices(answer)) {
+    if (people == null || !Evidence.suffices(frame, answer)) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
     // In data from before the rules were revised, the estimate of visits can be under the peak.

@@ -2,23 +2,26 @@ package throng.gateway.camara;
 
 import java.time.Duration;
 import throng.gateway.answer.Answer;
+import throng.index.Frame;
 
 /** CAMARA's answers have no field for gaps or coverage, so a count is given or it is not. */
 final class Evidence {
   private Evidence() {}
 
   /**
-   * Whether a count's numbers can stand without those two: no report was lost, and at least half of
-   * the time has data, which is Region Device Count's own rule for ground.
+   * Whether a count's numbers can stand without those two: no report was lost, and there is no gap.
+   * Before the rules were revised, half of the time could be gaps.
    */
-  static boolean suffices(Answer answer) {
+  static boolean suffices(Frame frame, Answer answer) {
     Double coverage = answer.coverage();
     long missing =
         answer.gaps().stream()
             .mapToLong(gap -> Duration.between(gap.from(), gap.to()).toMillis())
             .sum();
-    return coverage != null
-        && coverage == 1
-        && 2 * missing <= Duration.between(answer.from(), answer.to()).toMillis();
+    long allowed =
+        frame.revised(frame.epochs().at(answer.to().toEpochMilli() - 1))
+            ? 0
+            : Duration.between(answer.from(), answer.to()).toMillis() / 2;
+    return coverage != null && coverage == 1 && missing <= allowed;
   }
 }

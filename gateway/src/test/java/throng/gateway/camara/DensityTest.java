@@ -171,16 +171,19 @@ class DensityTest extends OperationTest {
     cluster.world.runFor(100);
 
     for (String body :
-        List.of(during(NOW, NOW + 1), during(NOW + 1, NOW + 6), during(START - 2 * HOUR, FIRST))) {
+        List.of(
+            during(NOW, NOW + 1),
+            during(START, NOW + 1),
+            during(NOW + 1, NOW + 6),
+            during(START - 2 * HOUR, FIRST))) {
       assertThat(answer(body).findValuesAsText("dataType")).containsOnly("NO_DATA");
     }
-    assertAgreesWithCounts(answer(during(START, NOW + 1)));
   }
 
   @Test
-  void anIntervalThatIsMostlyGapsHasNoData() {
-    assertAgreesWithCounts(answer(during(FIRST - 3, START)));
-    assertThat(answer(during(FIRST - 4, START)).findValuesAsText("dataType"))
+  void anIntervalWithAnyGapHasNoData() {
+    assertAgreesWithCounts(answer(during(FIRST, START)));
+    assertThat(answer(during(FIRST - 1, START)).findValuesAsText("dataType"))
         .containsOnly("NO_DATA");
   }
 
