@@ -62,8 +62,8 @@ answered. That can hold a cluster up, but only after a disaster that fell within
 
 Asking only after a start left one more hole. Of five voters, two are cut off, the other three publish an epoch, and two of those return
 with old disks. One of the first two then leads, has never restarted, and cloaks the epoch again. So a proxy also asks after each election
-that it wins. It does not wait for stragglers then, so a failover grows by one round trip. A proxy that is elected while it can't
-reach most of storage now seals nothing until it can.
+that it wins. It does not wait for stragglers then, so a failover grows by one round trip. At first a proxy that was elected while cut off
+from storage then sealed nothing, and kept the lead. A review caught that; it now stands aside after 1.5 s.
 
 ## When storage goes back too
 

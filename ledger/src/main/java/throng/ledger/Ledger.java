@@ -43,6 +43,9 @@ public interface Ledger extends AutoCloseable {
    */
   void members(List<Node> proxies);
 
+  /** If this member leads, it soon hands the lead to another voter that is up. */
+  void standAside();
+
   @Override
   void close();
 }

@@ -100,6 +100,11 @@ public final class RatisLedger implements Ledger {
     reshaping.want(proxies);
   }
 
+  @Override
+  public void standAside() {
+    reshaping.standAside();
+  }
+
   private Optional<Member> member() {
     return Optional.ofNullable(member);
   }

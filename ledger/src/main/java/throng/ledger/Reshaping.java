@@ -35,11 +35,7 @@ final class Reshaping {
   private CompletableFuture<?> step = CompletableFuture.completedFuture(null);
   private long busyNanos = System.nanoTime();
 
-  /**
-   * Ratis regards a listener that it added as unready for as long as that leader leads, and drops
-   * it if a later change fails. A new leader starts afresh.
-   */
-  private boolean needsNewLeader;
+  private volatile boolean needsNewLeader;
 
   Reshaping(String name, Peers peers) {
     this.name = name;
@@ -50,10 +46,16 @@ final class Reshaping {
     wanted = List.copyOf(proxies);
   }
 
+  void standAside() {
+    needsNewLeader = true;
+  }
+
   /** Takes the next step, if one is due. May block to ask the members how they stand. */
   void tend(Member member) throws IOException {
     List<Node> proxies = wanted;
-    needsNewLeader &= member.leading();
+    if (!member.leading()) {
+      needsNewLeader = false;
+    }
     if (proxies == null || !member.leading() || !step.isDone()) {
       busyNanos = System.nanoTime();
       return;
@@ -91,7 +93,11 @@ final class Reshaping {
 
   private void change(Member member, Roster now, Roster next) throws IOException {
     if (!next.equals(now)) {
-      needsNewLeader |= !now.listeners().keySet().containsAll(next.listeners().keySet());
+      if (!now.listeners().keySet().containsAll(next.listeners().keySet())) {
+        // Ratis regards a listener that it added as unready for as long as that leader leads, and
+        // drops it if a later change fails. A new leader starts afresh.
+        standAside();
+      }
       begin(
           "moves to voters %s and listeners %s"
               .formatted(next.voters().keySet(), next.listeners().keySet()),

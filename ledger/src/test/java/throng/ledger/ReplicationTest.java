@@ -50,6 +50,16 @@ class ReplicationTest {
   }
 
   @Test
+  void aLeaderStandsAsideWhenAsked(@TempDir Path home) throws Exception {
+    try (Cluster cluster = Cluster.running(home, 3, 0)) {
+      Proxy leader = cluster.leader();
+      leader.ledger().members(cluster.all().stream().map(proxy -> proxy.node).toList());
+      leader.ledger().standAside();
+      eventually(() -> assertThat(cluster.leader()).isNotEqualTo(leader));
+    }
+  }
+
+  @Test
   void theLargestEntrySurvivesARestartOfEveryone(@TempDir Path home) throws Exception {
     try (Cluster cluster = Cluster.running(home, 3, 0)) {
       Proxy follower = cluster.votersBut(cluster.leader()).get(0);

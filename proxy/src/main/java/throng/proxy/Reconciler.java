@@ -31,6 +31,11 @@ final class Reconciler {
   /** One of the majority may have lost its disk, so the others are given a while to answer too. */
   private static final long STRAGGLERS_MILLIS = 500;
 
+  /** How long a new leader waits for storage; and if storage may still be starting. */
+  private static final long LEAD_MILLIS = 1500;
+
+  private static final long FIRST_LEAD_MILLIS = 30_000;
+
   private final NodeContext context;
   private final Loop loop;
   private final Decisions decisions;
@@ -41,12 +46,15 @@ final class Reconciler {
   /** The servers that have answered since the ledger last may have lost something. */
   private Set<String> heard = new HashSet<>();
 
+  /** Those that have answered since this proxy was elected, perhaps by voters with old disks. */
+  private Set<String> heardAsLeader = new HashSet<>();
+
   private Decided seen = Decided.NOTHING;
   private Newest newest = Newest.NOTHING;
   private long majoritySince = Long.MAX_VALUE;
-  private long stragglersMillis = STRAGGLERS_MILLIS;
   private boolean heardEnough;
-  private boolean led;
+  private boolean leading;
+  private long electedAt;
   private boolean appending;
   private String lastFailure = "";
 
@@ -65,24 +73,16 @@ final class Reconciler {
       heard = new HashSet<>();
       startOver();
     }
-    boolean leading = decisions.ledger().leading();
-    if (leading && !led) {
-      // It may owe the lead to voters with old disks. Reports are waiting, so a majority must do.
-      long wait = heardEnough ? 0 : stragglersMillis;
-      heard = new HashSet<>();
-      startOver();
-      stragglersMillis = wait;
-    }
     seen = now;
-    led = leading;
     if (!heardEnough) {
       long time = loop.elapsedMillis();
-      majoritySince = heardMajority() ? Math.min(majoritySince, time) : Long.MAX_VALUE;
-      heardEnough = unheard().isEmpty() || majoritySince <= time - stragglersMillis;
+      majoritySince = majority(heard) ? Math.min(majoritySince, time) : Long.MAX_VALUE;
+      heardEnough = unheard().isEmpty() || majoritySince <= time - STRAGGLERS_MILLIS;
     }
     if (waiting()) {
-      unheard().stream().filter(server -> asking.add(server.name())).forEach(this::ask);
+      askAllBut(heard);
     }
+    checkElection();
     if (heardEnough && !appending && leading) {
       missing().ifPresent(this::append);
     }
@@ -103,7 +103,7 @@ final class Reconciler {
 
   /** Whether this proxy, as the leader, may seal an epoch. */
   boolean reconciled() {
-    return led && caughtUp() && !awaitsOperator();
+    return leading && majority(heardAsLeader) && caughtUp() && !awaitsOperator();
   }
 
   /** Why feeds must stay away: a proxy with an old catalog would vouch for revoked proxies. */
@@ -175,30 +175,52 @@ final class Reconciler {
   }
 
   private List<Node> unheard() {
+    return serversBut(heard);
+  }
+
+  private List<Node> serversBut(Set<String> names) {
     return catalog().nodes(Role.STORAGE).stream()
-        .filter(server -> !heard.contains(server.name()))
+        .filter(server -> !names.contains(server.name()))
         .toList();
   }
 
-  private boolean heardMajority() {
-    return 2 * unheard().size() < catalog().nodes(Role.STORAGE).size();
+  private boolean majority(Set<String> names) {
+    return 2 * serversBut(names).size() < catalog().nodes(Role.STORAGE).size();
+  }
+
+  /** A new leader asks storage again. If it gets no answer, another proxy may. */
+  private void checkElection() {
+    if (leading != decisions.ledger().leading()) {
+      leading = !leading;
+      electedAt = loop.elapsedMillis();
+      heardAsLeader = new HashSet<>();
+    }
+    if (leading && !majority(heardAsLeader)) {
+      askAllBut(heardAsLeader);
+      if (loop.elapsedMillis() - electedAt > (heardEnough ? LEAD_MILLIS : FIRST_LEAD_MILLIS)) {
+        decisions.ledger().standAside();
+      }
+    }
+  }
+
+  private void askAllBut(Set<String> names) {
+    serversBut(names).stream().filter(server -> asking.add(server.name())).forEach(this::ask);
   }
 
   private void startOver() {
     heardEnough = false;
     majoritySince = Long.MAX_VALUE;
-    stragglersMillis = STRAGGLERS_MILLIS;
   }
 
   private void ask(Node server) {
-    Set<String> round = heard;
+    List<Set<String>> rounds = List.of(heard, heardAsLeader);
     loop.when(
         storage
             .call(server, Publishing.TIP, Empty.VALUE)
             .thenCompose(tip -> loop.offload(() -> Newest.in(tip, context.publisherKey()))),
         shown -> {
           asking.remove(server.name());
-          round.add(server.name());
+          rounds.forEach(round -> round.add(server.name()));
           learn(shown);
         },
         failure -> {
@@ -209,6 +231,11 @@ final class Reconciler {
 
   private void learn(Newest shown) {
     long version = catalog().version();
+    if (heardEnough && shown.noticed() > Math.max(noticed(), decisions.now().lastEpoch())) {
+      // Earlier answers may be from before that epoch's manifest.
+      heard = new HashSet<>();
+      startOver();
+    }
     newest = newest.or(shown);
     if (catalog().version() > version) {
       context.onCatalog().accept(catalog());

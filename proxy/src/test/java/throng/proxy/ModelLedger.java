@@ -173,6 +173,17 @@ final class ModelLedger {
     public void members(List<Node> proxies) {}
 
     @Override
+    public void standAside() {
+      if (equals(leader)) {
+        leader =
+            members.values().stream()
+                .filter(other -> other.healthy() && !equals(other))
+                .findFirst()
+                .orElse(this);
+      }
+    }
+
+    @Override
     public void close() {}
   }
 }

@@ -1,5 +1,6 @@
 package throng.proxy;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -145,6 +146,22 @@ class ReconcilingTest {
 
     assertThat(town.archive.manifests()).startsWith(published.toArray(Manifest[]::new));
     assertThat(town.archive.manifests()).hasSizeGreaterThan(published.size());
+  }
+
+  @Test
+  void aProxyThatIsElectedWhileCutOffFromStorageHandsTheLeadOn() {
+    Town town = new Town(1, 3, 10_000, ClockSource.WALL);
+    String leader = town.ledger.leader();
+    String cutOff =
+        town.proxies.stream()
+            .map(Machine::name)
+            .filter(not(leader::equals))
+            .findFirst()
+            .orElseThrow();
+    town.storage.forEach(server -> town.world.cut(cutOff, server.name()));
+    town.ledger.elect(cutOff);
+    town.world.runFor(3000);
+    assertCounts(town, town.world.nowMillis());
   }
 
   @Test
