@@ -117,7 +117,7 @@ public final class Counter {
         .map(part -> worker.offLoop().compute(() -> Prediction.of(plan, part)))
         .reduce((some, more) -> some.thenCombine(more, Prediction::plus))
         .orElseThrow()
-        .thenCompose(whole -> worker.offLoop().compute(() -> then.apply(whole)));
+        .thenCompose(whole -> worker.compute(() -> then.apply(whole)));
   }
 
   private Plan plan(Question question, Window window) {

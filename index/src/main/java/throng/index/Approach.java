@@ -6,7 +6,7 @@ package throng.index;
  */
 final class Approach {
   /** In units of the grid; far more than rounding can move a box. */
-  private static final double MARGIN = 1e-3;
+  static final double MARGIN = 1e-3;
 
   private final Rectangle target;
   private final double east;
@@ -27,19 +27,23 @@ final class Approach {
             target.north() + MARGIN);
     east = frame.stepEast(motion);
     north = frame.stepNorth(motion);
-    // Along an axis with no motion these are huge, and put any overlap at all times or none.
-    perEast = east == 0 ? Float.MAX_VALUE : 1 / east;
-    perNorth = north == 0 ? Float.MAX_VALUE : 1 / north;
+    perEast = per(east);
+    perNorth = per(north);
     this.from = from;
     this.to = to;
   }
 
-  /** The south edge of the band that boxes come from. */
+  /** Epochs for a unit. With no motion it is huge, and puts any overlap at all times or none. */
+  static double per(double step) {
+    return step == 0 ? Float.MAX_VALUE : 1 / step;
+  }
+
+  /** The south edge of the strip that boxes come from. */
   double southmost() {
     return target.south() - Math.max(north * from, north * to);
   }
 
-  /** The north edge of the band that boxes come from. */
+  /** The north edge of the strip that boxes come from. */
   double northmost() {
     return target.north() - Math.min(north * from, north * to);
   }
@@ -53,12 +57,12 @@ final class Approach {
     return enters <= leaves;
   }
 
-  /** The band's west edge in the row just met. */
+  /** The strip's west edge in the row just met. */
   double westmostInRow() {
     return target.west() - Math.max(east * enters, east * leaves);
   }
 
-  /** The band's east edge in the row just met. */
+  /** The strip's east edge in the row just met. */
   double eastmostInRow() {
     return target.east() - Math.min(east * enters, east * leaves);
   }

@@ -27,6 +27,9 @@ public final class Area {
   /** The cost of a question follows this. It is 5,000 km at the default cell size. */
   public static final int MAX_OUTLINE_CELLS = 50_000;
 
+  /** In sides of the finest cell. Thinner bands spare a few shares, but there are more to try. */
+  private static final double BAND_TOLERANCE = 0.125;
+
   private record Measured(Box box, long share) {}
 
   private final Frame frame;
@@ -160,6 +163,14 @@ public final class Area {
 
   Frame frame() {
     return frame;
+  }
+
+  /** Bands that hold the outline. */
+  Band[] bands() {
+    double tolerance = BAND_TOLERANCE * frame.grid().rowEdge(1);
+    return shape instanceof Disc disc
+        ? disc.bands(clipped, tolerance)
+        : Band.along(rings, Approach.MARGIN, tolerance);
   }
 
   Cover cover() {

@@ -86,11 +86,10 @@ final class Areas {
     for (double number : new double[] {longitude, latitude, radius}) {
       out.unsigned(Double.doubleToLongBits(number));
     }
-    Rectangle around = Rectangle.of(whole.getEnvelopeInternal());
     return new Area(
         frame,
         served,
-        outline -> new Disc(circle, around, outline, frame.extent()),
+        outline -> new Disc(circle, whole, outline, frame.extent()),
         clipped,
         FORMAT.wrap(out.toByteArray()));
   }

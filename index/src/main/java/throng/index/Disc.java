@@ -1,7 +1,10 @@
 package throng.index;
 
 import com.google.common.primitives.Doubles;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Polygon;
 
 /**
  * The part of a circle that lies in the service area. Geodesic distance decides whether a box is
@@ -13,6 +16,8 @@ final class Disc implements Shape {
   private static final double OVERHANG = 1e-3;
 
   private final Circle circle;
+  private final Coordinate[] ring;
+  private final double overhang;
   private final Outline polygon;
   private final @Nullable SmallDisc small;
   private final Rectangle envelope;
@@ -20,12 +25,15 @@ final class Disc implements Shape {
   private final double surelyInside;
   private final double surelyOutside;
 
-  Disc(Circle circle, Rectangle unclipped, Outline polygon, Rectangle extent) {
+  Disc(Circle circle, Polygon whole, Outline polygon, Rectangle extent) {
     this.circle = circle;
+    ring = whole.getExteriorRing().getCoordinates();
+    Rectangle unclipped = Rectangle.of(whole.getEnvelopeInternal());
     this.polygon = polygon;
     small = SmallDisc.of(circle);
     double x = OVERHANG * (unclipped.east() - unclipped.west());
     double y = OVERHANG * (unclipped.north() - unclipped.south());
+    overhang = Math.max(x, y);
     envelope =
         new Rectangle(
             Math.max(extent.west(), unclipped.west() - x),
@@ -65,6 +73,13 @@ final class Disc implements Shape {
       return Share.WHOLE;
     }
     return Math.min(Share.WHOLE - 1, Share.count(polygon.share(w, s, e, n)));
+  }
+
+  /** Bands that hold the true circle, and the sides of the service area if they cut it. */
+  Band[] bands(boolean clipped, double tolerance) {
+    Coordinate[] sides = Polygons.FACTORY.toGeometry(envelope.toEnvelope()).getCoordinates();
+    List<Coordinate[]> rings = List.of(ring, sides);
+    return Band.along(rings.subList(0, clipped ? 2 : 1), overhang, tolerance);
   }
 
   @Override

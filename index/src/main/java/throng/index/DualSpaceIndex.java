@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Block;
-import throng.model.Box;
 import throng.model.Grid;
 import throng.model.Partitions;
 import throng.model.Rest;
@@ -117,19 +116,13 @@ public final class DualSpaceIndex {
   }
 
   private void addMoved(int motion, int bucket, PathSum sum) {
-    Box box = buckets.box(bucket);
-    if (sum.staysInside(motion, box.west(), box.south(), box.east(), box.north())) {
+    if (sum.aim(motion, buckets.box(bucket))) {
       sum.addInside(buckets.sum(bucket));
       return;
     }
     for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
       sum.add(
-          motion,
-          buckets.west[i],
-          buckets.south[i],
-          buckets.east[i],
-          buckets.north[i],
-          buckets.weight[i]);
+          buckets.west[i], buckets.south[i], buckets.east[i], buckets.north[i], buckets.weight[i]);
     }
   }
 

@@ -1,5 +1,7 @@
 package throng.index;
 
+import java.util.Arrays;
+import throng.model.Box;
 import throng.model.Motions;
 
 /**
@@ -8,14 +10,15 @@ import throng.model.Motions;
  * Steps are epochs after the objects' own.
  */
 public final class PathSum {
-  /** Fewer steps than this are measured one by one. */
-  private static final int SHORT_RUN = 8;
+  /** An object that is near the area for no more steps than this is measured at each. */
+  private static final int SHORT_RUN = 3;
 
   private final Frame frame;
   private final Shape shape;
   private final int first;
   private final int last;
   private final Approach[] approaches;
+  private final Crossings crossings;
 
   /** By step from {@code first}: what the objects that are measured add. */
   private final long[] count;
@@ -28,31 +31,54 @@ public final class PathSum {
 
   private final Counts still = new Counts(0, 1);
 
+  /** The class that is aimed at, and how far it goes at each step. */
+  private int motion;
+
+  private double east;
+  private double north;
+
   public PathSum(Area area, int first, int steps) {
     frame = area.frame();
     shape = area.shape();
     this.first = first;
     last = first + steps - 1;
     approaches = new Approach[frame.motions().size()];
-    for (int motion = 0; motion < approaches.length; motion++) {
-      approaches[motion] = new Approach(frame, motion, shape.envelope(), first, last);
-    }
+    Arrays.setAll(approaches, each -> new Approach(frame, each, shape.envelope(), first, last));
+    crossings = new Crossings(steps == 1 ? new Band[0] : area.bands(), first, last);
     count = new long[steps];
     min = new int[steps];
     max = new int[steps];
     whole = new int[steps + 1];
   }
 
-  /** Adds an object, given its region at the reference time. */
-  public void add(int motion, double w, double s, double e, double n, int weight) {
+  /**
+   * Gets ready for objects of one motion class that lie within a box.
+   *
+   * @return whether they are sure to stay wholly inside
+   */
+  public boolean aim(int motion, Box around) {
+    this.motion = motion;
+    east = frame.stepEast(motion);
+    north = frame.stepNorth(motion);
+    return (motion == Motions.STILL || first == last || !crossings.aim(around, east, north))
+        && shareAt(first, around.west(), around.south(), around.east(), around.north())
+            == Share.WHOLE;
+  }
+
+  /** Adds an object of those {@linkplain #aim aimed} at, given its region at the reference time. */
+  public void add(double w, double s, double e, double n, int weight) {
     Approach approach = approaches[motion];
     if (!approach.meets(w, s, e, n)) {
       return;
     }
+    int from = approach.firstStep();
+    int to = approach.lastStep();
     if (motion == Motions.STILL) {
       still.addObject(0, weight, shape.share(w, s, e, n));
+    } else if (to - from < SHORT_RUN) {
+      measure(w, s, e, n, weight, from, to);
     } else {
-      addPath(motion, w, s, e, n, weight, approach.firstStep(), approach.lastStep());
+      addPath(w, s, e, n, weight, from, to);
     }
   }
 
@@ -78,50 +104,41 @@ public final class PathSum {
     return approaches[motion];
   }
 
-  boolean staysInside(int motion, double w, double s, double e, double n) {
-    return shareOfPath(motion, w, s, e, n, first, last) == Share.WHOLE;
+  /**
+   * Measures an object only while it crosses the outline. Between crossings it is wholly inside or
+   * wholly outside, and one step tells which. It is outside before {@code from} and after {@code
+   * to}.
+   */
+  private void addPath(double w, double s, double e, double n, int weight, int from, int to) {
+    int found = crossings.find(w, s, e, n);
+    int step = from;
+    for (int i = 0; i < found; i++) {
+      int meets = crossings.firstStep(i);
+      if (meets > step && (i > 0 || from == first) && shareAt(step, w, s, e, n) == Share.WHOLE) {
+        addWhole(weight, step, meets - 1);
+      }
+      step = Math.max(step, meets);
+      measure(w, s, e, n, weight, step, crossings.lastStep(i));
+      step = Math.max(step, crossings.lastStep(i) + 1);
+    }
+    if (step <= to && to == last && shareAt(step, w, s, e, n) == Share.WHOLE) {
+      addWhole(weight, step, last);
+    }
   }
 
-  /** Halves a long path until each part is wholly inside, wholly outside, or short. */
-  private void addPath(
-      int motion, double w, double s, double e, double n, int weight, int from, int to) {
-    double east = frame.stepEast(motion);
-    double north = frame.stepNorth(motion);
-    if (to - from >= SHORT_RUN) {
-      long share = shareOfPath(motion, w, s, e, n, from, to);
-      if (share == Share.WHOLE) {
-        addWhole(weight, from, to);
-        return;
-      }
-      if (share == Share.OUTSIDE) {
-        return;
-      }
-      if (Math.abs(east) * (to - from) > e - w || Math.abs(north) * (to - from) > n - s) {
-        int middle = (from + to) >>> 1;
-        addPath(motion, w, s, e, n, weight, from, middle);
-        addPath(motion, w, s, e, n, weight, middle + 1, to);
-        return;
-      }
-    }
+  private void measure(double w, double s, double e, double n, int weight, int from, int to) {
     for (int step = from; step <= to; step++) {
-      double dx = east * step;
-      double dy = north * step;
-      long share = shape.share(w + dx, s + dy, e + dx, n + dy);
+      long share = shareAt(step, w, s, e, n);
       count[step - first] += weight * Share.count(share);
       min[step - first] += weight * Share.min(share);
       max[step - first] += weight * Share.max(share);
     }
   }
 
-  /** The share of the box around all of a box's places from one step to another. */
-  private long shareOfPath(int motion, double w, double s, double e, double n, int from, int to) {
-    double east = frame.stepEast(motion);
-    double north = frame.stepNorth(motion);
-    return shape.share(
-        w + Math.min(east * from, east * to),
-        s + Math.min(north * from, north * to),
-        e + Math.max(east * from, east * to),
-        n + Math.max(north * from, north * to));
+  private long shareAt(int step, double w, double s, double e, double n) {
+    double dx = east * step;
+    double dy = north * step;
+    return shape.share(w + dx, s + dy, e + dx, n + dy);
   }
 
   private void addWhole(int weight, int from, int to) {

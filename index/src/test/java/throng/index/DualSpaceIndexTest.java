@@ -6,6 +6,7 @@ import static throng.index.Samples.HALVERN;
 
 import java.util.List;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -34,15 +35,31 @@ class DualSpaceIndexTest {
             Area area = samples.area();
             Counts counts = window(samples);
             halves.forEach(index -> index.count(area, counts));
-            Counts scanned = new Counts(counts.first(), counts.length());
-            for (int step = 0; step < counts.length(); step++) {
-              for (Block block : blocks) {
-                PlainScan.moved(area, block, counts.first() + step, scanned);
-              }
-            }
-            assertThat(Samples.rows(counts)).isEqualTo(Samples.rows(scanned));
+            assertThat(Samples.rows(counts)).isEqualTo(scanned(area, blocks, counts));
           }
         });
+  }
+
+  @Test
+  void aCircleThatGrazesTheServiceAreaIsCountedAsAPlainScanDoes() {
+    Grid grid = HALVERN.grid();
+    int northAt5 = HALVERN.motions().classify(500, 0);
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    IntStream.range(0, grid.rows())
+        .map(row -> grid.regionAt(0, 0, row))
+        .sorted()
+        .forEach(region -> objects.add(CloakedObjects.key(region, northAt5), 20));
+    List<Block> blocks = Partitions.split(grid, NOW, objects.build());
+    for (double radius : new double[] {300, 5000, 100_000, 900_000}) {
+      double longitude = grid.longitude(-0.999 * radius * grid.unitsPerMetreEast());
+      Area area = Area.circle(HALVERN, longitude, 45, radius, "area");
+      Counts counts = new Counts(NOW + 1, 90);
+
+      new DualSpaceIndex(HALVERN, NOW, blocks).count(area, counts);
+
+      assertThat(counts.max(NOW + 1)).isPositive();
+      assertThat(Samples.rows(counts)).isEqualTo(scanned(area, blocks, counts));
+    }
   }
 
   @Test
@@ -147,6 +164,16 @@ class DualSpaceIndexTest {
             assertThat(map.blankTiles(column, row)).isEqualTo(counts.blankTiles(epoch));
           }
         });
+  }
+
+  private static List<String> scanned(Area area, List<Block> blocks, Counts window) {
+    Counts scanned = new Counts(window.first(), window.length());
+    for (int step = 0; step < window.length(); step++) {
+      for (Block block : blocks) {
+        PlainScan.moved(area, block, window.first() + step, scanned);
+      }
+    }
+    return Samples.rows(scanned);
   }
 
   private static Raster raster(Samples samples) {

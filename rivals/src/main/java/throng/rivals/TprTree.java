@@ -81,7 +81,8 @@ public final class TprTree {
             inside -> sum.addInside(inside.sum),
             entry -> {
               Box box = entry.box;
-              sum.add(entry.motion, box.west(), box.south(), box.east(), box.north(), entry.weight);
+              sum.aim(entry.motion, box);
+              sum.add(box.west(), box.south(), box.east(), box.north(), entry.weight);
             });
     sum.addTo(into);
   }
