@@ -54,24 +54,27 @@ final class Coverage {
         tallied.merge(feed.feed(), feed.rows(), Long::sum);
       }
     }
-    double got = 0;
-    double sent = 0;
+    long got = 0;
+    long sent = 0;
     for (long feed : Sets.union(tallied.keySet(), dockets.keySet())) {
       long rows = tallied.getOrDefault(feed, 0L);
-      got += rows;
-      sent += sent(dockets.get(feed), rows, reach);
+      List<Progress> told = dockets.get(feed);
+      if (told.stream().anyMatch(docket -> docket.passed(epoch))) {
+        got += rows;
+        sent += told.stream().mapToLong(docket -> docket.rowsOf(epoch)).reduce(rows, Math::max);
+      } else {
+        long estimate = Math.max(rows, usualRows(told));
+        got += Math.min(rows, (long) (reach * estimate));
+        sent += estimate;
+      }
     }
     return (int) (Shards.COUNT * got / Math.max(1, sent));
   }
 
-  /** What a feed says that it sent; or if it is silent, an estimate. */
-  private double sent(List<Progress> told, long tallied, double reach) {
-    if (told.stream().anyMatch(docket -> docket.passed(epoch))) {
-      return told.stream().mapToLong(docket -> docket.rowsOf(epoch)).reduce(tallied, Math::max);
-    }
-    // A few proxies may only have missed its closing.
-    boolean missed = 2 * told.size() > witnesses.size();
-    double usual = missed ? told.stream().mapToLong(Progress::usualRows).reduce(0, Math::max) : 0;
-    return Math.max(usual, tallied == 0 ? 0 : tallied / reach);
+  /** A silent feed's size, unless so few proxies miss it that they may not have heard it close. */
+  private long usualRows(List<Progress> told) {
+    return 2 * told.size() > witnesses.size()
+        ? told.stream().mapToLong(Progress::usualRows).reduce(0, Math::max)
+        : 0;
   }
 }

@@ -191,6 +191,23 @@ class CoverageTest {
   }
 
   @Test
+  void aFeedWithNoDocketPutsNoMoreInDoubtThanItSent() {
+    Town town = new Town(1, 3, EPOCH_MILLIS, ClockSource.WALL);
+    Feed feed = town.feed("a");
+    Feed brief = town.feed("brief");
+    sendOne(town, brief, town.world.nowMillis());
+    CompletableFuture<Void> ended = brief.finish();
+    load(town, 2_000, feed);
+    town.proxies.subList(0, 2).forEach(Machine::restart);
+    town.world.runFor(5_000);
+    town.proxies.get(2).pause();
+    town.world.schedule(3_500, town.proxies.get(2)::resume);
+    town.world.await(ended);
+
+    assertThat(newest(town).coverage()).isEqualTo(1 - STEP);
+  }
+
+  @Test
   void aFeedThatDiesIsForgottenAfterAnHour() {
     Town town = new Town(1, 3, 60_000, ClockSource.WALL);
     Feed steady = town.feed("steady");
