@@ -15,7 +15,7 @@ import throng.net.Loop;
 
 /** Asks for the verdicts of each published epoch, until it has them all or nobody can tell. */
 final class Collector {
-  /** How long a closed epoch may stay unpublished. Proxies give up on one sooner. */
+  /** How long a closed epoch may wait while none is published. Proxies give up on one sooner. */
   private static final long PUBLISHING_PATIENCE_MILLIS = 90_000;
 
   /** How long to wait for a proxy that can prove what became of a published epoch's parcels. */
@@ -53,6 +53,9 @@ final class Collector {
     for (Account account : accounts.all()) {
       if (account.epoch > closedThrough) {
         account.dueSince = Math.max(account.dueSince, now - proxies.silentMillis());
+      }
+      if (account.epoch >= proxies.published()) {
+        account.dueSince = Math.max(account.dueSince, proxies.publishedAt());
       }
       if (account.epoch > proxies.published()) {
         account.publishedSince = now;

@@ -21,7 +21,7 @@ final class Courier {
   private static final int BATCH_ROWS = 32 * 1024;
   private static final int BATCHES_PER_PROXY = 4;
 
-  /** How long to try when the epoch stays open, as under the feed clock. */
+  /** How long to try while the epoch stays open and none is published, as under the feed clock. */
   private static final long PATIENCE_MILLIS = 90_000;
 
   private final long feed;
@@ -129,7 +129,8 @@ final class Courier {
     long now = loop.elapsedMillis();
     for (Pending parcel : waiting) {
       parcel.queued = false;
-      if (parcel.epoch <= closedThrough || now - parcel.seekingSince > PATIENCE_MILLIS) {
+      long waited = now - Math.max(parcel.seekingSince, proxies.publishedAt());
+      if (parcel.epoch <= closedThrough || waited > PATIENCE_MILLIS) {
         stopSeeking(parcel);
       } else if (parcel.unreceipted && !board(parcel, filling)) {
         enqueue(parcel);

@@ -27,6 +27,11 @@ final class Outbox {
   /** Under the feed clock, how many finished epochs may wait for verdicts. */
   private static final int MAX_EPOCHS_BEHIND = 4;
 
+  /** Fewer may once this many rows wait: more would fill the proxies' room and gain nothing. */
+  private static final int MANY_ROWS = 1024 * 1024;
+
+  private static final int MAX_LARGE_EPOCHS_BEHIND = 2;
+
   private final Loop loop;
   private final boolean feedClock;
   private final Runnable flush;
@@ -129,11 +134,15 @@ final class Outbox {
       return unanswered < MAX_UNANSWERED_ROWS;
     }
     // Waiting for an epoch that only this feed's own progress can close would never end.
-    if (unansweredParcels.size() <= MAX_EPOCHS_BEHIND && unanswered < MAX_UNANSWERED_ROWS) {
-      return true;
+    int most = maxEpochsBehind();
+    return unansweredParcels.size() <= most || unansweredParcels.headMap(position).size() <= most;
+  }
+
+  private int maxEpochsBehind() {
+    if (unanswered >= MAX_UNANSWERED_ROWS) {
+      return 0;
     }
-    int behind = unansweredParcels.headMap(position).size();
-    return behind <= (unanswered < MAX_UNANSWERED_ROWS ? MAX_EPOCHS_BEHIND : 0);
+    return unanswered < MANY_ROWS ? MAX_EPOCHS_BEHIND : MAX_LARGE_EPOCHS_BEHIND;
   }
 
   synchronized void awaitRoom() throws InterruptedException {

@@ -39,6 +39,7 @@ final class Proxies {
   private final Loop loop;
   private final Network network;
   private final boolean feedClock;
+  private final long patienceMillis;
   private final Runnable onPublished;
   private final Consumer<String> onRestart;
   private final Map<Address, Link> links = new HashMap<>();
@@ -47,6 +48,7 @@ final class Proxies {
   private Roll roll;
   private Shards shards;
   private long published = Epochs.NONE;
+  private long publishedAt;
   private long heardAt;
   private volatile String lastFailure = "no answer";
   private boolean warned;
@@ -86,7 +88,9 @@ final class Proxies {
     this.onPublished = onPublished;
     this.onRestart = onRestart;
     feedClock = settings.parameters().clock() == ClockSource.FEED;
+    patienceMillis = settings.parameters().clock().patienceMillis(PATIENCE_MILLIS);
     heardAt = loop.elapsedMillis();
+    publishedAt = heardAt;
     roll = new Roll(settings.catalog().version(), settings.catalog().nodes(Role.PROXY));
     shards = new Shards(roll.proxies());
   }
@@ -110,6 +114,11 @@ final class Proxies {
 
   long published() {
     return published;
+  }
+
+  /** When {@link #published} last moved. A cluster that still publishes is slow, not stuck. */
+  long publishedAt() {
+    return publishedAt;
   }
 
   long silentMillis() {
@@ -140,7 +149,7 @@ final class Proxies {
     return link != null
         && !link.failed
         && loop.elapsedMillis() >= link.avoidUntil
-        && (link.owed == 0 || loop.elapsedMillis() - link.quietSince < PATIENCE_MILLIS);
+        && (link.owed == 0 || loop.elapsedMillis() - link.quietSince < patienceMillis);
   }
 
   /** Leaves a proxy alone for a moment. */
@@ -234,6 +243,7 @@ final class Proxies {
     }
     if (view.published() > published) {
       published = view.published();
+      publishedAt = loop.elapsedMillis();
       onPublished.run();
     }
   }

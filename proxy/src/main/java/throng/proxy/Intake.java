@@ -133,7 +133,8 @@ final class Intake {
     }
 
     CompletableFuture<Boolean> start() {
-      Loop.Timer hedge = loop.schedule(HEDGE_MILLIS, this::substitute);
+      Loop.Timer hedge =
+          loop.schedule(parameters.clock().patienceMillis(HEDGE_MILLIS), this::substitute);
       loop.when(
           peers.call(to, ProxyProtocol.HOLD, copy),
           receipt -> {

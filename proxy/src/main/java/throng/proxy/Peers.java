@@ -87,7 +87,7 @@ final class Peers {
     // Silence is judged at the last tick, so that this process's own pause is not held against
     // others.
     return isSelf(node)
-        || (!peer.failed && pulsedAt - peer.heardAt < SILENCE_MILLIS - PULSE_MILLIS);
+        || (!peer.failed && pulsedAt - peer.heardAt < patience(SILENCE_MILLIS) - PULSE_MILLIS);
   }
 
   /** The others that have not answered since a moment of {@link Loop#elapsedMillis}. */
@@ -158,7 +158,7 @@ final class Peers {
     Peer peer = peer(node);
     peer.pulses++;
     loop.when(
-        context.network().call(node, ProxyProtocol.PULSE, own(), PULSE_CALL_MILLIS),
+        context.network().call(node, ProxyProtocol.PULSE, own(), patience(PULSE_CALL_MILLIS)),
         pulse -> {
           peer.pulses--;
           peer.failed = false;
@@ -175,6 +175,10 @@ final class Peers {
     clock.heard(pulse.proxy(), pulse.clockMillis());
     onTime.run();
     return own();
+  }
+
+  private long patience(long liveMillis) {
+    return context.settings().parameters().clock().patienceMillis(liveMillis);
   }
 
   private Pulse own() {

@@ -28,6 +28,8 @@ final class ModelLedger {
   private final Set<String> cutOff = new HashSet<>();
   private Member leader;
   private long electAt;
+  private long commitGapMillis;
+  private long nextCommitAt;
 
   private record Snapshot(int applied, byte[] bytes) {}
 
@@ -67,6 +69,11 @@ final class ModelLedger {
     int kept = cutOff.stream().mapToInt(name -> members.get(name).applied).max().orElseThrow();
     log.subList(kept, log.size()).clear();
     snapshots.values().removeIf(snapshot -> snapshot.applied > kept);
+  }
+
+  /** After each commit, every append fails for this long. */
+  void throttle(long gapMillis) {
+    commitGapMillis = gapMillis;
   }
 
   void elect(String member) {
@@ -151,7 +158,8 @@ final class ModelLedger {
     }
 
     private void commit(byte[] entry, CompletableFuture<Void> committed) {
-      if (leader != null && equals(members.get(name))) {
+      if (leader != null && equals(members.get(name)) && world.nowMillis() >= nextCommitAt) {
+        nextCommitAt = world.nowMillis() + commitGapMillis;
         log.add(entry);
         if (healthy()) {
           committed.complete(null);
