@@ -15,6 +15,7 @@ import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Route;
 import throng.checker.scan.CellCheck;
 import throng.checker.scan.History;
+import throng.checker.scan.Window;
 import throng.model.Json;
 
 /**
@@ -27,12 +28,14 @@ public final class RouteCheck {
   private static final Set<String> WINDOW_COLUMNS = Set.of("coverage", "withheld_at_most");
   private static final Splitter COMMAS = Splitter.on(',');
 
+  private final History history;
   private final CellCheck cells;
   private final int k;
   private final Findings findings;
   private final Map<JsonNode, JsonNode> closedCounts = new HashMap<>();
 
   public RouteCheck(History history, Findings findings) {
+    this.history = history;
     this.findings = findings;
     cells = new CellCheck(history);
     k = history.parameters().k();
@@ -101,7 +104,7 @@ public final class RouteCheck {
     double people =
         Math.max(count.at("/people/count").asDouble(), count.at("/peak/count").asDouble());
     ObjectNode expected = Json.MAPPER.createObjectNode();
-    if (!count.path("gaps").isEmpty() || count.path("coverage").asDouble() < 1) {
+    if (!history.isWholeEnough(Window.of(count, history.parameters().epochs()))) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else if (people < k) {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");

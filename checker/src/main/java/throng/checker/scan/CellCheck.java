@@ -10,7 +10,6 @@ import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.model.Bounds;
 import throng.model.Epochs;
-import throng.protocol.Summary;
 
 /** Compares each cell of a heat map, or of a CAMARA density, with a {@link Scan} of that cell. */
 public final class CellCheck {
@@ -76,7 +75,7 @@ public final class CellCheck {
                 new Envelope(served.west(), served.east(), served.south(), served.north()));
     Numbers mean = Numbers.GAP;
     int withheld = 0;
-    if (box.getArea() > 0 && hasEnoughData(window)) {
+    if (box.getArea() > 0 && history.isWholeEnough(window)) {
       Scan scan = scan(box);
       mean =
           Numbers.mean(window.epochs().mapToObj(scan::present).filter(Objects::nonNull).toList());
@@ -94,13 +93,6 @@ public final class CellCheck {
       compare(cell, "/minPplDensity", mean.min() / km2 - 0.5, 0.5, differences);
       compare(cell, "/maxPplDensity", (mean.max() + withheld) / km2 + 0.5, 0.5, differences);
     }
-  }
-
-  /** Whether no report was lost, and no epoch is a gap. */
-  private boolean hasEnoughData(Window window) {
-    List<Summary> released = history.released(window.epochs()).toList();
-    return released.size() == window.length()
-        && released.stream().allMatch(epoch -> epoch.coverage() == 1);
   }
 
   private Scan scan(Envelope degrees) {

@@ -192,6 +192,14 @@ public final class History {
     return parameters;
   }
 
+  /** Whether CAMARA gives numbers for a window: no report was lost, and no epoch is a gap. */
+  public boolean isWholeEnough(Window window) {
+    List<Summary> released = released(window.epochs()).toList();
+    long gapsAllowed = revised(window.last()) ? 0 : window.length() / 2;
+    return window.length() - released.size() <= gapsAllowed
+        && released.stream().allMatch(epoch -> epoch.coverage() == 1);
+  }
+
   boolean revised(long epoch) {
     return epoch >= firstRevisedEpoch;
   }
