@@ -31,9 +31,9 @@ storage no more about the withheld than it did.
 - **A count for each shard**, so that "whole shards" could stay, would have made a lost last second read as coverage 0.
 - **Stragglers.** Counting every report that a feed is given would put coverage under 1 in every epoch of a real network, where a few always
   come too late. A report counts if it came before its epoch's end, or got a receipt.
-- **JSON requests** give no docket. They live inside a proxy, so on the far side of a split nobody would hear it. With two proxies
-  in doubt, what did arrive is discounted by their share. Scaling it up instead was truer in a split, but had no bound: with every
-  proxy in doubt, one JSON report gave a whole city coverage 0. Fault seeds 7011 and 7013 failed on that.
+- **JSON requests** give no docket. They live inside a proxy, so on the far side of a split nobody would hear it. They are taken to be
+  spread evenly over the proxies. Scaling up what arrived had no bound at first: with every proxy in doubt, one JSON report gave a whole
+  city coverage 0, and fault seeds 7011 and 7013 failed. It is now scaled up only for a minority, and otherwise discounted.
 
 ## A feed that dies
 

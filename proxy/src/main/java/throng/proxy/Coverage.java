@@ -63,7 +63,9 @@ final class Coverage {
         got += rows;
         sent += told.stream().mapToLong(docket -> docket.rowsOf(epoch)).reduce(rows, Math::max);
       } else {
-        long estimate = Math.max(rows, usualRows(told));
+        // A cut-off minority had its share too. With more in doubt, scaling up would be unbounded.
+        long estimate =
+            Math.max(reach > 0.5 ? (long) Math.ceil(rows / reach) : rows, usualRows(told));
         got += Math.min(rows, (long) (reach * estimate));
         sent += estimate;
       }

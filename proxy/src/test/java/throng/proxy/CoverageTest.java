@@ -1,6 +1,7 @@
 package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -188,6 +189,27 @@ class CoverageTest {
     town.world.runFor(5_000);
 
     assertThat(newest(town).coverage()).isBetween(0.2, 0.25);
+  }
+
+  @Test
+  void aSplitHidesItsShareOfAFeedWithNoDocket() {
+    Town town = new Town(1, 5, EPOCH_MILLIS, ClockSource.WALL);
+    Feed feed = town.feed("a");
+    Feed brief = town.feed("brief");
+    town.proxies.subList(0, 2).forEach(proxy -> sever(town, "a", proxy.name()));
+    split(town);
+    town.world.runFor(2000);
+    for (int i = 0; i < 2000; i++) {
+      sendOne(town, brief, town.world.nowMillis());
+      sendOne(town, feed, town.world.nowMillis());
+    }
+    CompletableFuture<Void> ended = brief.finish();
+    town.world.runFor(15_000);
+    town.world.await(ended);
+
+    Manifest manifest = released(town).get(0);
+    assertThat(tallied(town, manifest)).isLessThan(0.85);
+    assertThat(manifest.coverage()).isCloseTo(tallied(town, manifest), within(DOUBT));
   }
 
   @Test
