@@ -5,17 +5,15 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a point of a series. Points are most of an answer, and reflection is slow for so many. */
 final class PointWriter extends JsonSerializer<Answer.Point> {
-  private static final int MAX_TIMES = 4096;
   private static final SerializableString TIME = new SerializedString("time");
   private static final SerializableString COUNT = new SerializedString("count");
   private static final SerializableString MIN = new SerializedString("min");
@@ -24,18 +22,12 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
   private static final SerializableString PREDICTED = new SerializedString("predicted");
   private static final SerializableString FORECAST = new SerializedString("forecast");
 
-  /** Most series are about the same few hours, and a time takes longer to print than the rest. */
-  private final LoadingCache<Instant, SerializableString> times =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_TIMES)
-          .build(CacheLoader.from(time -> new SerializedString(time.toString())));
-
   @Override
   public void serialize(Answer.Point point, JsonGenerator json, SerializerProvider unused)
       throws IOException {
     json.writeStartObject();
     json.writeFieldName(TIME);
-    json.writeString(times.getUnchecked(point.time()));
+    json.writeString(text(point.time()));
     write(json, COUNT, point.count());
     write(json, MIN, point.min());
     write(json, MAX, point.max());
@@ -46,6 +38,13 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
       write(json, FORECAST, point.forecast());
     }
     json.writeEndObject();
+  }
+
+  /** As {@link Instant#toString}, which takes longer than all the rest of a point. */
+  private static String text(Instant time) {
+    LocalDateTime utc =
+        LocalDateTime.ofEpochSecond(time.getEpochSecond(), time.getNano(), ZoneOffset.UTC);
+    return utc + (utc.getSecond() == 0 && utc.getNano() == 0 ? ":00Z" : "Z");
   }
 
   private static void write(JsonGenerator json, SerializableString name, @Nullable BigDecimal value)
