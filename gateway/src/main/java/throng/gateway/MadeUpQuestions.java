@@ -15,6 +15,7 @@ import throng.model.Json;
 /** Bodies for a {@link Rehearsal}: each kind of area and window, around one epoch's objects. */
 final class MadeUpQuestions {
   private static final double MIN_METRES = 100;
+  private static final double MIN_DISTRICT_METRES = 500;
   private static final int DOUBLINGS = 4;
   private static final int MAX_CORNERS = 20;
   private static final int MAX_EPOCHS = 120;
@@ -39,7 +40,7 @@ final class MadeUpQuestions {
   /** There must be some {@link #objects}. One in four repeats the last, as partners do. */
   byte[] next() {
     if (last.length == 0 || random.nextInt(4) > 0) {
-      ObjectNode question = Json.MAPPER.createObjectNode().set("area", area());
+      ObjectNode question = Json.MAPPER.createObjectNode().set("area", area(MIN_METRES));
       switch (random.nextInt(3)) {
         case 0 -> question.put("from", "-" + epochs(MAX_EPOCHS)).put("to", "now");
         case 1 -> question.put("from", "now").put("to", "+" + epochs(MAX_EPOCHS));
@@ -53,16 +54,27 @@ final class MadeUpQuestions {
     return last;
   }
 
+  /** A district by the hour, over the epochs {@code [from, to)}. */
+  byte[] hourly(long from, long to) {
+    return Json.write(
+        Json.MAPPER
+            .createObjectNode()
+            .put("from", frame.epochs().start(from).toString())
+            .put("to", frame.epochs().start(to).toString())
+            .put("step", "1h")
+            .set("area", area(MIN_DISTRICT_METRES)));
+  }
+
   /** A length of time that is never past the horizon. */
   private String epochs(int most) {
     int count = 1 + random.nextInt(Math.min(most, frame.epochsPerSpan()));
     return Durations.text(count * frame.epochs().lengthMillis());
   }
 
-  private ObjectNode area() {
+  private ObjectNode area(double leastMetres) {
     CloakedObjects objects = partitions.get(random.nextInt(partitions.size()));
     Box box = grid.box(objects.region(random.nextInt(objects.size())));
-    double metres = MIN_METRES * Math.pow(2, random.nextDouble(DOUBLINGS));
+    double metres = leastMetres * Math.pow(2, random.nextDouble(DOUBLINGS));
     ObjectNode area = Json.MAPPER.createObjectNode();
     int shape = random.nextInt(3);
     if (shape == 0) {

@@ -5,18 +5,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.partner.Partners;
+import throng.gateway.question.Limits;
 import throng.gateway.read.Snapshot;
 import throng.gateway.read.Store;
+import throng.gateway.read.Tip;
 import throng.index.Frame;
 import throng.model.PartnerKey;
 import throng.net.Loop;
 import throng.net.http.Request;
+import throng.net.http.Response;
 
 /**
  * Has a gateway that has just started answer made-up questions before it says that it is ready.
  * They get its code compiled and the last hour fetched; until then a count costs several times as
  * much, and full load would put it seconds behind. Partners are answered meanwhile, and their
- * questions take the place of made-up ones. {@code journal/cold-gateway.md} has the measurements.
+ * questions take the place of the short made-up ones. The long ones fetch the last week's
+ * summaries, and warm every storage server. {@code journal/cold-gateway.md} has the measurements.
  */
 final class Rehearsal {
   static final long MAX_MILLIS = 30_000;
@@ -24,6 +28,9 @@ final class Rehearsal {
 
   /** A small city's counts are cheap even when cold, and its gateway should start at once. */
   private static final int OBJECTS_PER_QUESTION = 20;
+
+  private static final int LONG_QUESTIONS = 32;
+  private static final int LONG_HOURS = 8 * 24;
 
   private static final long WAIT_MILLIS = 20;
 
@@ -47,7 +54,9 @@ final class Rehearsal {
     this.route = route;
   }
 
-  /** Starts once storage is heard. With no recent data, or at the first failure, it is over. */
+  /**
+   * Starts once storage is heard. With no recent data, or when a short question fails, it is over.
+   */
   void start() {
     if (!store.follower().majority().everHeard()) {
       loop.schedule(WAIT_MILLIS, this::start);
@@ -71,7 +80,29 @@ final class Rehearsal {
   private void begin(Optional<Snapshot> newest) {
     MadeUpQuestions questions =
         new MadeUpQuestions(frame, newest.map(Snapshot::blocks).orElse(List.of()));
-    next(questions, Math.min(MAX_QUESTIONS, questions.objects() / OBJECTS_PER_QUESTION));
+    nextLong(questions, questions.objects() > 0 ? LONG_QUESTIONS : 0);
+  }
+
+  /**
+   * These get half the time at most. A history of a day or less is not read by hours, and has none.
+   */
+  private void nextLong(MadeUpQuestions questions, int left) {
+    Tip tip = store.follower().tip();
+    int hour = frame.epochsPerSpan();
+    long to = Math.floorDiv(tip.newest(), hour) * hour;
+    long from =
+        Math.max(to - (long) LONG_HOURS * hour, (Math.floorDiv(tip.oldest(), hour) + 1) * hour);
+    if (left == 0
+        || over
+        || loop.elapsedMillis() > untilMillis - MAX_MILLIS / 2
+        || (to - from) * frame.epochs().lengthMillis() <= Limits.MAX_DETAILED_WINDOW_MILLIS) {
+      next(questions, Math.min(MAX_QUESTIONS, questions.objects() / OBJECTS_PER_QUESTION));
+    } else {
+      loop.when(
+          ask(questions.hourly(from, to)),
+          response -> nextLong(questions, left - 1),
+          failure -> nextLong(questions, 0));
+    }
   }
 
   private void next(MadeUpQuestions questions, int enough) {
@@ -82,14 +113,18 @@ final class Rehearsal {
     } else if (partnersAsk || partners.inFlight() > 0) {
       loop.schedule(WAIT_MILLIS, () -> next(questions, enough));
     } else {
-      admittedBefore++;
-      Request request = Request.of("POST", "/v1/count", Map.of(), questions.next());
       loop.when(
-          CompletableFuture.completedFuture(KEY)
-              .thenCompose(key -> partners.admit(key, caller -> route.handle(caller, request))),
+          ask(questions.next()),
           // Unlike a plain task, a timer lets the loop read its sockets first.
           response -> loop.schedule(0, () -> next(questions, enough)),
           failure -> end());
     }
+  }
+
+  private CompletableFuture<Response> ask(byte[] body) {
+    admittedBefore++;
+    Request request = Request.of("POST", "/v1/count", Map.of(), body);
+    return CompletableFuture.completedFuture(KEY)
+        .thenCompose(key -> partners.admit(key, caller -> route.handle(caller, request)));
   }
 }

@@ -5,6 +5,7 @@ import static throng.gateway.Cluster.START;
 import static throng.gateway.Cluster.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -15,6 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
+import throng.protocol.Reading;
+import throng.testkit.Machine;
 
 /** Nine days with a few epochs in some hours: longer than a day, and than one page of reading. */
 class LongWindowTest {
@@ -74,6 +77,21 @@ class LongWindowTest {
     for (String field : List.of("people", "peak", "mean", "withheld_at_most")) {
       assertThat(summed.get(field)).isNotNull().isEqualTo(detailed.get(field));
     }
+  }
+
+  @Test
+  void aRestartedGatewayHasTheLastWeeksSummariesByTheTimeItIsReady() {
+    Machine<GatewayService> gateway = cluster.gateways.get(1);
+    gateway.restart();
+    cluster.world.runUntil(() -> gateway.service().status().ready(), Rehearsal.MAX_MILLIS);
+    List<Reading.Range> fetched = new ArrayList<>();
+    cluster.world.tap(delivery -> delivery.request(Reading.SUMMARIES).ifPresent(fetched::add));
+
+    Cluster.Reply reply =
+        cluster.count(1, question(BOX, START - 169 * HOUR, START - HOUR, ",'step':'1h'"));
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(fetched).isEmpty();
   }
 
   private static double highestHour(List<Scan.Row> rows, ToDoubleFunction<Scan.Row> number) {
