@@ -21,9 +21,6 @@ import throng.net.Endpoint;
 final class Trial {
   private static final long IDLE_MILLIS = 20_000;
 
-  /** Loading waits for compaction once servers have this many logs each. */
-  private static final int MAX_LOGS = 24;
-
   private final LocalCluster cluster;
   private final Hour hour;
   private final long first;
@@ -83,8 +80,7 @@ final class Trial {
         loader.publish(epoch, epoch + length);
         progress.accept("Published hour %d of %d".formatted(done, hours));
         meter.sample();
-        waiter.await(
-            "compaction", () -> disks.count(".block-log") <= (long) MAX_LOGS * servers.size());
+        waiter.awaitRoom(disks);
       }
       // The first epoch of another hour finishes the last.
       loader.publish(epoch, epoch + 1);

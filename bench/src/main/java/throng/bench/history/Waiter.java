@@ -14,6 +14,7 @@ import throng.net.NodeStatus;
 public record Waiter(LocalCluster cluster, Consumer<String> progress) {
   private static final Duration PATIENCE = Duration.ofMinutes(30);
   private static final long POLL_MILLIS = 50;
+  private static final long MAX_LOGS = 24;
 
   /** Starts nodes, and returns when each is ready. */
   public void start(List<NodeProcess> nodes) throws IOException, InterruptedException {
@@ -34,6 +35,11 @@ public record Waiter(LocalCluster cluster, Consumer<String> progress) {
       progress.accept("Waiting for " + what);
       Thread.sleep(POLL_MILLIS);
     }
+  }
+
+  /** Holds a load back until servers have at most {@value #MAX_LOGS} hours each to compact. */
+  public void awaitRoom(Disks disks) throws IOException, InterruptedException {
+    await("compaction", () -> disks.count(".block-log") <= MAX_LOGS * disks.servers().size());
   }
 
   private boolean isReady(NodeProcess node) {

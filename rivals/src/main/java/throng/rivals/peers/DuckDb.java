@@ -1,5 +1,8 @@
 package throng.rivals.peers;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -18,22 +21,28 @@ final class DuckDb implements AutoCloseable {
     this.rows = rows;
   }
 
-  /** The number of threads belongs to a database, so each choice gets a copy. */
-  Contender load(int threads) throws SQLException {
+  /**
+   * Each hour is a file of its own, and a question names the one that it needs. The number of
+   * threads belongs to a database, so each choice gets a copy.
+   */
+  Contender load(int threads) throws IOException, SQLException {
     Connection connection = DriverManager.getConnection("jdbc:duckdb:");
     connections.add(connection);
     Sql.run(
         connection,
-        "ATTACH '%s' AS hour (STORAGE_VERSION 'latest')"
-            .formatted(rows.dir().resolve(threads + ".duckdb")),
-        "USE hour",
+        "ATTACH '%s' AS hour0 (STORAGE_VERSION 'latest')".formatted(file(threads, 0)),
+        "USE hour0",
         "CREATE TABLE history (" + Rows.HISTORY_COLUMNS + ")",
         "CREATE TABLE newest (" + Rows.NEWEST_COLUMNS + ")",
         "COPY newest FROM '" + rows.newest() + "' (HEADER false)");
     for (int file = 0; file < rows.files(); file++) {
       Sql.run(connection, "COPY history FROM '" + rows.history(file) + "' (HEADER false)");
     }
-    Sql.run(connection, "CHECKPOINT hour", "SET threads = " + threads);
+    Sql.run(connection, "CHECKPOINT hour0", "SET threads = " + threads);
+    for (int hour = 1; hour < rows.workload().hours; hour++) {
+      Path copy = Files.copy(file(threads, 0), file(threads, hour));
+      Sql.run(connection, "ATTACH '%s' AS hour%s (READ_ONLY)".formatted(copy, hour));
+    }
     return new SqlContender(
         "DuckDB, threads: " + threads,
         EnumSet.allOf(Kind.class),
@@ -42,7 +51,12 @@ final class DuckDb implements AutoCloseable {
         question ->
             question.kind().predicted()
                 ? Sql.prediction(question, "true")
-                : Sql.history(question, ranges(question.box())));
+                : Sql.history(
+                    "hour" + question.hour() + ".history", question, ranges(question.box())));
+  }
+
+  private Path file(int threads, int hour) {
+    return rows.dir().resolve(threads + "-" + hour + ".duckdb");
   }
 
   /** Ranges that the least and greatest value of a row group can rule out. */

@@ -17,6 +17,11 @@ import throng.bench.Figures;
  * has its own seed, and so new areas.
  */
 final class Heat {
+  static final String HEADING =
+      """
+      | | Run | Database | Counts a CPU-second | p99, ms | Asked | Compared |
+      |---|---|---|---|---|---|---|""";
+
   /** A JVM spends more on compiling than on counting for its first thousands of counts. */
   private static final Duration WARM_UP = Duration.ofSeconds(30);
 
@@ -31,7 +36,7 @@ final class Heat {
   private record Answered(Question question, double[] numbers) {}
 
   /** How one contender did; {@code compared} of its answers were also given by another. */
-  record Result(double perCpuSecond, double p99Millis, int asked, int compared) {}
+  private record Result(double perCpuSecond, double p99Millis, int asked, int compared) {}
 
   private final Workload workload;
   private final Kind kind;
@@ -52,7 +57,23 @@ final class Heat {
     }
   }
 
-  Result run(Contender contender) throws IOException, SQLException {
+  /** Prints a row for each. They take turns, so that a busy spell falls on all alike. */
+  void print(List<Contender> contenders) throws IOException, SQLException {
+    for (Contender contender : contenders) {
+      Result result = run(contender);
+      System.out.printf(
+          "| %s | %d | %s | %,.1f | %.2f | %,d | %,d |%n",
+          kind,
+          seed,
+          contender.name(),
+          result.perCpuSecond(),
+          result.p99Millis(),
+          result.asked(),
+          result.compared());
+    }
+  }
+
+  private Result run(Contender contender) throws IOException, SQLException {
     Iterator<Question> questions = workload.questions(kind, seed);
     List<Answered> answers = new ArrayList<>();
     Histogram micros = Figures.histogram();

@@ -28,12 +28,14 @@ public final class PeerBenchmark {
     Path dir = Files.createTempDirectory("throng-peers-");
     try (PostgresServer server = new PostgresServer(dir)) {
       say.accept("Simulating and cloaking one hour of %,d phones".formatted(phones));
-      Workload workload = new Workload(phones);
+      Workload workload = new Workload(phones, 1);
       Rows rows = new Rows(workload, dir);
       try (ThrongCluster throng = new ThrongCluster(workload, storage, Progress.throttled(say));
           DuckDb duckDb = new DuckDb(rows)) {
         say.accept("Loading %,d objects into each".formatted(workload.hour.objects()));
-        List<Contender> contenders = new ArrayList<>(throng.load());
+        List<Contender> contenders = new ArrayList<>();
+        throng.load();
+        contenders.addAll(List.of(throng.newest(), throng.compacted()));
         rows.write();
         Postgres postgres = new Postgres(server, rows);
         postgres.load();
@@ -48,30 +50,17 @@ public final class PeerBenchmark {
     }
   }
 
-  /** All get the same warm-up, and then take turns, so that a busy spell falls on all alike. */
+  /** All get the same warm-up, before any is timed. */
   private static void race(Workload workload, List<Contender> all)
       throws IOException, SQLException {
-    System.out.println("| | Run | Database | Counts a CPU-second | p99, ms | Asked | Compared |");
-    System.out.println("|---|---|---|---|---|---|---|");
+    System.out.println(Heat.HEADING);
     for (Kind kind : Kind.values()) {
       List<Contender> contenders = all.stream().filter(each -> each.answers(kind)).toList();
       for (Contender contender : contenders) {
         new Heat(workload, kind, 0).warmUp(contender);
       }
       for (int run = 1; run <= RUNS; run++) {
-        Heat heat = new Heat(workload, kind, run);
-        for (Contender contender : contenders) {
-          Heat.Result result = heat.run(contender);
-          System.out.printf(
-              "| %s | %d | %s | %,.1f | %.2f | %,d | %,d |%n",
-              kind,
-              run,
-              contender.name(),
-              result.perCpuSecond(),
-              result.p99Millis(),
-              result.asked(),
-              result.compared());
-        }
+        new Heat(workload, kind, run).print(contenders);
       }
     }
   }

@@ -52,7 +52,7 @@ record Postgres(PostgresServer server, Rows rows) {
         question ->
             question.kind().predicted()
                 ? Sql.prediction(question, overlaps(SWEPT, question.box()))
-                : Sql.history(question, overlaps(REGION, question.box())));
+                : Sql.history("history", question, overlaps(REGION, question.box())));
   }
 
   Contender btree(int threads) throws IOException, SQLException {
@@ -62,7 +62,7 @@ record Postgres(PostgresServer server, Rows rows) {
         EnumSet.of(Kind.Q1, Kind.Q2),
         connect(threads),
         server.process(),
-        question -> Sql.history(question, Sql.tiles(grid, question.box())));
+        question -> Sql.history("history", question, Sql.tiles(grid, question.box())));
   }
 
   private void loadPartition(int file) {

@@ -6,9 +6,10 @@ import throng.model.Box;
  * One question.
  *
  * @param box in units of the grid
+ * @param hour which copy of the hour it is about
  * @param first the window's first epoch, counted from the start of the hour
  */
-record Question(Kind kind, Box box, int first) {
+record Question(Kind kind, Box box, int hour, int first) {
   int end() {
     return first + kind.epochs;
   }

@@ -36,13 +36,13 @@ final class Sql {
   }
 
   /** Each epoch's count. {@code nearby} is a condition that lets the database skip most rows. */
-  static String history(Question question, String nearby) {
+  static String history(String table, Question question, String nearby) {
     Box box = question.box();
     return """
         SELECT epoch, sum(weight::float8
             * (least(east, %3$s) - greatest(west, %1$s)) * (least(north, %4$s) - greatest(south, %2$s))
             / (east - west) / (north - south))
-        FROM history
+        FROM %8$s
         WHERE %5$s AND epoch >= %6$s AND epoch < %7$s
             AND east > %1$s AND north > %2$s AND west < %3$s AND south < %4$s
         GROUP BY epoch
@@ -54,7 +54,8 @@ final class Sql {
             box.north(),
             nearby,
             question.first(),
-            question.end());
+            question.end(),
+            table);
   }
 
   /** The weight of the objects that overlap the box along both axes at one time. */

@@ -23,7 +23,8 @@ import throng.model.Role;
 import throng.net.Endpoint;
 
 /**
- * Storage servers and a gateway that hold the hour twice: once compacted, and once as the newest.
+ * Storage servers and a gateway that hold the workload's hours compacted, and one more as the
+ * newest.
  */
 final class ThrongCluster implements Closeable {
   private static final int PROXIES = 3;
@@ -42,22 +43,31 @@ final class ThrongCluster implements Closeable {
     waiter = new Waiter(cluster, progress);
   }
 
-  List<Contender> load() throws IOException, InterruptedException {
-    long newest = workload.firstEpoch + workload.epochs;
+  void load() throws IOException, InterruptedException {
+    Disks disks = new Disks(cluster.nodes(Role.STORAGE));
     waiter.start(cluster.nodes(Role.STORAGE));
     try (Endpoint proxy = Endpoint.open(cluster.nodes(Role.PROXY).get(0).folder())) {
       Loader loader = new Loader(proxy, workload.hour);
-      loader.publish(workload.firstEpoch, newest);
-      loader.publish(newest, newest + workload.epochs);
+      for (int hour = 0; hour <= workload.hours; hour++) {
+        loader.publish(start(hour), start(hour + 1));
+        waiter.awaitRoom(disks);
+      }
     }
-    Disks disks = new Disks(cluster.nodes(Role.STORAGE));
-    waiter.await(
-        "compaction", () -> disks.count(".segment") >= Partitions.COUNT * Placement.COPIES);
+    long segments = (long) workload.hours * Partitions.COUNT * Placement.COPIES;
+    waiter.await("compaction", () -> disks.count(".segment") >= segments);
     waiter.start(cluster.nodes(Role.GATEWAY));
-    Partner gateway = cluster.partner();
-    return List.of(
-        new AboutAnHour("Throng, newest hour", gateway, newest),
-        new AboutAnHour("Throng, compacted hour", gateway, workload.firstEpoch));
+  }
+
+  Contender newest() throws IOException {
+    return new AboutHours("Throng, newest hour", cluster.partner(), workload.hours);
+  }
+
+  Contender compacted() throws IOException {
+    return new AboutHours("Throng, compacted", cluster.partner(), 0);
+  }
+
+  private long start(int hour) {
+    return workload.firstEpoch + (long) hour * workload.epochs;
   }
 
   @Override
@@ -65,15 +75,15 @@ final class ThrongCluster implements Closeable {
     scratch.close();
   }
 
-  private final class AboutAnHour implements Contender {
+  private final class AboutHours implements Contender {
     private final String name;
     private final Partner gateway;
-    private final long firstEpoch;
+    private final int firstHour;
 
-    AboutAnHour(String name, Partner gateway, long firstEpoch) {
+    AboutHours(String name, Partner gateway, int firstHour) {
       this.name = name;
       this.gateway = gateway;
-      this.firstEpoch = firstEpoch;
+      this.firstHour = firstHour;
     }
 
     @Override
@@ -83,7 +93,7 @@ final class ThrongCluster implements Closeable {
 
     @Override
     public boolean answers(Kind kind) {
-      return !kind.predicted() || firstEpoch > workload.firstEpoch;
+      return !kind.predicted() || firstHour > 0;
     }
 
     @Override
@@ -104,7 +114,9 @@ final class ThrongCluster implements Closeable {
         body.put("from", "now").put("to", "+15m");
         return new double[] {gateway.count(body).at("/people/max").asDouble(Double.NaN)};
       }
-      body.put("from", time(question.first())).put("to", time(question.end())).put("step", "10s");
+      body.put("from", time(question, question.first()))
+          .put("to", time(question, question.end()))
+          .put("step", "10s");
       JsonNode series = gateway.count(body).path("series");
       return series
           .valueStream()
@@ -112,8 +124,9 @@ final class ThrongCluster implements Closeable {
           .toArray();
     }
 
-    private String time(int epoch) {
-      return Instant.ofEpochMilli(workload.frame.epochs().startMillis(firstEpoch + epoch))
+    private String time(Question question, int epoch) {
+      return Instant.ofEpochMilli(
+              workload.frame.epochs().startMillis(start(firstHour + question.hour()) + epoch))
           .toString();
     }
   }

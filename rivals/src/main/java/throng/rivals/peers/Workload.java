@@ -22,7 +22,10 @@ import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Parameters;
 
-/** One cloaked hour of Halvern's evening rush, and the questions about it. */
+/**
+ * One cloaked hour of Halvern's evening rush, stored some number of times, and the questions about
+ * it.
+ */
 final class Workload {
   private static final long START = Instant.parse("2027-01-05T17:00:00Z").toEpochMilli();
 
@@ -31,9 +34,11 @@ final class Workload {
   final long firstEpoch = frame.epochs().at(START);
   final int epochs = frame.epochsPerSpan();
   final Hour hour;
+  final int hours;
   private final Simulation city;
 
-  Workload(int phones) {
+  Workload(int phones, int hours) {
+    this.hours = hours;
     city = new Simulation(City.HALVERN, Scenario.RUSH, 1, phones, START);
     hour = Hour.simulate(city, parameters, firstEpoch);
   }
@@ -86,7 +91,8 @@ final class Workload {
     int west = start(grid.x(fix.longitude()), width, grid.extent().east());
     int south = start(grid.y(fix.latitude()), height, grid.extent().north());
     int first = kind.predicted() ? epochs : random.nextInt(epochs - kind.epochs + 1);
-    return new Question(kind, new Box(west, south, west + width, south + height), first);
+    return new Question(
+        kind, new Box(west, south, west + width, south + height), random.nextInt(hours), first);
   }
 
   /** Where a side starts, if it is as nearly centred as the service area allows. */
