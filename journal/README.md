@@ -34,6 +34,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 - [How a gateway knows which epoch is the newest](following-storage.md)
 - [Recent epochs in the gateway, against fan-out](newest-epoch.md)
+- [Old hours on the gateway's disk, against calls to storage](old-hours.md)
 - [The tail of count latency on four cores](count-latency.md)
 - [What a count costs a gateway](count-cost.md)
 - [A gateway that has just started](cold-gateway.md)

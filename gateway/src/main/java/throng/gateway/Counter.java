@@ -14,12 +14,12 @@ import throng.gateway.answer.Forecaster;
 import throng.gateway.answer.Prediction;
 import throng.gateway.answer.Timeline;
 import throng.gateway.partner.Caller;
-import throng.gateway.partner.Worker;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Plan;
 import throng.gateway.question.Question;
 import throng.gateway.question.Where;
 import throng.gateway.question.Window;
+import throng.gateway.question.Worker;
 import throng.gateway.read.Snapshot;
 import throng.gateway.read.Store;
 import throng.index.Area;
@@ -153,7 +153,7 @@ public final class Counter {
     long to = Math.min(plan.window().split(), pageEnd);
     return store
         .past()
-        .read(plan.area(), from, to, plan::summable, patience(plan))
+        .read(plan.area(), from, to, plan::summable, patience(plan), worker)
         .thenCompose(stretches -> worker.run(() -> stretches.forEach(timeline::add)))
         .thenCompose(done -> readPages(plan, to, timeline, worker));
   }
@@ -178,7 +178,7 @@ public final class Counter {
       return completedFuture(UnaryOperator.identity());
     }
     return cover(plan.area(), worker)
-        .thenCompose(done -> store.precedents().read(plan))
+        .thenCompose(done -> store.precedents().read(plan, worker))
         .thenApply(
             precedents ->
                 exact ->

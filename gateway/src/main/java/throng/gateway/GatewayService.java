@@ -127,6 +127,7 @@ public final class GatewayService implements Service {
 
   private void registerMetrics(Store store) {
     gauge("held_objects", "Recent objects that are kept in memory.", store.past()::heldObjects);
+    gauge("held_segments", "Segments that are copied to its disk.", store.past()::heldSegments);
     gauge("requests_in_flight", "Partners' requests that are under way.", partners::inFlight);
     gauge("heavy_waiting", "Heavy questions that wait for their turn.", partners::waiting);
     gauge(

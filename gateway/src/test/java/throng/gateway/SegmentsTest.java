@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.Cluster.START;
 import static throng.gateway.Cluster.question;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -59,6 +64,74 @@ class SegmentsTest {
     }
 
     askUntilNoCallsAreNeeded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zeroed", "cut short", "deleted"})
+  void aCopyThatCannotBeReadIsCountedByStorageAndFetchedAgain(String harm) throws IOException {
+    Path copy = fetchOneCopy();
+    switch (harm) {
+      case "zeroed" -> Files.write(copy, new byte[(int) Files.size(copy)]);
+      case "cut short" -> Files.write(copy, Arrays.copyOf(Files.readAllBytes(copy), 100));
+      default -> Files.delete(copy);
+    }
+
+    ask(Cluster.BOUNDS);
+    cluster.world.runFor(100);
+
+    assertThat(copy).doesNotExist();
+    askUntilNoCallsAreNeeded();
+  }
+
+  @Test
+  void aGatewayThatCannotWriteCopiesStillAnswers() throws IOException {
+    Files.createFile(folder());
+
+    for (int i = 0; i < 5; i++) {
+      fanOuts = 0;
+      ask(Cluster.BOUNDS);
+      assertThat(fanOuts).isPositive();
+      cluster.world.runFor(5000);
+    }
+  }
+
+  @Test
+  void copiesGoWhenTheirHourExpiresAndNoSooner() throws IOException {
+    Path copy = fetchOneCopy();
+
+    cluster.publisher.expiredBefore = START - 1;
+    cluster.publisher.publish(START + 1001);
+    cluster.world.runFor(1000);
+    assertThat(copy).exists();
+
+    cluster.publisher.expiredBefore = START;
+    cluster.publisher.publish(START + 1002);
+    cluster.world.runFor(1000);
+    assertThat(folder()).isEmptyDirectory();
+  }
+
+  @Test
+  void aGatewayStartsWithNoCopies() throws IOException {
+    fetchOneCopy();
+
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(1000);
+
+    assertThat(folder()).isEmptyDirectory();
+  }
+
+  /** The copy has yet to be read. */
+  private Path fetchOneCopy() throws IOException {
+    ask(Cluster.BOUNDS);
+    cluster.world.runFor(1000);
+    assertThat(folder()).doesNotExist();
+    ask(Cluster.BOUNDS);
+    cluster.world.runFor(1000);
+    return Iterables.getOnlyElement(MoreFiles.listFiles(folder()));
+  }
+
+  private Path folder() {
+    return cluster.gateways.get(0).context().data().resolve("segments");
   }
 
   private void askUntilNoCallsAreNeeded() {

@@ -112,6 +112,11 @@ public final class Segment implements History {
         head -> new Segment(frame, source, cache, head, (long) Integer.BYTES + length));
   }
 
+  /** A segment that shares no cache, so that reading it reads the bytes given. */
+  public static Segment of(Frame frame, byte[] bytes) {
+    return open(frame, Source.of(bytes), new Cache(0));
+  }
+
   /** This segment, which is corrupt unless it is the one that was looked for. */
   public Segment require(long span, int partition) {
     if (span != this.span || partition != this.partition) {
@@ -127,6 +132,17 @@ public final class Segment implements History {
         .addBlankTiles(tiles, occupancy)
         .addWeights(tiles, new CachedTables())
         .finish(frame.k());
+  }
+
+  /** Whether, for the moment, {@link #count} would read nothing from the source. */
+  public boolean isInMemory(Area area) {
+    for (TileCover tile : area.cover().tiles(partition)) {
+      int entry = tileSums.find(tile.tile());
+      if (tile.isWhole() ? !isCached(TOTALS) : entry >= 0 && !isCached(sumsPiece(entry) + 1)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
@@ -195,6 +211,10 @@ public final class Segment implements History {
 
   private PackedTable readDetail(Input in) {
     return PackedTable.read(in, TileRollup.keyLimit(frame.grid()));
+  }
+
+  private boolean isCached(int piece) {
+    return cache.pieces.getIfPresent(new Cache.Key(identity, piece)) != null;
   }
 
   @SuppressWarnings("unchecked") // A piece's number decides its type.

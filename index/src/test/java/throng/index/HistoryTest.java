@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.model.Block;
@@ -82,6 +83,32 @@ class HistoryTest {
           assertThat(Lists.newArrayList(segment.blocks(SPAN * epochs, epochs))).isEqualTo(blocks);
           Block one = blocks.get(blocks.size() / 2);
           assertThat(Lists.newArrayList(segment.blocks(one.epoch(), 1))).containsExactly(one);
+        });
+  }
+
+  @Test
+  void anAreaIsInMemoryJustWhenCountingItReadsNothing() {
+    Samples.forSeeds(
+        5,
+        samples -> {
+          Segment.Source bytes = Segment.Source.of(live(samples, 0, hour(samples)).compact());
+          AtomicInteger reads = new AtomicInteger();
+          Segment.Source counted =
+              (offset, length) -> {
+                reads.incrementAndGet();
+                return bytes.read(offset, length);
+              };
+          Segment segment = Segment.open(samples.frame, counted, new Segment.Cache(1 << 24));
+          int epochs = samples.frame.epochsPerSpan();
+          for (int i = 0; i < 20; i++) {
+            Area area = samples.area();
+            boolean inMemory = segment.isInMemory(area);
+            reads.set(0);
+            segment.count(area, new Counts(SPAN * epochs, epochs));
+
+            assertThat(inMemory).isEqualTo(reads.get() == 0);
+            assertThat(segment.isInMemory(area)).isTrue();
+          }
         });
   }
 

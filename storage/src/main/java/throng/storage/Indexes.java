@@ -70,11 +70,6 @@ final class Indexes {
     return segment;
   }
 
-  /** A segment that shares no cache, so that reading it reads the bytes given. */
-  Segment uncached(byte[] bytes) {
-    return Segment.open(frame, Segment.Source.of(bytes), new Segment.Cache(0));
-  }
-
   private static byte[] read(Path file, long offset, int length) {
     try {
       return Disk.read(file, offset, length);

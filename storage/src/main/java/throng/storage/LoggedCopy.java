@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import throng.index.LiveHistory;
+import throng.index.Segment;
 import throng.model.Block;
 import throng.model.Digest;
 import throng.model.FormatException;
@@ -115,7 +116,7 @@ final class LoggedCopy implements Copy {
   byte[] compact() throws IOException {
     byte[] segment = history(held).compact();
     Iterator<Block> blocks =
-        indexes.uncached(segment).blocks(first, indexes.frame().epochsPerSpan());
+        Segment.of(indexes.frame(), segment).blocks(first, indexes.frame().epochsPerSpan());
     for (Entry entry : entries.values()) {
       if (!blocks.hasNext()
           || !Digest.of(blocks.next().encode(indexes.frame().k())).equals(entry.digest)) {

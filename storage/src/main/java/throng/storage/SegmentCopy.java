@@ -70,7 +70,7 @@ final class SegmentCopy implements Copy {
   /** Checks every byte on disk, and returns their number. */
   long verify() throws IOException {
     byte[] bytes = bytes();
-    indexes.uncached(bytes).require(span, partition).verify();
+    Segment.of(indexes.frame(), bytes).require(span, partition).verify();
     return bytes.length;
   }
 }

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Problem;
+import throng.gateway.question.Worker;
 import throng.model.PartnerKey;
 
 /** One request of a known partner. All work done for it is charged to its key. */

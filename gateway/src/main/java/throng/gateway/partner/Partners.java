@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Decimals;
 import throng.gateway.question.Problem;
+import throng.gateway.question.Worker;
 import throng.gateway.read.Follower;
 import throng.model.PartnerKey;
 import throng.net.Loop;

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import throng.gateway.question.Problem;
+import throng.gateway.question.Worker;
 import throng.net.Loop;
 
 /**

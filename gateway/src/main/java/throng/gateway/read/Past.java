@@ -2,7 +2,7 @@ package throng.gateway.read;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,10 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import throng.gateway.question.Worker;
 import throng.index.Area;
 import throng.index.Counts;
 import throng.index.Segment;
 import throng.index.SpanSum;
+import throng.model.FormatException;
 import throng.model.Placement;
 import throng.net.Method;
 import throng.net.Network;
@@ -33,6 +35,11 @@ import throng.protocol.Summary;
  * the servers that hold them. It gives a whole sum or none.
  */
 public final class Past {
+  /** Storage servers share a question that needs more spans than this epoch by epoch. */
+  private static final int MAX_SPANS_HERE = 8;
+
+  private record Copied(Slice slice, Segment segment) {}
+
   private final Network network;
   private final Follower follower;
   private final Summaries summaries;
@@ -52,20 +59,32 @@ public final class Past {
    *
    * @param summable says, of the first epoch of a whole span, whether the span's sum will do. The
    *     first and last stretch are detailed all the same, since {@code visits} needs both ends.
+   * @param worker counts in this gateway's copies of segments
    */
   public CompletableFuture<List<Stretch>> read(
-      Area area, long from, long to, LongPredicate summable, Replicas.Patience patience) {
+      Area area,
+      long from,
+      long to,
+      LongPredicate summable,
+      Replicas.Patience patience,
+      Worker worker) {
     Supplier<CompletableFuture<List<Stretch>>> read =
         () ->
             summaries
                 .read(from, to)
-                .thenCompose(found -> new Read(area, from, to, patience).start(found, summable));
+                .thenCompose(
+                    found -> new Read(area, from, to, patience, worker).start(found, summable));
     return recent.settled(to).thenCompose(settled -> follower.spread().read(to - 1, read));
   }
 
   /** How many objects this gateway holds in memory. */
   public long heldObjects() {
     return recent.objects();
+  }
+
+  /** How many segments this gateway has copies of. */
+  public int heldSegments() {
+    return segments.size();
   }
 
   /** Which of {@code length} epochs are not gaps, counted from {@code first}. */
@@ -89,12 +108,14 @@ public final class Past {
     private final long from;
     private final long to;
     private final Replicas.Patience patience;
+    private final Worker worker;
 
-    Read(Area area, long from, long to, Replicas.Patience patience) {
+    Read(Area area, long from, long to, Replicas.Patience patience, Worker worker) {
       this.area = area;
       this.from = from;
       this.to = to;
       this.patience = patience;
+      this.worker = worker;
     }
 
     CompletableFuture<List<Stretch>> start(List<Summary> found, LongPredicate summable) {
@@ -114,7 +135,7 @@ public final class Past {
                 inner && summable.test(first(span)) ? sum(span, present) : detail(span, present));
           });
       return CompletableFuture.allOf(
-              gather(Counting.COUNTS, detailed, this::addCounts),
+              countHere().thenCompose(others -> gather(Counting.COUNTS, others, this::addCounts)),
               gather(Counting.SUMS, summed, this::addSum))
           .thenApply(done -> stretches.stream().map(Supplier::get).toList());
     }
@@ -134,22 +155,50 @@ public final class Past {
       }
       Counts gathered = new Counts(first(span), (int) (end(span) - first(span)));
       counts.put(span, gathered);
-      List<Segment> held = new ArrayList<>();
-      for (int partition : area.partitions()) {
-        Segment segment = segments.find(span, partition);
+      area.partitions().forEach(partition -> detailed.add(new Slice(partition, span, epochs)));
+      return () -> new Stretch.Detailed(present, () -> gathered);
+    }
+
+    /** Counts the detailed slices that have a good copy here, and gives the others. */
+    private CompletableFuture<List<Slice>> countHere() {
+      if (counts.size() > MAX_SPANS_HERE) {
+        return CompletableFuture.completedFuture(detailed);
+      }
+      List<Slice> others = new ArrayList<>();
+      List<Copied> copies = new ArrayList<>();
+      for (Slice slice : detailed) {
+        Segment segment = segments.find(slice);
         if (segment == null) {
-          detailed.add(new Slice(partition, span, epochs));
+          others.add(slice);
         } else {
-          held.add(segment);
+          copies.add(new Copied(slice, segment));
         }
       }
-      Supplier<Counts> all =
-          Suppliers.memoize(
-              () -> {
-                held.forEach(segment -> segment.count(area, gathered));
-                return gathered;
+      if (copies.isEmpty()) {
+        return CompletableFuture.completedFuture(others);
+      }
+      boolean inMemory = copies.stream().allMatch(copy -> copy.segment.isInMemory(area));
+      return (inMemory ? worker : worker.offLoop())
+          .compute(() -> countIn(copies))
+          .thenApply(
+              unreadable -> {
+                unreadable.forEach(segments::drop);
+                others.addAll(unreadable);
+                return others;
               });
-      return () -> new Stretch.Detailed(present, all);
+    }
+
+    /** Gives the slices whose copies could not be read. Those have added nothing. */
+    private List<Slice> countIn(List<Copied> copies) {
+      List<Slice> unreadable = new ArrayList<>();
+      for (Copied copy : copies) {
+        try {
+          copy.segment.count(area, requireNonNull(counts.get(copy.slice.span())));
+        } catch (UncheckedIOException | FormatException e) {
+          unreadable.add(copy.slice);
+        }
+      }
+      return unreadable;
     }
 
     private long first(long span) {

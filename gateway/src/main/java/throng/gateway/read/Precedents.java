@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.question.Plan;
+import throng.gateway.question.Worker;
 import throng.index.Forecast;
 import throng.net.Loop;
 import throng.protocol.Replicas;
@@ -29,13 +30,13 @@ public final class Precedents {
   }
 
   /** The stretches for an open window whose area has worked out its partitions, or none. */
-  public CompletableFuture<List<Stretch>> read(Plan plan) {
+  public CompletableFuture<List<Stretch>> read(Plan plan, Worker worker) {
     long trendStart = plan.window().newest() - Forecast.trendEpochs(plan.epochs());
     List<CompletableFuture<List<Stretch>>> reads = new ArrayList<>();
-    reads.add(read(plan, trendStart, trendStart + 1));
+    reads.add(read(plan, trendStart, trendStart + 1, worker));
     for (int back : Forecast.DAYS_BACK) {
       long ago = back * Forecast.dayEpochs(plan.epochs());
-      reads.add(read(plan, trendStart - ago, plan.window().end() - ago));
+      reads.add(read(plan, trendStart - ago, plan.window().end() - ago, worker));
     }
     CompletableFuture<List<Stretch>> all =
         CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
@@ -48,9 +49,9 @@ public final class Precedents {
     return all.whenComplete((stretches, never) -> timer.cancel());
   }
 
-  private CompletableFuture<List<Stretch>> read(Plan plan, long from, long to) {
+  private CompletableFuture<List<Stretch>> read(Plan plan, long from, long to, Worker worker) {
     return from < follower.tip().oldest()
         ? CompletableFuture.completedFuture(List.of())
-        : past.read(plan.area(), from, to, span -> false, PATIENCE);
+        : past.read(plan.area(), from, to, span -> false, PATIENCE, worker);
   }
 }

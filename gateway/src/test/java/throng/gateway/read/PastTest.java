@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.Cluster.START;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.gateway.Cluster;
 import throng.gateway.question.When;
+import throng.gateway.question.Worker;
 import throng.index.Area;
 import throng.index.Counts;
 import throng.index.Frame;
@@ -18,6 +21,14 @@ import throng.protocol.Replicas;
 class PastTest {
   /** Room for a little over three of the publisher's epochs. */
   private static final int ROOM = 1000;
+
+  private static final Worker AT_ONCE =
+      new Worker() {
+        @Override
+        public <T> CompletableFuture<T> compute(Supplier<T> work) {
+          return CompletableFuture.completedFuture(work.get());
+        }
+      };
 
   private final Cluster cluster = new Cluster(1, ClockSource.FEED);
   private final Frame frame = new Frame(cluster.world.parameters());
@@ -54,7 +65,8 @@ class PastTest {
     cluster.world.await(store.calendar().window(When.NEWEST, "from", "to"));
     Replicas.Patience patience = new Replicas.Patience(100, 5000);
     List<Stretch> stretches =
-        cluster.world.await(store.past().read(everywhere, from, to, hour -> false, patience));
+        cluster.world.await(
+            store.past().read(everywhere, from, to, hour -> false, patience, AT_ONCE));
     long counted = 0;
     for (Stretch stretch : stretches) {
       Counts counts = ((Stretch.Detailed) stretch).counts().get();

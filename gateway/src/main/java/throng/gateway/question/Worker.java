@@ -1,4 +1,4 @@
-package throng.gateway.partner;
+package throng.gateway.question;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
