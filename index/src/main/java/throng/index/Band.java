@@ -34,6 +34,11 @@ record Band(
     return bands.toArray(Band[]::new);
   }
 
+  boolean mayMeet(Rectangle other) {
+    return other.share(x - halfWidth, y - halfHeight, x + halfWidth, y + halfHeight)
+        != Share.OUTSIDE;
+  }
+
   private static void add(
       Coordinate[] ring, int first, int last, double margin, double tolerance, List<Band> bands) {
     Coordinate a = ring[first];

@@ -2,8 +2,10 @@ package throng.index;
 
 import com.google.common.primitives.Doubles;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygon;
 
 /**
@@ -77,9 +79,15 @@ final class Disc implements Shape {
 
   /** Bands that hold the true circle, and the sides of the service area if they cut it. */
   Band[] bands(boolean clipped, double tolerance) {
-    Coordinate[] sides = Polygons.FACTORY.toGeometry(envelope.toEnvelope()).getCoordinates();
-    List<Coordinate[]> rings = List.of(ring, sides);
-    return Band.along(rings.subList(0, clipped ? 2 : 1), overhang, tolerance);
+    Band[] rim = Band.along(List.<Coordinate[]>of(ring), overhang, tolerance);
+    if (!clipped) {
+      return rim;
+    }
+    Geometry sides = Polygons.FACTORY.toGeometry(envelope.toEnvelope());
+    return Stream.concat(
+            Stream.of(rim).filter(band -> band.mayMeet(envelope)),
+            Stream.of(Band.along(Polygons.rings(sides), Approach.MARGIN, 0)))
+        .toArray(Band[]::new);
   }
 
   @Override
