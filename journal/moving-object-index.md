@@ -48,7 +48,8 @@ whole city, where its upper levels sum more at once than one level of buckets do
 ## What was learned
 
 - With 90 instants, finding objects hardly matters: the time goes on measuring them. So each object is found once, the
-  steps at which it can overlap are solved for, and a long path is halved until its parts are wholly in or out.
+  steps at which it can overlap are solved for, and a long path was halved until its parts were wholly in or out. Its
+  crossings of the outline are now [solved for too](count-cost.md).
 - Summing whole buckets for `people` took the whole city from 7,216 to 989 µs.
 - The aim was 500 µs for a 1 km question. Rectangles meet it; circles (about 0.9 ms) and other polygons (1.1 to 1.4 ms) do
   not. What was tried on them is in [area-shares.md](area-shares.md).
