@@ -22,10 +22,22 @@ flat records, it took 70.
 Joining the bands with an ordinary union left cracks 10⁻¹⁰ units wide, and for 363 of 200,000 regions JTS then denied that the
 region was wholly inside. With a snapping union it denied none.
 
+Whole checks, on four cores that other work shared. None found a wrong answer.
+
+| Run | Answers | CPU-seconds | Seconds |
+|---|---|---|---|
+| `--storage 8 --warmup 90s --duration 60s` | 60,000 | 192 | 54 |
+| `--storage 8 --scenario stadium --stadium-share 0.5 --warmup 20m --duration 5m`, in a 3 GB heap | 300,000 | 1,578 | 526 |
+| `--phones 40000000 --proxies 3 --storage 4 --fault none --warmup 40s --duration 40s --counts-per-second 300` | 12,000 | 232 | 63 |
+
 ## Keeping the answers
 
 An hour's answers are several gigabytes of text. In the driver's heap they would be copied by every young collection, and the driver's
 pauses count as the gateway's time. So a thread of their own compresses them into a temporary file.
+
+Whether that thread costs anything was measured only on an overloaded machine, at 400,000 phones. With the driver on two cores of its
+own, count p99 was 38, 22 and 24 ms with the file, and 62, 23 and 25 ms without it. With driver and servers on the same four cores, it
+was 16.5, 12.4 and 17.4 ms, against 12.6, 9.5 and 12.6 ms from the driver of release 0.2.0. So give the driver its own cores.
 
 ## A planted error
 
