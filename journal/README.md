@@ -46,6 +46,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [One loop for each node, and a small transport on it](one-loop-and-transport.md)
 - [Running dozens of nodes on one machine](node-processes.md)
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
+- [How peak load grows with machines](scaling.md)
 - [Fault testing](fault-testing.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
