@@ -68,6 +68,25 @@ A follower was stopped with SIGSTOP while 50 MB was committed, then woken under 
 The committed test holds the links instead of stopping a process. It passed 30 rounds even with the two
 waits removed, so it covers installing but does not reproduce the race.
 
+## Snapshots for a dead member
+
+In an hour's run, the new leader's memory stepped up twelve minutes after the old one was killed. Our guess was Ratis's log cache, or
+a log that is not purged while a member is dead. Both were wrong: the step comes *with* the first purge. From then on the dead member
+needs a snapshot, Ratis tries to send one five times a second, and each try's timer holds its bytes for 24 s. A class histogram showed
+121 `InstallSnapshotRequestProto`, of a 568 kB snapshot. That is bounded, but at 120 times the snapshot, which grows with the city.
+
+A member that has been silent for 5 s now gets only heartbeats until it answers. These are single runs at 4 million phones with 4
+storage servers, with the leader and a storage server killed early on:
+
+| The new leader | Before | After |
+|---|---|---|
+| Resident MB before the first purge, and four minutes or more after it | 453, 559 | 451, 453 |
+| Live heap after the purge, MB | 127 | 39 |
+| Snapshots in that heap | 121 | 1 |
+
+With one proxy of five stopped, we then replayed 66 hours of 40 phones. The leader's live heap went round between 29 and 49 MB, and its
+ledger's folder between 5 and 13 MB, through four purges.
+
 ## Large entries
 
 Chunks sent by each proxy would interleave, so replicas would need a table of unfinished entries, a

@@ -71,3 +71,36 @@ With fetches side by side, two runs at 100 million had their slowest report coun
 
 Keeping rows in reused slabs would spare the collector altogether. It was not built: 7% did not pay for the risk that a slab is
 reused while a tally still reads it.
+
+## The leader in the surge
+
+The busiest proxy should use at most 1.3 times the mean CPU in the stadium surge. It is always the leader, and we had put that down to
+cloaking and publishing. Over half of the difference is Raft's heartbeats. These are milliseconds of CPU in 50 s, by thread, in
+`bench --server-cpus 0-3 --scenario stadium --stadium-share 0.5 --fault none --warmup 90s --duration 60s` on a busy machine:
+
+| | Leader | A follower | More on the leader |
+|---|---|---|---|
+| Ratis and gRPC | 1,368 | 624 | 744 |
+| Tallying, cloaking and signing | 335 | 173 | 161 |
+| The loop: intake, sealing, publishing | 1,380 | 1,227 | 152 |
+| Compiling | 709 | 567 | 141 |
+| Collecting garbage | 168 | 44 | 124 |
+
+The leader sends twenty heartbeats a second, and a follower answers five. Each passes through three threads and a timer, and
+async-profiler shows that cost spread over TLS, HTTP/2, protobuf and waking threads, with no one place to mend. The surge itself adds
+nothing, since proxies are sharded by phone.
+
+| Tried | Busiest against the mean | All proxies, cores |
+|---|---|---|
+| **As it is** | 1.31, 1.32, 1.33 | 0.30, 0.36, 0.30 |
+| Elections after 600 to 800 ms, so a third fewer heartbeats | 1.32, 1.31, 1.31 | 0.27, 0.32, 0.29 |
+| | | |
+| **As it is** | 1.36, 1.31 | 0.31, 0.30 |
+| Fewer heartbeats, and the other holders tally the leader's shards | 1.28, 1.33, 1.30 | 0.29, 0.31, 0.29 |
+
+Runs alternated within each pair of rows. Neither change was kept, since the ratio moved no more than it does between runs. Fewer
+heartbeats also raised the median time to a new leader from 0.58 to 0.69 s (25 trials each; the worst were 0.96 and 0.85 s). And a
+leader that does not tally must still find its shards' duplicates, to give verdicts.
+
+Two things were not built. A follower could publish, but that only moves work, and delays an epoch by a second when that follower dies.
+The proxies' own pulses could start elections, so that Raft's heartbeats could be rare; that would remove most of the difference.
