@@ -82,10 +82,10 @@ storage servers, with the leader and a storage server killed early on:
 |---|---|---|
 | Resident MB before the first purge, and four minutes or more after it | 453, 559 | 451, 453 |
 | Live heap after the purge, MB | 127 | 39 |
-| Snapshots in that heap | 121 | 1 |
+| `InstallSnapshotRequestProto` objects in it | 121 | 1 |
 
 With one proxy of five stopped, we then replayed 66 hours of 40 phones. The leader's live heap went round between 29 and 49 MB, and its
-ledger's folder between 5 and 13 MB, through four purges.
+ledger's folder between 5 and 13 MB, through three purges.
 
 ## Large entries
 
