@@ -19,7 +19,7 @@ class BackupTest {
 
   @BeforeEach
   void makeServers() throws Exception {
-    assumeTrue(shell("command -v rsync") == 0, "needs rsync");
+    assumeTrue("true".equals(System.getenv("CI")) || shell("command -v rsync") == 0, "needs rsync");
     shell("mkdir a b bin; echo 0 | tee a/7.block-log a/7.manifest-log >b/7.manifest-log");
   }
 
