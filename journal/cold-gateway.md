@@ -50,6 +50,46 @@ connections opened beforehand, one run on two cores had 903 and 15.
   to 13. Two gateways side by side then used 1.06 and 1.47 cores in their first half minute of load. Over the next three minutes they
   used 0.66 and 0.63, so a warm gateway may pay 5% for it.
 
+## The first long question
+
+A district over 7 days by the hour took 29 ms, but the first after a start took 316 ms, against a target of 200. The suspect was the
+one server that reads the week's 60,000 manifests for the gateway. That was wrong at full size.
+
+On 6 cores the first question took 677 ms, with 2.9 CPU-seconds in the 40 servers and 0.5 in the gateway. After a hundred such questions, one
+took 0.18 and 0.02. All files were in the page cache, and the long polls had opened every connection. async-profiler, over the 3 s around it:
+
+| In storage | Share of CPU |
+|---|---|
+| The compiler, loading classes, and collections | 32% |
+| Opening segments, and reading and decoding their sums | 17% |
+| Calls and long polls | 14% |
+| Summing | 10% |
+| Servers that hold nothing of an hour reading its manifests, to say so | 9% |
+| The scrubber, and other work | 17% |
+| Summaries for the gateway | 1% |
+
+Two thirds of the gateway's share was its compiler. So the cause is 41 cold JVMs, and a storage server's one question to itself does
+not warm it. The slowness also feeds itself: homes that are late become suspects, and servers with no copy are asked too.
+
+A rehearsal now begins with districts by the hour over the last eight days. They reach every server by the real path, and fetch the summaries too.
+With 8 of them the first question still took 178 and 307 ms. The time fell for about 30 questions, so there are 32.
+
+| The first district over 7 days, ms; old and new in turn, 6 cores | Release 0.2.0 | With long questions |
+|---|---|---|
+| 4 million phones, 40 servers | 888, 703, 593 | **113, 163, 144** |
+| The same: the second | 1,700, 1,164, 158 | 69, 77, 106 |
+| The same: the gateway is ready after, s | 8.0, 10.4, 10.3 | 7.8, 13.8, 10.9 |
+| 20,000 phones, 4 servers | 387, 321, 327 | **90, 79, 65** |
+| The same: ready after, s | 1.8, 1.7, 1.7 | 4.0, 3.2, 3.3 |
+| The same: the first over 91 days | 2,524, 2,364, 2,045 | 2,140, 1,683, 1,761 |
+
+Every node was started afresh, and the question was the gateway's first HTTP request, which alone costs 40 ms. Each run had a new
+area, and old and new gave the same bytes. A build shared the cores with the run that took 888 ms.
+
+Not mended: the first 91-day question still fetches 83 days of summaries. A week whose points do not start on the hour is read epoch
+by epoch, and took 75 to 255 ms. Storage servers that restart under a running gateway are not rehearsed by it, nor is a gateway that
+started with under a day of history. A cold page cache was not measured.
+
 ## What is left
 
 The first second or so after ready is still slow: HTTP and TLS are not rehearsed. A gateway that started before the cluster had data

@@ -59,13 +59,14 @@ areas scattered round the centre. These runs did not check answers; tests and th
 
 The whole hour is 13 MB, so it is cheaper to move the data once than the question every time. What storage still uses is idle
 work, which is why it keeps [the first compiler alone](node-processes.md#storage-without-the-optimizing-compiler).
-For the first two rows on today's code, set `Segments.QUESTIONS_TO_FETCH` to `Integer.MAX_VALUE`.
+For the first two rows on today's code, set `Past.MAX_SPANS_HERE` to 0.
 
-A gateway fetches a segment after 16 questions that need it. Fetching at the first would move a megabyte for every stray question.
+A gateway fetched a segment after 16 questions that needed it. Fetching at the first would move a megabyte for every stray question.
 Fetching single pieces would keep a call in the path of each new tile, and was not built.
 
-**This helps only where questions return to the same few hours**, which is the benchmark's case, with the other databases holding
-that hour in memory too. Q1 spread evenly over a week still goes to storage, and gave 195 counts a CPU-second.
+**This helped only where questions return to the same few hours**, which is the benchmark's case, with the other databases holding
+that hour in memory too. Q1 spread evenly over a week still went to storage, and gave 195 counts a CPU-second, until the copies
+[moved to the gateway's disk](old-hours.md).
 
 ## Q3's margin
 
@@ -88,7 +89,7 @@ longer than that. It now keeps 92 days, and waits 40 ms for each hour in the cal
 The first long question after a start cost 15 CPU-seconds in storage, as every server loaded its geometry code at once. A server
 now asks itself one question when it first has a segment, and a gateway warms up too.
 
-| A district by the hour, ms; old and new in turn | Release 0.1.0 | Now |
+| A district by the hour, ms; old and new in turn | Release 0.1.0 | Release 0.2.0 |
 |---|---|---|
 | 7 days, 4 million phones, 40 servers, 32 idle cores: the first | 958, 1,084, 1,076 | 270, 276, 283 |
 | The same: median | 39, 38, 38 | 29, 29, 28 |
@@ -98,6 +99,6 @@ now asks itself one question when it first has a segment, and a gateway warms up
 
 The week was loaded by `bench-history`. For the 91 days, one loaded hour's files were copied under new dates.
 
-The first question still misses 200 ms, and what is left of it was not profiled. The suspect is that one server reads all 60,000
-manifests of the week for the gateway. In a warm 91-day question, the largest parts were summing segments in storage (33% of its
+The first question still missed 200 ms, until [gateways rehearsed long questions](cold-gateway.md#the-first-long-question).
+In a warm 91-day question, the largest parts were summing segments in storage (33% of its
 CPU) and adding each epoch's rest object in the gateway (28%, since made cheaper).
