@@ -58,6 +58,9 @@ While the folder fills, a count costs about what it did. That takes some 20,000 
 **A second cliff was behind the first.** With the calls gone, 18% of the gateway's CPU was a cache of printed times, which held eleven hours.
 Times are now printed by `LocalDateTime`, with no cache, for under 5%. The table includes this.
 
+`WeekBenchmark` then loaded the week through the real write path, and raced DuckDB on it. Its 12 turns gave 160, 173, 205, 359, 627, 898, 978,
+1,171, 1,187, 1,325, 1,858 and 1,469, against 55, 70, 139, 116, 134, 153, 115, 171, 163, 182, 241 and 185. The machine grew quieter meanwhile, and DuckDB was warming too.
+
 ## What is left
 
 A count in a copy takes 0.6 to 0.9 ms in the gateway, against 0.3 to 0.4 ms in a hot hour. It is flat: reading the piece 9%, decoding it 3%,
