@@ -54,7 +54,15 @@ Counts were exact over what was stored, but nothing told the partner that they w
 stall against coverage. The first fix for the split counted a shard as lost only if the three held none of it, and seed 5303
 still lost 41% at a coverage of 1. The likely cause is that a small JSON feed reached the three, with a few rows for every
 shard. Without that condition, seed 6303 gave 0.594 for epochs that counted 59.4%. The epoch in which the split
-began still gave 0.90 for 75%.
+began still gave 0.90 for 75%, and the checker only counted such epochs. Once it failed on them, and had rounds made to split the proxies,
+0.2.0 proved worse than that. Seed 7001 put the feed on the smaller side: all 30,000 of its reports were lost, at a coverage of 0.59. Seed 7002 killed
+two proxies and lost nothing, also at 0.59. Guessing from which proxies answer could not be patched; coverage is now measured against
+what the feeds say they sent, and both seeds pass.
+
+**A few JSON reports lowered `coverage` without bound.** Seeds 7011 and 7013 killed two of three proxies, and epochs that lost nothing got
+0.977. A JSON request does not say what it sent, so its rows were scaled up by the share of proxies in doubt. Reading that line showed that
+with every proxy in doubt, one such report would give a coverage of 0. The rule was documented, so the check could have been widened to
+fit it; the server was changed instead. Rows are now scaled up only while most proxies are sound, and both seeds pass.
 
 **A disk from before the loss of the whole ledger corrupted its member.** Seeds 4012 and 4100 emptied every proxy's
 disk, and later gave one its old disk back. The new ledger had started again at term 1, so both histories had entries
@@ -76,6 +84,9 @@ or a leak.
 - Saving the old disks paused each node in turn, and that was not counted as a fault beyond the budget.
 - The first run that lost every ledger disk failed P6: storage had received blocks of an epoch that became a gap. That is
   one cloak, and the only safe outcome, so it is allowed in such a round and in no other.
+- That allowance covered the whole round, recovery included, and nothing checked the notices that make such blocks safe. A server that
+  gave none would have passed unless a loss landed within milliseconds of a release. Every block is now held to its notice.
+- Reports with the verdict `unknown` never counted as missed. They now do, as far as the stored weight has no room for them.
 - Seed 3100 failed because the documented rule for device counts had changed, and the checker had not.
 
 ## A wrong guess about noise
