@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import throng.cluster.Addresses;
 import throng.cluster.ClusterFolder;
 import throng.cluster.ClusterStatus;
@@ -23,6 +24,9 @@ import throng.model.Json;
 final class StatusCommand extends ClusterCommand {
   @Mixin private Output output;
 
+  @Option(names = "--check", description = "Exit with 1 unless the cluster is healthy.")
+  private boolean check;
+
   @Override
   protected void run() throws IOException {
     View view;
@@ -36,6 +40,9 @@ final class StatusCommand extends ClusterCommand {
       }
     }
     output.print(view.json(), view.text());
+    if (check && !view.status().healthy()) {
+      throw new IOException("the cluster is not healthy");
+    }
   }
 
   /** A status, with the processes of those nodes whose folders are at hand. */
