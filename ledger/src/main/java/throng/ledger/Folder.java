@@ -115,7 +115,7 @@ final class Folder {
     } catch (FileSystemException e) {
       throw e; // No permission, or no file handles: the files themselves may be fine.
     } catch (IOException | FormatException | IllegalStateException | IllegalArgumentException e) {
-      if (e instanceof FormatException format && format.kind() == FormatException.Kind.TOO_NEW) {
+      if (e instanceof FormatException format && !format.isCorrupt()) {
         throw format;
       }
       setAside(Faults.describe("its files are damaged", e));

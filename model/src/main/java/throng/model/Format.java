@@ -13,18 +13,39 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * @param name what to call this kind of data in an error
+ * @param oldest the oldest version that this release reads
+ * @param current the version that this release writes, and the newest that it reads
  */
-public record Format(String name, String magic, int version) {
+public record Format(String name, String magic, int oldest, int current) {
   private static final int HEADER = Integer.BYTES + 1;
+
+  /** Reads a body that is laid out as {@code version} of its format lays it out. */
+  @FunctionalInterface
+  public interface Reader<T> {
+    T read(Input body, int version);
+  }
+
+  /** A format with one version. */
+  public Format(String name, String magic, int version) {
+    this(name, magic, version, version);
+  }
 
   public byte[] wrap(byte[] body) {
     ByteBuffer out = ByteBuffer.allocate(HEADER + body.length + Integer.BYTES);
-    out.putInt(magicNumber()).put((byte) version).put(body);
+    out.putInt(magicNumber()).put((byte) current).put(body);
     return out.putInt(checksum(out.array())).array();
   }
 
-  /** Checks the envelope and reads the whole body, or throws a {@link FormatException}. */
+  /** As {@link #readVersioned}, for a format with one version: no other may ignore which it is. */
   public <T> T read(byte[] bytes, Function<Input, T> reader) {
+    if (oldest != current) {
+      throw new IllegalStateException("the reader of a " + name + " must be told its version");
+    }
+    return readVersioned(bytes, (body, version) -> reader.apply(body));
+  }
+
+  /** Checks the envelope and reads the whole body, or throws a {@link FormatException}. */
+  public <T> T readVersioned(byte[] bytes, Reader<T> reader) {
     int end = bytes.length - Integer.BYTES;
     ByteBuffer in = ByteBuffer.wrap(bytes);
     if (end < HEADER || in.getInt(0) != magicNumber()) {
@@ -34,13 +55,18 @@ public record Format(String name, String magic, int version) {
       throw FormatException.corrupt("a " + name + " fails its checksum");
     }
     int found = Byte.toUnsignedInt(bytes[HEADER - 1]);
-    if (found > version) {
+    if (found > current) {
       throw new FormatException(
           FormatException.Kind.TOO_NEW,
-          "a %s has format %d, and this release reads up to %d".formatted(name, found, version));
+          "a %s has format %d, and this release reads up to %d".formatted(name, found, current));
+    }
+    if (found < oldest) {
+      throw new FormatException(
+          FormatException.Kind.TOO_OLD,
+          "a %s has format %d, and this release reads from %d".formatted(name, found, oldest));
     }
     Input body = new Input(bytes, HEADER, end);
-    T value = reader.apply(body);
+    T value = reader.read(body, found);
     if (body.remaining() != 0) {
       throw FormatException.corrupt("a " + name + " has bytes after its end");
     }

@@ -7,6 +7,7 @@ public final class FormatException extends RuntimeException {
   /** Why the bytes can't be used. Only corrupt ones may be replaced by another copy. */
   public enum Kind {
     CORRUPT,
+    TOO_OLD,
     TOO_NEW
   }
 
@@ -23,5 +24,10 @@ public final class FormatException extends RuntimeException {
 
   public Kind kind() {
     return kind;
+  }
+
+  /** Whether the bytes are damaged. Otherwise they are sound, and another release can read them. */
+  public boolean isCorrupt() {
+    return kind == Kind.CORRUPT;
   }
 }

@@ -49,7 +49,7 @@ record Newest(Optional<Manifest> manifest, Optional<Catalog> catalog, long notic
           .filter(each -> each.verify(key))
           .map(each -> decoder.apply(each.content()));
     } catch (FormatException e) {
-      if (e.kind() == FormatException.Kind.TOO_NEW) {
+      if (!e.isCorrupt()) {
         throw e;
       }
       // One key signs all three, so a server could pass off one as another.

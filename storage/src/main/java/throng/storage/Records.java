@@ -104,7 +104,7 @@ final class Records {
     try {
       return content(envelope);
     } catch (FormatException e) {
-      if (e.kind() == FormatException.Kind.TOO_NEW) {
+      if (!e.isCorrupt()) {
         throw e;
       }
       return null;

@@ -1,0 +1,45 @@
+package throng.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import org.junit.jupiter.api.Test;
+import throng.model.FormatException.Kind;
+
+class FormatVersionsTest {
+  private static final Format TWO_TO_THREE = new Format("sample", "TEST", 2, 3);
+
+  @Test
+  void aReaderIsToldTheVersionThatWasWritten() {
+    assertThat(versionOf(writtenAs(2))).isEqualTo(2);
+    assertThat(versionOf(TWO_TO_THREE.wrap(new byte[0]))).isEqualTo(3);
+  }
+
+  @Test
+  void corruptTooOldAndTooNewAreToldApart() {
+    byte[] damaged = writtenAs(2);
+    damaged[Integer.BYTES] = 4;
+    assertThat(failure(damaged)).isEqualTo(Kind.CORRUPT);
+    assertThat(failure(writtenAs(1))).isEqualTo(Kind.TOO_OLD);
+    assertThat(failure(writtenAs(4))).isEqualTo(Kind.TOO_NEW);
+  }
+
+  @Test
+  void aFormatWithSeveralVersionsRefusesAReaderThatIgnoresThem() {
+    assertThatIllegalStateException()
+        .isThrownBy(() -> TWO_TO_THREE.read(writtenAs(3), Input::remaining));
+  }
+
+  private static byte[] writtenAs(int version) {
+    return new Format("sample", "TEST", version).wrap(new byte[0]);
+  }
+
+  private static int versionOf(byte[] bytes) {
+    return TWO_TO_THREE.readVersioned(bytes, (body, version) -> version);
+  }
+
+  private static Kind failure(byte[] bytes) {
+    return catchThrowableOfType(FormatException.class, () -> versionOf(bytes)).kind();
+  }
+}
