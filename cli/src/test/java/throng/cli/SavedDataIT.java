@@ -57,7 +57,7 @@ class SavedDataIT {
         assertThat(dump(throng, dir, "--places")).isEqualTo(Files.readString(fixture.placesDump()));
         String key = Files.readString(fixture.testKey("partner.key")).strip();
         Partner partner = new Partner(cluster.partner().url(), key);
-        JsonNode answers = Json.MAPPER.readTree(fixture.answers().toFile());
+        JsonNode answers = Corrections.answersOf(fixture);
         assertThat(answers).isNotEmpty();
         for (JsonNode each : answers) {
           JsonNode question = each.get("question");

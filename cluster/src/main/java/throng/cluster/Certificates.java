@@ -128,7 +128,7 @@ public final class Certificates {
     }
   }
 
-  /** A folder may hold another key than its own: release 0.1.0 gave all operators the first. */
+  /** The key named after an operator, and the one in its folder, which may be another. */
   private static Predicate<PartnerKey> keysHeld(Path dir, String name) throws IOException {
     Path client = dir.resolve(name);
     String hash =

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.camara.Camara;
 import throng.gateway.map.MapPage;
@@ -31,8 +29,6 @@ import throng.net.http.Routes;
 
 /** A gateway: the partners' HTTP API. It keeps nothing that another gateway would miss. */
 public final class GatewayService implements Service {
-  private static final Logger LOG = LoggerFactory.getLogger(GatewayService.class);
-
   private final NodeContext context;
   private final Follower follower;
   private final Partners partners;
@@ -42,10 +38,6 @@ public final class GatewayService implements Service {
   private GatewayService(NodeContext context, Routes http) throws IOException {
     this.context = context;
     Parameters parameters = context.settings().parameters();
-    if (parameters.revisedFrom().equals(Parameters.NEVER_REVISED)) {
-      LOG.warn(
-          "revisedFrom is not set, so counts keep the rules from before 0.3.0; see Upgrade in docs/operations.md");
-    }
     Frame frame = new Frame(parameters);
     Store store = Store.open(context, frame);
     follower = store.follower();

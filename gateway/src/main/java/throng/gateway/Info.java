@@ -3,7 +3,6 @@ package throng.gateway;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.google.common.base.Ascii;
-import com.google.common.base.Strings;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,6 @@ import throng.net.http.Request;
  * The answer to {@code GET /v1/info}.
  *
  * @param serviceArea west, south, east and north
- * @param revisedFrom see {@link Parameters#revisedFrom}
  * @param oldest the start of the oldest stored epoch
  * @param newest the start of the newest
  * @param now its end, from which relative times count
@@ -39,7 +37,6 @@ record Info(
     String epoch,
     String retention,
     String clock,
-    @Nullable String revisedFrom,
     @Nullable Instant oldest,
     @Nullable Instant newest,
     @Nullable Instant now,
@@ -74,7 +71,6 @@ record Info(
         Durations.text(parameters.epochMillis()),
         Durations.text(parameters.retentionMillis()),
         Ascii.toLowerCase(parameters.clock().name()),
-        Strings.emptyToNull(parameters.revisedFrom()),
         tip.isEmpty() ? null : epochs.start(tip.oldest()),
         tip.isEmpty() ? null : epochs.start(newest),
         tip.isEmpty() ? null : Instant.ofEpochMilli(epochs.endMillis(newest)),

@@ -6,7 +6,6 @@ import static throng.gateway.Cluster.question;
 import static throng.gateway.Cluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,7 +19,6 @@ import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
-import throng.model.Json;
 import throng.model.Parameters;
 import throng.model.Rest;
 
@@ -70,39 +68,31 @@ class OrderTest {
   }
 
   @Test
-  void theRevisionChangesNoAnswerAboutTheTimeBeforeIt() {
-    Cluster before = crowdGathers(Parameters.NEVER_REVISED);
-    Cluster after = crowdGathers(time(START + 2));
+  void aCrowdThatGathersWithoutVectorsIsInTheVisits() {
     Bounds tile = degrees(SMALL_TOWN.grid(), SMALL_TOWN.grid().tileBox(0));
+    JsonNode answer = crowdGathers().count(question(tile, START + 2, START + 4, "")).json();
+    checkCount(answer);
+    assertThat(answer.at("/people/count").asDouble()).isEqualTo(80 + 23);
+  }
 
-    String earlier = question(tile, START, START + 2, ",'step':'10s'");
-    JsonNode old = before.count(earlier).json();
-    assertThat(after.count(earlier).json()).isEqualTo(old);
-    assertThat(old.at("/peak/count").asDouble())
-        .isGreaterThan(old.at("/peak/max").asDouble())
-        .isGreaterThan(old.at("/people/count").asDouble());
-
-    String partlyGap =
+  @Test
+  void camaraGivesNoCountForAPeriodWithOneGap() {
+    Cluster cluster = crowdGathers();
+    String period =
         """
         {'area':{'areaType':'CIRCLE','center':{'latitude':45.003,'longitude':10.003},'radius':450},
          'starttime':'%s','endtime':'%s'}
         """;
     String devices = "/region-device-count/v0.2/count";
-    assertThat(after.post(devices, partlyGap.formatted(time(START - 2), time(START + 2))).text())
+    assertThat(cluster.post(devices, period.formatted(time(START), time(START + 3))).text())
         .contains("count");
-    assertThat(after.post(devices, partlyGap.formatted(time(START - 2), time(START + 3))).text())
+    assertThat(cluster.post(devices, period.formatted(time(START - 1), time(START + 3))).text())
         .contains("TIME_INTERVAL_NO_DATA_FOUND");
-
-    JsonNode later = after.count(question(tile, START + 2, START + 4, "")).json();
-    checkCount(later);
-    assertThat(later.at("/people/count").asDouble()).isEqualTo(80 + 23);
   }
 
   /** In each epoch, the first tile has k more people who stand still. */
-  private static Cluster crowdGathers(String revisedFrom) {
-    ObjectNode fields = Json.MAPPER.valueToTree(SMALL_TOWN);
-    Parameters town =
-        Json.MAPPER.convertValue(fields.put("revisedFrom", revisedFrom), Parameters.class);
+  private static Cluster crowdGathers() {
+    Parameters town = SMALL_TOWN;
     Grid grid = town.grid();
     Cluster cluster = new Cluster(1, town);
     for (int i = 0; i < 4; i++) {

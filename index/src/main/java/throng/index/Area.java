@@ -149,7 +149,7 @@ public final class Area {
   }
 
   /** What the rest object, which never moves, adds to the epoch that it belongs to. */
-  public Total rest(long epoch, @Nullable Rest rest) {
+  public Total rest(@Nullable Rest rest) {
     if (rest == null) {
       return Total.ZERO;
     }
@@ -158,7 +158,7 @@ public final class Area {
       last = new Measured(rest.box(), shape.share(rest.box()));
       lastRest = last;
     }
-    return RestShare.of(frame, epoch, rest, last.share, tiles()).total();
+    return RestShare.of(frame, rest, last.share, tiles()).total();
   }
 
   Frame frame() {

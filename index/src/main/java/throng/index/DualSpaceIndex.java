@@ -186,7 +186,7 @@ public final class DualSpaceIndex {
             }
           });
     }
-    map.addTiles(frame, epoch, blankTiles, rest);
+    map.addTiles(frame, blankTiles, rest);
     return map;
   }
 

@@ -14,7 +14,6 @@ public final class Frame {
   private final Epochs epochs;
   private final int k;
   private final int mostLeftOver;
-  private final long firstRevisedEpoch;
   private final Rectangle extent;
   private final double[] stepEast;
   private final double[] stepNorth;
@@ -26,7 +25,6 @@ public final class Frame {
     epochs = parameters.epochs();
     k = parameters.k();
     mostLeftOver = parameters.mostLeftOver();
-    firstRevisedEpoch = parameters.firstRevisedEpoch();
     Box box = grid.extent();
     extent = new Rectangle(box.west(), box.south(), box.east(), box.north());
     stepEast = new double[motions.size()];
@@ -55,11 +53,6 @@ public final class Frame {
   /** See {@link Parameters#mostLeftOver}. */
   public int mostLeftOver() {
     return mostLeftOver;
-  }
-
-  /** See {@link Parameters#revisedFrom}. */
-  public boolean revised(long epoch) {
-    return epoch >= firstRevisedEpoch;
   }
 
   public int k() {

@@ -49,14 +49,14 @@ public final class HeatMap {
   }
 
   /** Adds what depends on the tiles that each cell overlaps. */
-  void addTiles(Frame frame, long epoch, BitSet blank, @Nullable Rest rest) {
+  void addTiles(Frame frame, BitSet blank, @Nullable Rest rest) {
     for (int row = 0; row < raster.rows(); row++) {
       for (int column = 0; column < raster.columns(); column++) {
         Rectangle cell = cell(column, row);
         if (cell.west() < cell.east() && cell.south() < cell.north()) {
           int tiles = addBlankTiles(frame.grid(), cell, blank, at(column, row));
           if (rest != null) {
-            add(at(column, row), RestShare.of(frame, epoch, rest, cell.share(rest.box()), tiles));
+            add(at(column, row), RestShare.of(frame, rest, cell.share(rest.box()), tiles));
           }
         }
       }

@@ -9,7 +9,7 @@ import throng.model.Rest;
  */
 record RestShare(long fixedCount, int min, int max) {
   /** For an area that has a {@link Share} of the object's region, and overlaps some tiles. */
-  static RestShare of(Frame frame, long epoch, Rest rest, long share, int tiles) {
+  static RestShare of(Frame frame, Rest rest, long share, int tiles) {
     // A lighter one may have taken a whole group back from one tile.
     boolean onlyLeftOvers = rest.weight() >= 2L * frame.k();
     long most =
@@ -19,7 +19,7 @@ record RestShare(long fixedCount, int min, int max) {
     long count = rest.weight() * Share.count(share);
     return new RestShare(
         // A tile that is cut short leaves as many over as a whole one, in less of the region.
-        frame.revised(epoch) ? Math.min(count, most * Share.WHOLE) : count,
+        Math.min(count, most * Share.WHOLE),
         rest.weight() * Share.min(share),
         (int) most * Share.max(share));
   }

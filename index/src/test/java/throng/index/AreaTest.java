@@ -260,15 +260,15 @@ class AreaTest {
   @Test
   void aLargeRestAddsToMaxOnlyWhatTheOverlappedTilesCouldHaveLeft() {
     Area area = read(CLEAN);
-    Total large = area.rest(0, new Rest(GRID.extent(), 9000));
+    Total large = area.rest(new Rest(GRID.extent(), 9000));
     assertThat(large.count()).isCloseTo(9000 * 0.01 / (0.76 * 0.54), within(1e-5));
     assertThat(large.min()).isZero();
     assertThat(large.max()).isEqualTo(23L * area.tiles());
 
     Area small = Area.circle(HALVERN, 10, 45, 1, "area");
-    assertThat(small.rest(0, new Rest(GRID.extent(), 39)).max()).isEqualTo(39);
-    assertThat(small.rest(0, new Rest(GRID.extent(), 40)).max()).isEqualTo(23);
-    assertThat(small.rest(0, new Rest(GRID.tileBox(0), 40))).isEqualTo(Total.ZERO);
+    assertThat(small.rest(new Rest(GRID.extent(), 39)).max()).isEqualTo(39);
+    assertThat(small.rest(new Rest(GRID.extent(), 40)).max()).isEqualTo(23);
+    assertThat(small.rest(new Rest(GRID.tileBox(0), 40))).isEqualTo(Total.ZERO);
   }
 
   @Test

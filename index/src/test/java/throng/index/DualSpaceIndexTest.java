@@ -156,7 +156,7 @@ class DualSpaceIndexTest {
             if (Polygons.map(cell, samples.grid::x, samples.grid::y).intersects(served)) {
               Area area = Area.of(samples.frame, cell, "area");
               index.count(area, counts);
-              total = counts.total(epoch).plus(area.rest(NOW, rest));
+              total = counts.total(epoch).plus(area.rest(rest));
             }
             assertThat(map.count(column, row)).isCloseTo(total.count(), within(0.0));
             assertThat(map.min(column, row)).isEqualTo(total.min());

@@ -1,9 +1,6 @@
 package throng.model;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,8 +12,6 @@ import java.util.List;
  * @param minCell the side of the minimum area, in metres
  * @param maxCell the side of a tile, in metres: {@code minCell} doubled up to six times
  * @param speeds the speeds of the motion table, rising, in metres a second
- * @param revisedFrom the time from which counts follow the revised rules, in RFC 3339; or {@link
- *     #NEVER_REVISED}. A closed answer must stay the same, so older data keeps the first rules.
  */
 public record Parameters(
     Bounds bounds,
@@ -28,11 +23,7 @@ public record Parameters(
     long epochMillis,
     long graceMillis,
     long retentionMillis,
-    ClockSource clock,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) String revisedFrom) {
-  /** For a cluster from before the revision. It is not written, since those releases refuse it. */
-  public static final String NEVER_REVISED = "";
-
+    ClockSource clock) {
   public static final int DEFAULT_K = 20;
   public static final int DEFAULT_MIN_CELL = 100;
   public static final int DEFAULT_MAX_CELL = 1600;
@@ -76,40 +67,9 @@ public record Parameters(
     if (retentionMillis < epochMillis) {
       problems.add("retention must be at least one epoch");
     }
-    try {
-      millisOf(revisedFrom);
-    } catch (DateTimeParseException | ArithmeticException e) {
-      problems.add("revisedFrom must be a time such as 2027-01-05T17:00:00Z, not " + revisedFrom);
-    }
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", problems));
     }
-  }
-
-  /** Parameters for a new cluster, all of whose counts follow the revised rules. */
-  public Parameters(
-      Bounds bounds,
-      int k,
-      int margin,
-      int minCell,
-      int maxCell,
-      List<Double> speeds,
-      long epochMillis,
-      long graceMillis,
-      long retentionMillis,
-      ClockSource clock) {
-    this(
-        bounds,
-        k,
-        margin,
-        minCell,
-        maxCell,
-        speeds,
-        epochMillis,
-        graceMillis,
-        retentionMillis,
-        clock,
-        Instant.EPOCH.toString());
   }
 
   /** Parameters with the default margin. */
@@ -166,17 +126,7 @@ public record Parameters(
         epochMillis,
         graceMillis,
         retentionMillis,
-        clock,
-        revisedFrom);
-  }
-
-  /** The epoch that holds {@link #revisedFrom}, which is the first under the revised rules. */
-  public long firstRevisedEpoch() {
-    return epochs().at(millisOf(revisedFrom));
-  }
-
-  private static long millisOf(String time) {
-    return time.equals(NEVER_REVISED) ? Long.MAX_VALUE : Instant.parse(time).toEpochMilli();
+        clock);
   }
 
   /** The most users that one tile leaves to the rest object, unless that takes a group back. */

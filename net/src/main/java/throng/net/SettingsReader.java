@@ -52,7 +52,8 @@ final class SettingsReader {
   private Settings settings(Path file) {
     Optional<String> name = required("name", new TypeReference<String>() {});
     if (unread.get("parameters") instanceof ObjectNode fixed) {
-      fixed.putIfAbsent("revisedFrom", fixed.textNode(Parameters.NEVER_REVISED));
+      // Folders that 0.3.0 wrote hold this. It has no effect.
+      fixed.remove("revisedFrom");
     }
     Optional<Parameters> parameters = required("parameters", new TypeReference<Parameters>() {});
     Optional<Catalog> catalog = required("catalog", new TypeReference<Catalog>() {});

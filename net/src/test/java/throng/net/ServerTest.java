@@ -100,20 +100,16 @@ class ServerTest extends RigTest {
   }
 
   @Test
-  void settingsFromBeforeTheRevisionKeepTheFirstRulesAndTheirForm() throws IOException {
+  void aFolderWithTheRetiredSettingOpens() throws IOException {
     rig.node("s1", Role.STORAGE);
     Path folder = rig.folder("s1");
-    assertThat(Settings.read(folder).parameters().firstRevisedEpoch()).isZero();
+    Settings plain = Settings.read(folder);
     Path file = folder.resolve(Settings.FILE);
     ObjectNode json = (ObjectNode) Json.MAPPER.readTree(file.toFile());
-    json.withObject("/parameters").remove("revisedFrom");
+    json.withObject("/parameters").put("revisedFrom", "2027-03-01T00:00:00Z");
     Files.write(file, Json.write(json));
 
-    Settings old = Settings.read(folder);
-    old.write(folder);
-
-    assertThat(old.parameters().revisedFrom()).isEmpty();
-    assertThat(Json.MAPPER.readTree(file.toFile())).isEqualTo(json);
+    assertThat(Settings.read(folder)).isEqualTo(plain);
   }
 
   @Test
@@ -122,7 +118,7 @@ class ServerTest extends RigTest {
     Path file = rig.folder("s1").resolve(Settings.FILE);
     ObjectNode json = (ObjectNode) Json.MAPPER.readTree(file.toFile());
     json.put("lsten", "x").remove("name");
-    json.withObject("/parameters").put("k", 1).put("graceMillis", -1).put("revisedFrom", "noon");
+    json.withObject("/parameters").put("k", 1).put("graceMillis", -1);
     json.withObject("/routes").put("a:1", "nowhere");
     json.withObject("/catalog/nodes/0").put("port", 70_000);
     Files.write(file, Json.write(json));
@@ -133,7 +129,6 @@ class ServerTest extends RigTest {
             "lsten is not a setting",
             "k must be",
             "grace must be",
-            "revisedFrom must be",
             "must both be host:port",
             "can't have port 70000");
 

@@ -101,8 +101,7 @@ public final class RouteCheck {
   }
 
   private List<String> ofDevices(JsonNode answer, JsonNode count) {
-    double people =
-        Math.max(count.at("/people/count").asDouble(), count.at("/peak/count").asDouble());
+    double people = count.at("/people/count").asDouble();
     ObjectNode expected = Json.MAPPER.createObjectNode();
     if (!history.isWholeEnough(Window.of(count, history.parameters().epochs()))) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");

@@ -147,7 +147,7 @@ final class Expectation {
         window.last() > window.newest()
             ? answer.at("/people/count").asDouble()
             : present.firstEntry().getValue().count() + inflow;
-    double least = history.revised(window.last()) ? highest(present.values()).count() : min;
+    double least = highest(present.values()).count();
     expect("/people", new Numbers(Math.max(least, Math.min(max, count)), min, max));
   }
 

@@ -75,7 +75,6 @@ public final class History {
   record Objects(Map<Integer, Group> byTile, List<Mover> moving, BitSet tiles) {}
 
   private final Parameters parameters;
-  private final long firstRevisedEpoch;
   private final Grid grid;
   private final Motions motions;
   private final double unitsPerMetreEast;
@@ -88,7 +87,6 @@ public final class History {
 
   public History(Parameters parameters) {
     this.parameters = parameters;
-    this.firstRevisedEpoch = parameters.firstRevisedEpoch();
     this.grid = parameters.grid();
     this.motions = parameters.motions();
     double middle = (parameters.bounds().south() + parameters.bounds().north()) / 2;
@@ -195,13 +193,8 @@ public final class History {
   /** Whether CAMARA gives numbers for a window: no report was lost, and no epoch is a gap. */
   public boolean isWholeEnough(Window window) {
     List<Summary> released = released(window.epochs()).toList();
-    long gapsAllowed = revised(window.last()) ? 0 : window.length() / 2;
-    return window.length() - released.size() <= gapsAllowed
+    return released.size() == window.length()
         && released.stream().allMatch(epoch -> epoch.coverage() == 1);
-  }
-
-  boolean revised(long epoch) {
-    return epoch >= firstRevisedEpoch;
   }
 
   /** How far a vector goes in some time, in the units of an {@link Area}. */

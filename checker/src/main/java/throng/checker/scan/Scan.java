@@ -89,10 +89,10 @@ public final class Scan {
 
   private @Nullable Sums sums(long epoch) {
     History.Objects objects = history.objects(epoch);
-    return objects == null ? null : sums.computeIfAbsent(epoch, unused -> sum(epoch, objects));
+    return objects == null ? null : sums.computeIfAbsent(epoch, unused -> sum(objects));
   }
 
-  private Sums sum(long epoch, History.Objects objects) {
+  private Sums sum(History.Objects objects) {
     Tally still = new Tally();
     Tally moving = new Tally();
     double inflow = 0;
@@ -102,7 +102,7 @@ public final class Scan {
         Measured shape = measure(group.shapes().getInt(i));
         int weight = group.weights().getInt(i);
         if (shape.rest) {
-          addRest(epoch, weight, shape.overlap, still);
+          addRest(weight, shape.overlap, still);
         } else if (shape.still) {
           still.add(weight, shape.overlap);
           drift += weight * shape.rate;
@@ -115,14 +115,11 @@ public final class Scan {
     return new Sums(still.numbers(), moving.numbers(), inflow, drift);
   }
 
-  private void addRest(long epoch, int weight, Overlap overlap, Tally tally) {
+  private void addRest(int weight, Overlap overlap, Tally tally) {
     long limit = (parameters.k() - 1L + parameters.margin()) * tiles.cardinality();
     long most = weight >= 2L * parameters.k() ? Math.min(weight, limit) : weight;
     double count = weight * overlap.share();
-    tally.add(
-        history.revised(epoch) ? Math.min(count, (double) most) : count,
-        overlap.all() ? weight : 0,
-        overlap.any() ? most : 0);
+    tally.add(Math.min(count, (double) most), overlap.all() ? weight : 0, overlap.any() ? most : 0);
   }
 
   private Measured measure(int number) {

@@ -113,7 +113,7 @@ public final class Forecaster {
   }
 
   private double rest(Summary summary) {
-    return plan.area().rest(summary.epoch(), summary.rest()).count();
+    return plan.area().rest(summary.rest()).count();
   }
 
   /** The start of one of the predicted epochs. */

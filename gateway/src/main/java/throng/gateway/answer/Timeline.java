@@ -121,7 +121,7 @@ public final class Timeline {
   }
 
   private Total rest(Summary source) {
-    return area.rest(source.epoch(), source.rest());
+    return area.rest(source.rest());
   }
 
   private void reach(long epoch, Summary source) {
@@ -190,10 +190,8 @@ public final class Timeline {
     if (passing != null) {
       count += Math.max(0, passing.count() - lastStoredEpoch.count());
     }
-    if (frame.revised(window.end() - 1)) {
-      // Vectors miss those who arrive without one, but all who were there at once had come.
-      count = Math.max(count, compared.stream().mapToDouble(Piece::meanCount).max().orElseThrow());
-    }
+    // Vectors miss those who arrive without one, but all who were there at once had come.
+    count = Math.max(count, compared.stream().mapToDouble(Piece::meanCount).max().orElseThrow());
     return Answer.People.of(
         Math.max((double) min, Math.min((double) whole.max(), count)),
         min,

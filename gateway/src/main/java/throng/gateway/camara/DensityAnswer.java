@@ -47,7 +47,7 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
     /** The answer has no field for those withheld, so they go into the maximum. */
     static Value of(String geohash, Area served, Answer answer, Frame frame) {
       BigDecimal mean = answer.mean().count();
-      if (mean == null || !Evidence.suffices(frame, answer)) {
+      if (mean == null || !Evidence.suffices(answer)) {
         return without(geohash, DataType.NO_DATA);
       }
       if (mean.doubleValue() < frame.k()) {

@@ -1,6 +1,5 @@
 package throng.gateway.camara;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -69,11 +68,10 @@ record DeviceCountRoute(Frame frame, Calendar calendar, Counter counter) impleme
 
   private Devices devices(Answer answer) {
     BigDecimal people = answer.people().count();
-    if (people == null || !Evidence.suffices(frame, answer)) {
+    if (people == null || !Evidence.suffices(answer)) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
-    // In data from before the rules were revised, the estimate of visits can be under the peak.
-    double devices = people.max(requireNonNull(answer.peak().count())).doubleValue();
+    double devices = people.doubleValue();
     if (devices < frame.k()) {
       return new Devices(Status.DENSITY_BELOW_PRIVACY_THRESHOLD, null);
     }

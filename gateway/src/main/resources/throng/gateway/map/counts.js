@@ -22,12 +22,10 @@ const UNITS = {
   predicted: "if all go straight on",
 };
 
-function headline({ people, peak, withheld_at_most }) {
+function headline({ people, withheld_at_most }) {
   if (people.count === null) return [element("strong", "No data", "missing")];
   if (isWithheld(people, withheld_at_most)) return [element("strong", "Withheld", "missing")];
-  // In data from before the rules were revised, the estimate of visits can be under the peak.
-  const count = people.method === "visits" ? Math.max(people.count, peak.count) : people.count;
-  return [element("strong", whole(count)), element("span", ` ${UNITS[people.method]}`)];
+  return [element("strong", whole(people.count)), element("span", ` ${UNITS[people.method]}`)];
 }
 
 /** The upper bound on visits lets everyone leave and return each epoch, and so says little. */

@@ -74,10 +74,10 @@ final class Workload {
   double[] rest(Question question) {
     Area area = Area.read(frame, geoJson(question.box()), "area");
     if (question.kind().predicted()) {
-      return new double[] {(double) area.rest(epochs - 1L, hour.at(epochs - 1L).rest()).max()};
+      return new double[] {(double) area.rest(hour.at(epochs - 1L).rest()).max()};
     }
     return IntStream.range(question.first(), question.end())
-        .mapToDouble(epoch -> area.rest(epoch, hour.at(epoch).rest()).count())
+        .mapToDouble(epoch -> area.rest(hour.at(epoch).rest()).count())
         .toArray();
   }
 
