@@ -20,8 +20,8 @@ import throng.net.CallException.Code;
 
 /** The real {@link Network}. Unlike a simulated one, it takes calls from any thread. */
 final class Dialer implements Network {
-  /** The parts of a {@link Node} that say who it is and where. */
-  private record Address(String name, Role role, String host, int port) {}
+  /** Who a {@link Node} is and where, and which of the two connections to it is meant. */
+  private record Address(String name, Role role, String host, int port, boolean control) {}
 
   private final NettyLoop loop;
   private final Credentials credentials;
@@ -147,7 +147,7 @@ final class Dialer implements Network {
     }
     peers
         .computeIfAbsent(
-            new Address(to.name(), to.role(), to.host(), to.port()),
+            new Address(to.name(), to.role(), to.host(), to.port(), method.control()),
             address -> new Peer(loop, this, to, Frames.maxPending(credentials.role(), to.role())))
         .call(method, frame, result, timeout);
   }

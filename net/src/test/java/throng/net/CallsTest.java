@@ -98,6 +98,20 @@ class CallsTest extends RigTest {
   }
 
   @Test
+  void controlCallDoesNotWaitBehindOtherCalls() throws Exception {
+    Node node = rig.node("p2", Role.PROXY);
+    rig.start(node, (context, http) -> context.router().on(OTHER, b -> new CompletableFuture<>()));
+    Network network = rig.endpoint("p1", Role.PROXY).network();
+    for (int i = 0; i < Frames.MAX_CALLS; i++) {
+      network.call(node, OTHER, new byte[0], PATIENCE_MILLIS);
+    }
+
+    assertThat(failureOf(echo(network, node, 1))).hasMessageContaining("too many calls");
+    assertThat(network.call(node, ECHO.asControl(), new byte[1], PATIENCE_MILLIS).join())
+        .hasSize(1);
+  }
+
+  @Test
   void swallowedLinkIsReplacedOnceTheNetworkHeals() throws Exception {
     Node node = rig.start("s1", Role.STORAGE).node();
     Relay relay = rig.keep(new Relay(node));

@@ -24,9 +24,7 @@ final class Coverage {
     this.epoch = epoch;
     witnesses = inventories;
     for (Inventory inventory : inventories) {
-      if (inventory.dockets() != null) {
-        inventory.dockets().forEach(docket -> dockets.put(docket.feed(), docket));
-      }
+      inventory.dockets().forEach(docket -> dockets.put(docket.feed(), docket));
     }
   }
 
@@ -47,9 +45,6 @@ final class Coverage {
   int wholeShards(List<Tallied> tallies, double reach) {
     Map<Long, Long> tallied = new HashMap<>();
     for (Tallied each : tallies) {
-      if (each.feeds() == null) {
-        return (int) (Shards.COUNT * reach);
-      }
       for (FeedRows feed : each.feeds()) {
         tallied.merge(feed.feed(), feed.rows(), Long::sum);
       }

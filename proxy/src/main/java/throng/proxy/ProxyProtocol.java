@@ -1,10 +1,8 @@
 package throng.proxy;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Progress;
@@ -25,7 +23,8 @@ final class ProxyProtocol {
   /** A proxy's own reading of the time, or {@link ClusterClock#NO_TIME}. */
   record Pulse(String proxy, long clockMillis) {}
 
-  static final Method<Pulse, Pulse> PULSE = cbor(110, "pulse", Pulse.class, Pulse.class);
+  static final Method<Pulse, Pulse> PULSE =
+      cbor(110, "pulse", Pulse.class, Pulse.class).asControl();
 
   /** Parcels of {@link HeldRows}, reduced by a proxy that knew places up to {@code newestPlace}. */
   record Copy(int newestPlace, Batch batch) {}
@@ -60,7 +59,7 @@ final class ProxyProtocol {
    * @param absent the proxies that it has not heard from since it got the first
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
-   * @param dockets what each feed last told it; null from release 0.2.0
+   * @param dockets what each feed last told it
    */
   record Inventory(
       long epoch,
@@ -71,10 +70,10 @@ final class ProxyProtocol {
       long ageMillis,
       long uptimeMillis,
       boolean missed,
-      @Nullable List<Progress> dockets) {}
+      List<Progress> dockets) {}
 
   static final Method<Freeze, Inventory> FREEZE =
-      cbor(112, "freeze", Freeze.class, Inventory.class);
+      cbor(112, "freeze", Freeze.class, Inventory.class).asControl();
 
   /** A shard, and the proxies that hold other parcels of it. */
   record Duty(int shard, List<String> sources) {}
@@ -85,23 +84,17 @@ final class ProxyProtocol {
    * The tally of some shards.
    *
    * @param digests for each duty, of the parcels that were tallied
-   * @param feeds whose rows they were; null from release 0.2.0
+   * @param feeds whose rows they were
    * @param unreached the sources that could not be asked
    * @param visits the tallied {@link HeldRows} that are in a named place
    */
   record Tallied(
       Tally tally,
       long[] digests,
-      @Nullable List<FeedRows> feeds,
+      List<FeedRows> feeds,
       List<String> unreached,
       byte[] visits,
-      long duplicates) {
-    /** A sealer of release 0.2.0 needs this field during a rolling upgrade. */
-    @JsonProperty
-    List<Integer> holes() {
-      return List.of();
-    }
-  }
+      long duplicates) {}
 
   record FeedRows(long feed, long rows) {}
 

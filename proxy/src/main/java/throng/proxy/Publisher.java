@@ -12,7 +12,6 @@ import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
-import throng.net.Empty;
 import throng.net.Loop;
 import throng.net.NodeContext;
 import throng.protocol.Notice;
@@ -146,19 +145,8 @@ final class Publisher {
     }
     long epoch = decisions.now().lastEpoch();
     return sign(new Notice(epoch).encode())
-        .thenCompose(signed -> storage.majority(server -> giveNotice(server, signed)))
+        .thenCompose(signed -> storage.toMajority(Publishing.NOTICE, signed))
         .thenRun(() -> noticed = epoch);
-  }
-
-  /** Release 0.1.0 has no such call, and nodes may be upgraded in any order. */
-  private CompletableFuture<Empty> giveNotice(Node server, Signed notice) {
-    return storage
-        .call(server, Publishing.NOTICE, notice)
-        .exceptionallyCompose(
-            failure ->
-                CallException.of(failure).code() == CallException.Code.INVALID
-                    ? CompletableFuture.completedFuture(Empty.VALUE)
-                    : CompletableFuture.failedFuture(failure));
   }
 
   private void recordDelivery(long epoch) {

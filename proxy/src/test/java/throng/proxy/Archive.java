@@ -17,6 +17,7 @@ import throng.model.Manifest;
 import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Signed;
+import throng.net.CallException;
 import throng.net.Empty;
 import throng.net.NodeContext;
 import throng.net.NodeStatus;
@@ -34,6 +35,7 @@ final class Archive {
   private final Map<String, Signed> notices = new HashMap<>();
 
   private final Map<String, Publishing.Tip> claims = new HashMap<>();
+  private boolean refusingNotices;
 
   private record Key(long epoch, int partition) {}
 
@@ -85,6 +87,15 @@ final class Archive {
     claims.put(server, tip);
   }
 
+  /** Has every server answer notices as invalid, or stop doing so. */
+  void refuseNotices(boolean refuse) {
+    refusingNotices = refuse;
+  }
+
+  boolean hasBlocksOf(long epoch) {
+    return blocks.keySet().stream().anyMatch(key -> key.epoch == epoch);
+  }
+
   void forgetManifests(String server) {
     tips.remove(server);
   }
@@ -122,6 +133,9 @@ final class Archive {
   }
 
   private Empty note(String server, Signed notice) {
+    if (refusingNotices) {
+      throw new CallException(CallException.Code.INVALID, "no such call");
+    }
     notices.merge(server, notice, (old, next) -> epochOf(old) < epochOf(next) ? next : old);
     return Empty.VALUE;
   }

@@ -42,7 +42,7 @@ final class SimProcess implements Network {
     }
 
     void send(byte[] request) {
-      world.wire(self.name(), to.name()).send(() -> arrive(request), this::lose);
+      world.wire(self.name(), to.name()).send(method.control(), () -> arrive(request), this::lose);
     }
 
     private void arrive(byte[] request) {
@@ -88,7 +88,9 @@ final class SimProcess implements Network {
     }
 
     private void sendBack(Runnable onCaller) {
-      world.wire(to.name(), self.name()).send(() -> loop.execute(onCaller), this::lose);
+      world
+          .wire(to.name(), self.name())
+          .send(method.control(), () -> loop.execute(onCaller), this::lose);
     }
 
     private void lose() {

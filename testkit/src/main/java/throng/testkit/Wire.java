@@ -1,13 +1,15 @@
 package throng.testkit;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * One direction between two machines. As with TCP, messages arrive in order, and wait while it is
- * cut. On healing, either they all go on, or the connection is found broken: then their calls fail,
- * and a few arrive late all the same.
+ * One direction between two machines. As with TCP, each connection's messages arrive in order, and
+ * wait while it is cut. On healing, either they all go on, or the connection is found broken: then
+ * their calls fail, and a few arrive late all the same.
  */
 final class Wire {
   private static final int USUAL_MICROS = 1_500;
@@ -16,12 +18,12 @@ final class Wire {
   private static final int STRAGGLER_MICROS = 2_000_000;
   private static final int STRAGGLER_ONE_IN = 4;
 
-  private record Message(Runnable arrive, Runnable lose) {}
+  private record Message(boolean control, Runnable arrive, Runnable lose) {}
 
   private final Agenda agenda;
   private final RandomGenerator random;
   private final List<Message> held = new ArrayList<>();
-  private long lastArrivalMicros;
+  private final Map<Boolean, Long> lastArrivalMicros = new HashMap<>();
   private boolean cut;
 
   Wire(Agenda agenda, RandomGenerator random) {
@@ -29,14 +31,15 @@ final class Wire {
     this.random = random;
   }
 
-  void send(Runnable arrive, Runnable lose) {
+  /** Control calls have a connection of their own. */
+  void send(boolean control, Runnable arrive, Runnable lose) {
     if (cut) {
-      held.add(new Message(arrive, lose));
+      held.add(new Message(control, arrive, lose));
       return;
     }
     int latency = 1 + random.nextInt(random.nextInt(SLOW_ONE_IN) == 0 ? SLOW_MICROS : USUAL_MICROS);
-    lastArrivalMicros = Math.max(lastArrivalMicros, agenda.nowMicros() + latency);
-    agenda.after(lastArrivalMicros - agenda.nowMicros(), arrive);
+    long arrivalMicros = lastArrivalMicros.merge(control, agenda.nowMicros() + latency, Math::max);
+    agenda.after(arrivalMicros - agenda.nowMicros(), arrive);
   }
 
   void cut() {
@@ -48,7 +51,7 @@ final class Wire {
     boolean survived = held.isEmpty() || random.nextBoolean();
     for (Message message : held) {
       if (survived) {
-        send(message.arrive, message.lose);
+        send(message.control, message.arrive, message.lose);
       } else {
         message.lose.run();
         if (random.nextInt(STRAGGLER_ONE_IN) == 0) {
