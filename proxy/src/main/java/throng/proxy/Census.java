@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -28,6 +29,7 @@ final class Census {
   record Task(String proxy, List<Duty> duties) {}
 
   private final Shards shards;
+  private final @Nullable String lastChoice;
   private final Map<String, Inventory> holders = new TreeMap<>();
 
   /** Proxies that may have had reports which no other knows of. */
@@ -38,8 +40,15 @@ final class Census {
   /** Proxies that started after the epoch's first parcel, and so may have forgotten some. */
   private final Set<String> restarted = new HashSet<>();
 
-  Census(long epoch, List<Node> proxies, Shards shards, Map<String, Inventory> inventories) {
+  /** {@code lastChoice} tallies only what no other proxy holds any of. */
+  Census(
+      long epoch,
+      List<Node> proxies,
+      Shards shards,
+      Map<String, Inventory> inventories,
+      @Nullable String lastChoice) {
     this.shards = shards;
+    this.lastChoice = lastChoice;
     inventories.forEach(
         (name, inventory) -> {
           if (inventory.epoch() == epoch) {
@@ -158,7 +167,9 @@ final class Census {
             new Holding(proxy.name(), inventory.digests()[shard], inventory.rows()[shard]));
       }
     }
-    holdings.sort(Comparator.comparingInt(Holding::rows).reversed());
+    holdings.sort(
+        Comparator.comparing((Holding each) -> each.proxy.equals(lastChoice))
+            .thenComparing(Holding::rows, Comparator.reverseOrder()));
     return holdings;
   }
 }

@@ -1,5 +1,7 @@
 package throng.proxy;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.Ruling;
@@ -30,17 +33,21 @@ import throng.proxy.ProxyProtocol.Tallied;
 /** What one proxy holds of one epoch, in memory only, and the work done on it once it is frozen. */
 final class HeldEpoch {
   /** The memory that a parcel takes besides its rows. */
-  static final int PARCEL_BYTES = 80;
+  static final int PARCEL_BYTES = 160;
 
   private final long epoch;
   private final Grid grid;
   private final Loop loop;
   private final Peers peers;
+  private final BufferPool.Arena arena;
   private final long openedAt;
   private final List<Shard> shards = Stream.generate(Shard::new).limit(Shards.COUNT).toList();
   private int newestPlace = Integer.MAX_VALUE;
   private boolean missed;
   private long bytes;
+
+  /** The holder, until it lets go, and each piece of work that may yet touch the arena. */
+  private int users = 1;
 
   /** Every fetch so far. Ruling waits for them, since they may bring what was decided. */
   private CompletableFuture<?> fetching = CompletableFuture.completedFuture(null);
@@ -48,11 +55,12 @@ final class HeldEpoch {
   /** Found for tallies, which run side by side off the loop, and kept for ruling. */
   private final Map<Prefix, Winners> winners = new ConcurrentHashMap<>();
 
-  HeldEpoch(long epoch, Grid grid, Loop loop, Peers peers) {
+  HeldEpoch(long epoch, Grid grid, Loop loop, Peers peers, BufferPool.Arena arena) {
     this.epoch = epoch;
     this.grid = grid;
     this.loop = loop;
     this.peers = peers;
+    this.arena = arena;
     openedAt = loop.elapsedMillis();
   }
 
@@ -64,6 +72,18 @@ final class HeldEpoch {
   /** Notes that this proxy could not take some reports. */
   void markMissed() {
     missed = true;
+  }
+
+  /** Ends one use. The last gives the rows' memory back. */
+  void release() {
+    if (--users == 0) {
+      arena.release();
+    }
+  }
+
+  /** When the first parcel came, by {@link Loop#elapsedMillis}. */
+  long openedAt() {
+    return openedAt;
   }
 
   long rows() {
@@ -88,37 +108,51 @@ final class HeldEpoch {
   }
 
   List<Parcel> parcels(Pull pull) {
-    return shards.get(pull.shard()).except(pull.except());
+    return shards.get(pull.shard()).except(pull.except()).stream()
+        .map(parcel -> parcel.copy(pull.shard()))
+        .toList();
   }
 
   CompletableFuture<Set<String>> unite(List<Duty> duties) {
-    CompletableFuture<Set<String>> fetched = fetch(duties);
+    CompletableFuture<Set<String>> fetched = retaining(() -> fetch(duties));
     fetching = CompletableFuture.allOf(fetching, fetched);
     return fetched;
   }
 
   CompletableFuture<Tallied> tally(List<Duty> duties) {
-    return unite(duties).thenCompose(unreached -> tally(duties, unreached));
+    return retaining(() -> unite(duties).thenCompose(unreached -> tally(duties, unreached)));
   }
 
   /** For each shard that this proxy holds just as it was decided, each feed's ruling. */
   CompletableFuture<Map<Integer, Map<Long, Ruling>>> rule(Decision decision) {
-    return fetching.thenCompose(
-        fetched -> {
-          Map<Integer, List<Parcel>> decided = new HashMap<>();
-          for (int shard = 0; shard < Shards.COUNT; shard++) {
-            Integer number = shard;
-            shards
-                .get(shard)
-                .asOf(decision.digests().get(shard))
-                .ifPresent(parcels -> decided.put(number, parcels));
-          }
-          return loop.offload(() -> rule(decision, decided));
-        });
+    return retaining(
+        () ->
+            fetching.thenCompose(
+                fetched -> {
+                  Map<Integer, List<HeldParcel>> decided = decided(decision);
+                  return loop.offload(() -> rule(decision, decided));
+                }));
+  }
+
+  private Map<Integer, List<HeldParcel>> decided(Decision decision) {
+    Map<Integer, List<HeldParcel>> decided = new HashMap<>();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      Integer number = shard;
+      shards
+          .get(shard)
+          .asOf(decision.digests().get(shard))
+          .ifPresent(parcels -> decided.put(number, parcels));
+    }
+    return decided;
+  }
+
+  private <T> CompletableFuture<T> retaining(Supplier<CompletableFuture<T>> work) {
+    checkState(users++ > 0, "the epoch's rows are gone");
+    return work.get().whenComplete((result, failure) -> release());
   }
 
   private void add(Parcel parcel) {
-    if (shards.get(parcel.shard()).add(parcel)) {
+    if (shards.get(parcel.shard()).add(parcel, arena)) {
       bytes += parcel.rows().length + PARCEL_BYTES;
     }
   }
@@ -147,7 +181,7 @@ final class HeldEpoch {
   }
 
   private CompletableFuture<Tallied> tally(List<Duty> duties, Set<String> unreached) {
-    Map<Integer, List<Parcel>> parcels = new LinkedHashMap<>();
+    Map<Integer, List<HeldParcel>> parcels = new LinkedHashMap<>();
     duties.forEach(duty -> parcels.put(duty.shard(), shards.get(duty.shard()).parcels()));
     long[] digests = duties.stream().mapToLong(duty -> shards.get(duty.shard()).digest()).toArray();
     int rows = duties.stream().mapToInt(duty -> shards.get(duty.shard()).rows()).sum();
@@ -157,12 +191,12 @@ final class HeldEpoch {
           ByteArrayOutputStream visits = new ByteArrayOutputStream();
           Map<Long, Long> byFeed = new TreeMap<>();
           long duplicates = 0;
-          for (Map.Entry<Integer, List<Parcel>> shard : parcels.entrySet()) {
+          for (Map.Entry<Integer, List<HeldParcel>> shard : parcels.entrySet()) {
             Winners found = winners(shard.getKey(), shard.getValue());
             found.collect(keys, visits);
             duplicates += found.duplicates();
-            for (Parcel parcel : shard.getValue()) {
-              byFeed.merge(parcel.feed(), (long) Shard.rows(parcel), Long::sum);
+            for (HeldParcel parcel : shard.getValue()) {
+              byFeed.merge(parcel.feed(), (long) parcel.rows().size(), Long::sum);
             }
           }
           Tally tally = Tally.of(grid, keys.elements(), keys.size());
@@ -174,7 +208,7 @@ final class HeldEpoch {
   }
 
   private Map<Integer, Map<Long, Ruling>> rule(
-      Decision decision, Map<Integer, List<Parcel>> decided) {
+      Decision decision, Map<Integer, List<HeldParcel>> decided) {
     Map<Integer, Map<Long, Ruling>> rulings = new HashMap<>();
     decided.forEach(
         (shard, parcels) ->
@@ -183,7 +217,7 @@ final class HeldEpoch {
   }
 
   /** A shard's set only grows, so its size says which prefix its winners are from. */
-  private Winners winners(int shard, List<Parcel> parcels) {
+  private Winners winners(int shard, List<HeldParcel> parcels) {
     return winners.computeIfAbsent(
         new Prefix(shard, parcels.size()), unused -> new Winners(parcels));
   }

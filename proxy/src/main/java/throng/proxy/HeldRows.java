@@ -1,8 +1,7 @@
 package throng.proxy;
 
-import static throng.client.wire.LittleEndian.CHAR;
-import static throng.client.wire.LittleEndian.INT;
-import static throng.client.wire.LittleEndian.LONG;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Reports as a holder keeps them, without the exact position, read in place.
@@ -25,36 +24,45 @@ public final class HeldRows {
   private static final int KEY = 8;
   private static final int PLACE = 12;
 
-  private final byte[] bytes;
+  private final ByteBuffer bytes;
 
   public HeldRows(byte[] bytes) {
-    this.bytes = bytes;
+    this(ByteBuffer.wrap(bytes));
   }
 
+  HeldRows(ByteBuffer bytes) {
+    this.bytes = bytes.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** The array that these rows were made from. */
   public byte[] bytes() {
-    return bytes;
+    return bytes.array();
+  }
+
+  byte[] copy(int first, int rows) {
+    byte[] copy = new byte[rows * BYTES];
+    bytes.get(first * BYTES, copy);
+    return copy;
   }
 
   int size() {
-    return bytes.length / BYTES;
+    return bytes.capacity() / BYTES;
   }
 
   public void set(int row, long phone, int key, int place) {
     int at = row * BYTES;
-    LONG.set(bytes, at, phone);
-    INT.set(bytes, at + KEY, key);
-    CHAR.set(bytes, at + PLACE, (char) place);
+    bytes.putLong(at, phone).putInt(at + KEY, key).putChar(at + PLACE, (char) place);
   }
 
   long phone(int row) {
-    return (long) LONG.get(bytes, row * BYTES);
+    return bytes.getLong(row * BYTES);
   }
 
   int key(int row) {
-    return (int) INT.get(bytes, row * BYTES + KEY);
+    return bytes.getInt(row * BYTES + KEY);
   }
 
   int place(int row) {
-    return (char) CHAR.get(bytes, row * BYTES + PLACE);
+    return bytes.getChar(row * BYTES + PLACE);
   }
 }

@@ -28,6 +28,9 @@ final class Holder {
   private static final int MAX_EPOCHS = 128;
   private static final long RULINGS_MILLIS = 90_000;
 
+  /** Feeds have asked for their verdicts this long after they are ready. */
+  private static final long COLLECT_MILLIS = 3000;
+
   /** A process that stands still this long may miss all of an epoch's grace. */
   private static final long STALL_MILLIS = 1000;
 
@@ -38,13 +41,15 @@ final class Holder {
   private final Dockets dockets;
   private final long maxBytes;
   private final long startedAt;
+  private final BufferPool buffers = new BufferPool();
   private final NavigableMap<Long, HeldEpoch> held = new TreeMap<>();
   private final NavigableMap<Long, Ruled> ruled = new TreeMap<>();
   private long frozenThrough = Epochs.NONE;
   private long runningAt;
 
   /** By shard, then by feed. */
-  private record Ruled(long at, CompletableFuture<Map<Integer, Map<Long, Ruling>>> rulings) {}
+  private record Ruled(
+      long openedAt, long at, CompletableFuture<Map<Integer, Map<Long, Ruling>>> rulings) {}
 
   /** It refuses reports while it holds {@code maxBytes} of them. */
   Holder(NodeContext context, ClusterClock clock, Peers peers, Dockets dockets, long maxBytes) {
@@ -73,9 +78,23 @@ final class Holder {
   }
 
   /** Whether nothing here could still be asked for soon. */
-  boolean idle(long forMillis) {
-    return held.isEmpty()
-        && (ruled.isEmpty() || loop.elapsedMillis() - ruled.lastEntry().getValue().at > forMillis);
+  boolean idle() {
+    return !needed(Long.MAX_VALUE);
+  }
+
+  /**
+   * Whether some reports or verdicts here may have had their other copy on a proxy that lost it.
+   */
+  boolean underReplicated() {
+    return needed(peers.lastLossAt());
+  }
+
+  /** Whether an epoch that was opened by some moment could still be asked for. */
+  private boolean needed(long openedBy) {
+    long collected = loop.elapsedMillis() - COLLECT_MILLIS;
+    return held.values().stream().anyMatch(epoch -> epoch.openedAt() <= openedBy)
+        || ruled.values().stream()
+            .anyMatch(epoch -> epoch.openedAt <= openedBy && epoch.at >= collected);
   }
 
   Receipt hold(Copy copy) {
@@ -90,7 +109,9 @@ final class Holder {
       return Receipt.OVERLOADED;
     }
     if (!copy.batch().parcels().isEmpty()) {
-      held.computeIfAbsent(epoch, unused -> new HeldEpoch(epoch, grid, loop, peers)).add(copy);
+      held.computeIfAbsent(
+              epoch, unused -> new HeldEpoch(epoch, grid, loop, peers, buffers.arena()))
+          .add(copy);
     }
     return Receipt.HELD;
   }
@@ -100,7 +121,10 @@ final class Holder {
     for (Decision decision : decided.recent()) {
       HeldEpoch epoch = held.remove(decision.epoch());
       if (epoch != null) {
-        ruled.put(decision.epoch(), new Ruled(loop.elapsedMillis(), epoch.rule(decision)));
+        ruled.put(
+            decision.epoch(),
+            new Ruled(epoch.openedAt(), loop.elapsedMillis(), epoch.rule(decision)));
+        epoch.release();
       }
     }
     forgetThrough(decided.lastEpoch());
@@ -109,6 +133,7 @@ final class Holder {
   /** Drops the reports of epochs that will never be sealed, and verdicts that are too old. */
   void forgetThrough(long epoch) {
     frozenThrough = Math.max(frozenThrough, epoch);
+    held.headMap(epoch, true).values().forEach(HeldEpoch::release);
     held.headMap(epoch, true).clear();
     while (ruled.size() > Decided.RECENT
         || (!ruled.isEmpty()

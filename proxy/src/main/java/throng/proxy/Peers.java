@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.Shards;
@@ -34,7 +36,10 @@ final class Peers {
   private final Set<Call> calls = new LinkedHashSet<>();
   private List<Node> nodes = List.of();
   private Shards shards = new Shards(nodes);
+  private final long boot;
+  private final Map<String, Long> boots = new HashMap<>();
   private long pulsedAt;
+  private long lastLossAt = Long.MIN_VALUE;
 
   private record Call(Node to, CompletableFuture<?> result) {}
 
@@ -55,12 +60,19 @@ final class Peers {
     this.clock = clock;
     this.onTime = onTime;
     loop = context.loop();
+    boot = context.random().nextLong(1, Long.MAX_VALUE);
     pulsedAt = loop.elapsedMillis();
     loop.repeat(PULSE_MILLIS, this::tick);
     context.router().answer(ProxyProtocol.PULSE, this::onPulse);
   }
 
   void adopt(List<Node> proxies) {
+    if (!proxies.stream()
+        .map(Node::name)
+        .toList()
+        .containsAll(nodes.stream().map(Node::name).toList())) {
+      lastLossAt = loop.elapsedMillis();
+    }
     nodes = proxies;
     shards = new Shards(proxies);
     clock.voters(proxies.stream().filter(Node::voter).map(Node::name).toList());
@@ -90,6 +102,33 @@ final class Peers {
         || (!peer.failed && pulsedAt - peer.heardAt < patience(SILENCE_MILLIS) - PULSE_MILLIS);
   }
 
+  boolean up(String name) {
+    return find(name).filter(this::up).isPresent();
+  }
+
+  /** Whether a proxy has answered since a moment of {@link Loop#elapsedMillis}. */
+  boolean heardSince(String name, long moment) {
+    return find(name).filter(node -> isSelf(node) || peer(node).heardAt >= moment).isPresent();
+  }
+
+  /** Names this run of this proxy. */
+  long boot() {
+    return boot;
+  }
+
+  /** When a proxy was last found to have restarted or left, by {@link Loop#elapsedMillis}. */
+  long lastLossAt() {
+    return lastLossAt;
+  }
+
+  /** The others that are down, or have yet to be heard from. */
+  List<String> unreachable() {
+    return others().stream()
+        .filter(node -> !up(node) || !boots.containsKey(node.name()))
+        .map(Node::name)
+        .toList();
+  }
+
   /** The others that have not answered since a moment of {@link Loop#elapsedMillis}. */
   List<String> silentSince(long moment) {
     return others().stream().filter(node -> peer(node).heardAt < moment).map(Node::name).toList();
@@ -107,9 +146,7 @@ final class Peers {
   }
 
   <Q, R> CompletableFuture<R> call(String name, Method<Q, R> method, Q request) {
-    return nodes.stream()
-        .filter(node -> node.name().equals(name))
-        .findFirst()
+    return find(name)
         .map(node -> call(node, method, request))
         .orElseGet(() -> CompletableFuture.failedFuture(unknown(name)));
   }
@@ -172,6 +209,9 @@ final class Peers {
   }
 
   private Pulse onPulse(Pulse pulse) {
+    if (!Objects.equals(boots.put(pulse.proxy(), pulse.boot()), pulse.boot())) {
+      lastLossAt = loop.elapsedMillis();
+    }
     clock.heard(pulse.proxy(), pulse.clockMillis());
     onTime.run();
     return own();
@@ -182,7 +222,11 @@ final class Peers {
   }
 
   private Pulse own() {
-    return new Pulse(context.self().name(), clock.ownMillis());
+    return new Pulse(context.self().name(), boot, clock.ownMillis());
+  }
+
+  private Optional<Node> find(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
   private Peer peer(Node node) {

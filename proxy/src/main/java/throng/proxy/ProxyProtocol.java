@@ -20,8 +20,13 @@ final class ProxyProtocol {
   private static final Codec<Batch> HELD = Batch.codec(HeldRows.BYTES);
   private static final Set<Role> PROXIES = Set.of(Role.PROXY);
 
-  /** A proxy's own reading of the time, or {@link ClusterClock#NO_TIME}. */
-  record Pulse(String proxy, long clockMillis) {}
+  /**
+   * A proxy's sign of life.
+   *
+   * @param boot changes when it restarts, and so forgets what it held
+   * @param clockMillis its own reading of the time, or {@link ClusterClock#NO_TIME}
+   */
+  record Pulse(String proxy, long boot, long clockMillis) {}
 
   static final Method<Pulse, Pulse> PULSE =
       cbor(110, "pulse", Pulse.class, Pulse.class).asControl();

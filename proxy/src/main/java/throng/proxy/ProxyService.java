@@ -34,9 +34,6 @@ public final class ProxyService implements Service {
   /** Holders keep an unsealed epoch a little longer than any sealer would ask for it. */
   private static final long KEEP_MILLIS = Sealer.QUEUE_MILLIS + 15_000;
 
-  /** A draining proxy stays this long after its last verdicts are ready, so that feeds get them. */
-  private static final long DRAIN_MILLIS = 3000;
-
   private static final long SKEW_WARNING_MILLIS = 2000;
   private static final long LAG_WARNING_MILLIS = 5000;
 
@@ -52,11 +49,15 @@ public final class ProxyService implements Service {
   private final Intake intake;
   private final Decisions decisions;
   private final Reconciler reconciler;
+  private final Visitors visitors;
   private final Sealer sealer;
   private final Publisher publisher;
   private @Nullable Catalog adopted;
 
-  /** Starts a proxy on the real ledger, letting reports fill up to two fifths of the heap. */
+  /**
+   * Starts a proxy on the real ledger, letting reports take two fifths of the heap's size beside
+   * it.
+   */
   public static Service start(NodeContext context, Credentials credentials, Routes http) {
     http.on("POST", "/v1/reports", new JsonIntake(context, credentials.phoneKey())::handle);
     return new ProxyService(
@@ -92,7 +93,7 @@ public final class ProxyService implements Service {
     decisions = new Decisions(context, ledger, this::onDecided);
     StorageTier storage = new StorageTier(context, decisions);
     reconciler = new Reconciler(context, decisions, storage);
-    Visitors visitors = new Visitors(context, peers, decisions);
+    visitors = new Visitors(context, peers, decisions);
     sealer = new Sealer(context, clock, peers, decisions, reconciler, visitors, metrics);
     publisher = new Publisher(context, signingKey, decisions, storage, reconciler);
     new VerdictDesk(context, clock, peers, decisions, holder).serve(context.router());
@@ -121,7 +122,8 @@ public final class ProxyService implements Service {
   public NodeStatus status() {
     List<String> problems = new ArrayList<>(decisions.ledger().problems());
     reconciler.problem().ifPresent(problems::add);
-    if (peers.others().stream().noneMatch(peers::up)) {
+    boolean alone = peers.others().stream().noneMatch(peers::up);
+    if (alone) {
       problems.add("no other proxy answers");
     } else if (clock.wall() && clock.current() == Epochs.NONE) {
       problems.add("waiting for a majority of the proxies' clocks");
@@ -131,6 +133,15 @@ public final class ProxyService implements Service {
       problems.add(Reconciler.REOPEN);
     }
     publisher.problem().ifPresent(problems::add);
+    if (!alone && !peers.unreachable().isEmpty()) {
+      problems.add("can't reach " + String.join(", ", peers.unreachable()));
+    }
+    if (holder.underReplicated()) {
+      problems.add("may have the only copy of some reports, until their epoch is published");
+    }
+    if (visitors.incomplete()) {
+      problems.add("is fetching the last hour's visits to named places");
+    }
     if (Math.abs(skew()) > SKEW_WARNING_MILLIS) {
       problems.add("its clock is %+d s off the cluster's".formatted(skew() / 1000));
     }
@@ -145,7 +156,7 @@ public final class ProxyService implements Service {
         leading,
         decisions.now().published(),
         catalog.version(),
-        draining && !leading && holder.idle(DRAIN_MILLIS),
+        draining && !leading && holder.idle(),
         problems);
   }
 

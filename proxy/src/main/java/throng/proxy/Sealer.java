@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Shards;
 import throng.model.Epochs;
-import throng.model.Node;
 import throng.model.Parameters;
 import throng.net.CallException;
 import throng.net.Loop;
@@ -38,7 +38,10 @@ final class Sealer {
   /** Sealing waits while storage is this many releases behind. */
   private static final int MAX_UNPUBLISHED = 8;
 
-  /** How long to hope for a silent proxy that may have the only copy of a parcel. */
+  /** What is at hand is sealed this long before it would become a gap, whoever is missing. */
+  private static final long LAST_CALL_MILLIS = 15_000;
+
+  /** How long a proxy that may have the only copy of a parcel must be silent to be given up. */
   private static final long HOPE_MILLIS = 3000;
 
   /** A replay has no deadline, and keeps proxies so busy that they may seem silent. */
@@ -56,8 +59,8 @@ final class Sealer {
   private final Visitors visitors;
   private final ProxyMetrics metrics;
 
-  /** Proxies that failed to tally since the last decision, and are done without. */
-  private final Set<String> failed = new HashSet<>();
+  /** The proxy that last let a tally down. Others are given its shards, and fetch from it. */
+  private @Nullable String suspect;
 
   private boolean busy;
   private long base = Long.MIN_VALUE;
@@ -104,19 +107,19 @@ final class Sealer {
     if (base != decided.lastEpoch()) {
       base = decided.lastEpoch();
       hopingSince = Long.MAX_VALUE;
-      failed.clear();
+      suspect = null;
     }
     long after = clock.wall() ? Math.max(base, clock.closed(QUEUE_MILLIS) - 1) : base;
-    List<Node> asked = peers.all().stream().filter(node -> !failed.contains(node.name())).toList();
+    boolean firstTry = suspect == null;
     busy = true;
     loop.when(
         peers
-            .gather(asked, ProxyProtocol.FREEZE, new Freeze(after, through))
+            .gather(peers.all(), ProxyProtocol.FREEZE, new Freeze(after, through))
             .thenCompose(inventories -> choose(decided, through, inventories)),
         this::end,
         failure -> {
           LOG.warn("an attempt to seal failed: {}", failure.getMessage());
-          end(!failed.isEmpty() && failure.code() == CallException.Code.LOST);
+          end(firstTry && suspect != null && failure.code() == CallException.Code.LOST);
         });
   }
 
@@ -136,10 +139,10 @@ final class Sealer {
     }
     long oldest = Census.oldest(inventories);
     long epoch = visitors.firstToSeal(decided, oldest == Epochs.NONE ? through : oldest);
-    Census census = new Census(epoch, peers.all(), peers.shards(), inventories);
+    Census census = new Census(epoch, peers.all(), peers.shards(), inventories, suspect);
     Coverage coverage = new Coverage(epoch, inventories.values());
-    if ((oldest != Epochs.NONE && coverage.tooEarly()) || worthWaiting(census, census.silent())) {
-      failed.clear();
+    if ((oldest != Epochs.NONE && coverage.tooEarly())
+        || worthWaiting(epoch, census, census.silent())) {
       return CompletableFuture.completedFuture(false);
     }
     if (oldest == Epochs.NONE && !clock.wall()) {
@@ -155,7 +158,7 @@ final class Sealer {
     return seal(
         decided,
         epoch,
-        new Census(epoch, List.of(), peers.shards(), Map.of()),
+        new Census(epoch, List.of(), peers.shards(), Map.of(), null),
         new Coverage(epoch, List.of()));
   }
 
@@ -169,7 +172,7 @@ final class Sealer {
             tallies -> {
               Set<String> unheard = new HashSet<>(census.silent());
               tallies.forEach(tallied -> unheard.addAll(tallied.unreached()));
-              if (worthWaiting(census, unheard)) {
+              if (worthWaiting(epoch, census, unheard)) {
                 return CompletableFuture.completedFuture(false);
               }
               int whole = coverage.wholeShards(tallies, census.reach(unheard));
@@ -179,13 +182,16 @@ final class Sealer {
             });
   }
 
-  private boolean worthWaiting(Census census, Set<String> unheard) {
-    if (!census.needsOneOf(unheard)) {
+  /** A holder that shows any sign of life is waited for. A wrong guess costs only time. */
+  private boolean worthWaiting(long epoch, Census census, Set<String> unheard) {
+    if (!census.needsOneOf(unheard)
+        || (clock.wall() && epoch <= clock.closed(QUEUE_MILLIS - LAST_CALL_MILLIS))) {
       return false;
     }
     long now = loop.elapsedMillis();
     hopingSince = Math.min(hopingSince, now);
-    return now - hopingSince < (clock.wall() ? HOPE_MILLIS : REPLAY_HOPE_MILLIS);
+    long since = now - (clock.wall() ? HOPE_MILLIS : REPLAY_HOPE_MILLIS);
+    return hopingSince > since || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
   }
 
   /** A second holder catches up in the background; only verdicts after a further fault need it. */
@@ -202,8 +208,8 @@ final class Sealer {
               .call(task.proxy(), ProxyProtocol.TALLY, new Duties(epoch, task.duties()))
               .whenComplete(
                   (tallied, failure) -> {
-                    if (failure != null) {
-                      failed.add(task.proxy());
+                    if (failure != null || tallied.unreached().stream().anyMatch(peers::up)) {
+                      suspect = task.proxy();
                     }
                   }));
     }

@@ -16,29 +16,30 @@ final class Shard {
   /** The digest of no parcels. */
   static final long EMPTY = 0;
 
-  private final List<Parcel> parcels = new ArrayList<>();
+  private final List<HeldParcel> parcels = new ArrayList<>();
   private final LongSet fingerprints = new LongOpenHashSet();
   private long digest = EMPTY;
   private int rows;
 
   /** The digest of a set of parcels is the sum of these. It says nothing about any phone. */
-  static long fingerprint(Parcel parcel) {
-    return HashCommon.murmurHash3(parcel.feed() + HashCommon.murmurHash3(parcel.sequence() + 1L));
+  private static long fingerprint(long feed, int sequence) {
+    return HashCommon.murmurHash3(feed + HashCommon.murmurHash3(sequence + 1L));
   }
 
-  static int rows(Parcel parcel) {
-    return parcel.rows().length / HeldRows.BYTES;
+  private static long fingerprint(HeldParcel parcel) {
+    return fingerprint(parcel.feed(), parcel.sequence());
   }
 
-  /** Adds a parcel, or returns false if it is a resend. */
-  boolean add(Parcel parcel) {
-    long fingerprint = fingerprint(parcel);
+  /** Keeps a parcel in an arena, or returns false if it is a resend. */
+  boolean add(Parcel parcel, BufferPool.Arena arena) {
+    long fingerprint = fingerprint(parcel.feed(), parcel.sequence());
     if (!fingerprints.add(fingerprint)) {
       return false;
     }
-    parcels.add(parcel);
+    HeldRows kept = new HeldRows(arena.keep(parcel.rows()));
+    parcels.add(new HeldParcel(parcel.feed(), parcel.sequence(), kept));
     digest += fingerprint;
-    rows += rows(parcel);
+    rows += kept.size();
     return true;
   }
 
@@ -54,17 +55,17 @@ final class Shard {
     return fingerprints.toLongArray();
   }
 
-  List<Parcel> except(long[] known) {
+  List<HeldParcel> except(long[] known) {
     LongSet skipped = new LongOpenHashSet(known);
     return parcels.stream().filter(parcel -> !skipped.contains(fingerprint(parcel))).toList();
   }
 
-  List<Parcel> parcels() {
+  List<HeldParcel> parcels() {
     return List.copyOf(parcels);
   }
 
   /** The parcels with a digest, if this set ever was exactly those. */
-  Optional<List<Parcel>> asOf(long wanted) {
+  Optional<List<HeldParcel>> asOf(long wanted) {
     long sum = digest;
     int size = parcels.size();
     while (sum != wanted && size > 0) {

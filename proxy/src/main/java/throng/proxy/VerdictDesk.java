@@ -33,7 +33,6 @@ final class VerdictDesk {
   private final Peers peers;
   private final Decisions decisions;
   private final Holder holder;
-  private final long boot;
 
   VerdictDesk(
       NodeContext context, ClusterClock clock, Peers peers, Decisions decisions, Holder holder) {
@@ -42,7 +41,6 @@ final class VerdictDesk {
     this.peers = peers;
     this.decisions = decisions;
     this.holder = holder;
-    boot = context.random().nextLong(1, Long.MAX_VALUE);
   }
 
   void serve(Router router) {
@@ -58,7 +56,7 @@ final class VerdictDesk {
         .thenApply(
             now ->
                 new View(
-                    boot,
+                    peers.boot(),
                     clock.nowMillis(),
                     now.published(),
                     decisions.catalog().version(),

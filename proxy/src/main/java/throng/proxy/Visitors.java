@@ -85,13 +85,8 @@ final class Visitors {
 
   /** Fetches the links that a decision's chain lacks, for as long as another proxy has them. */
   CompletableFuture<Void> mend(Decided decided) {
-    VisitLog log = log(decided);
-    List<Arrivals> chain = log.chain();
-    long missing = chain.isEmpty() ? log.lastAttempt() : chain.get(chain.size() - 1).previous();
-    if (log.places().isEmpty()
-        || missing <= Arrivals.ORIGIN
-        || missing == lostForGood
-        || epochs.slot(log.missingThrough()) < oldestSlot(decided)) {
+    long missing = missingLink(decided);
+    if (missing == Arrivals.ORIGIN) {
       return CompletableFuture.completedFuture(null);
     }
     List<Node> asked = peers.others();
@@ -106,6 +101,24 @@ final class Visitors {
               lostForGood = answers.size() == asked.size() ? missing : lostForGood;
               return CompletableFuture.completedFuture(null);
             });
+  }
+
+  /** Whether this proxy lacks visits that another may still have. */
+  boolean incomplete() {
+    return missingLink(decisions.now()) != Arrivals.ORIGIN;
+  }
+
+  /** The attempt to fetch next, or {@link Arrivals#ORIGIN} if there is none. */
+  private long missingLink(Decided decided) {
+    VisitLog log = log(decided);
+    List<Arrivals> chain = log.chain();
+    long missing = chain.isEmpty() ? log.lastAttempt() : chain.get(chain.size() - 1).previous();
+    boolean wanted =
+        !log.places().isEmpty()
+            && missing > Arrivals.ORIGIN
+            && missing != lostForGood
+            && epochs.slot(log.missingThrough()) >= oldestSlot(decided);
+    return wanted ? missing : Arrivals.ORIGIN;
   }
 
   private void tidy() {

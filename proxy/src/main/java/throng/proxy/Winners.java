@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol.Ruling;
-import throng.client.wire.Parcel;
 import throng.cloak.Tally;
 import throng.model.Grid;
 
@@ -24,19 +23,20 @@ import throng.model.Grid;
 final class Winners {
   private static final int NONE = -1;
 
-  private final List<Parcel> parcels;
+  private final List<HeldParcel> parcels;
 
   /** Rows are numbered through all the parcels, in order. */
   private final BitSet beaten = new BitSet();
 
   private final Int2IntMap winnersKey = new Int2IntOpenHashMap();
 
-  Winners(List<Parcel> unordered) {
+  Winners(List<HeldParcel> unordered) {
     parcels =
         unordered.stream()
-            .sorted(Comparator.comparingLong(Parcel::feed).thenComparingInt(Parcel::sequence))
+            .sorted(
+                Comparator.comparingLong(HeldParcel::feed).thenComparingInt(HeldParcel::sequence))
             .toList();
-    List<HeldRows> all = parcels.stream().map(parcel -> new HeldRows(parcel.rows())).toList();
+    List<HeldRows> all = parcels.stream().map(HeldParcel::rows).toList();
     int size = all.stream().mapToInt(HeldRows::size).sum();
     Sieve sieve = new Sieve(size);
     all.forEach(rows -> sift(rows, sieve));
@@ -56,13 +56,13 @@ final class Winners {
   /** Adds each winner's key to {@code keys}, and its row to {@code visits} if it is in a place. */
   void collect(IntArrayList keys, ByteArrayOutputStream visits) {
     int first = 0;
-    for (Parcel parcel : parcels) {
-      HeldRows rows = new HeldRows(parcel.rows());
+    for (HeldParcel parcel : parcels) {
+      HeldRows rows = parcel.rows();
       for (int row = 0, size = rows.size(); row < size; row++) {
         if (rows.key(row) >= 0 && !beaten.get(first + row)) {
           keys.add(rows.key(row));
           if (rows.place(row) != 0) {
-            visits.write(rows.bytes(), row * HeldRows.BYTES, HeldRows.BYTES);
+            visits.writeBytes(rows.copy(row, 1));
           }
         }
       }
@@ -77,8 +77,8 @@ final class Winners {
     IntArrayList exceptions = new IntArrayList();
     int first = 0;
     for (int i = 0; i < parcels.size(); i++) {
-      Parcel parcel = parcels.get(i);
-      HeldRows rows = new HeldRows(parcel.rows());
+      HeldParcel parcel = parcels.get(i);
+      HeldRows rows = parcel.rows();
       included.add(parcel.sequence());
       for (int row = 0, size = rows.size(); row < size; row++) {
         Verdict verdict = verdict(rows.key(row), first + row, grid, tiles);

@@ -33,7 +33,8 @@ class CensusTest {
     Arrays.fill(rows, rowsAShard);
     Inventory held =
         new Inventory(EPOCH, new long[Shards.COUNT], rows, 0, List.of(), 0, 0, false, List.of());
-    return new Census(EPOCH, proxies, new Shards(proxies), Map.of("a", held, "b", held)).tallies();
+    return new Census(EPOCH, proxies, new Shards(proxies), Map.of("a", held, "b", held), null)
+        .tallies();
   }
 
   private static Node proxy(String name) {

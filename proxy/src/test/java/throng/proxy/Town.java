@@ -100,6 +100,12 @@ final class Town {
         () -> proxies.stream().allMatch(each -> each.service().status().ready()), 20_000);
   }
 
+  boolean healthy() {
+    return proxies.stream()
+        .map(each -> each.service().status())
+        .allMatch(status -> status.ready() && status.problems().isEmpty());
+  }
+
   /** Gives the operator's word to a restored cluster, and returns the last closed epoch. */
   long reopen(long fed) {
     Network operator = world.client("operator-" + world.nowMillis(), Role.OPERATOR).network();

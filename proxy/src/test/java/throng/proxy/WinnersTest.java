@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import throng.client.wire.Parcel;
 
 class WinnersTest {
   @Test
@@ -20,7 +19,7 @@ class WinnersTest {
       Random random = new Random(seed);
       long[] phones = random.longs(1 + random.nextInt(1 << random.nextInt(16))).toArray();
       Map<Long, Integer> firstKeys = new LinkedHashMap<>();
-      List<Parcel> parcels = new ArrayList<>();
+      List<HeldParcel> parcels = new ArrayList<>();
       int rows = 0;
       for (int sequence = random.nextInt(8); sequence >= 0; sequence--) {
         HeldRows held = new HeldRows(new byte[(1 + random.nextInt(1000)) * HeldRows.BYTES]);
@@ -28,7 +27,7 @@ class WinnersTest {
           held.set(row, phones[random.nextInt(phones.length)], rows, 0);
           firstKeys.putIfAbsent(held.phone(row), rows);
         }
-        parcels.add(new Parcel(1, parcels.size(), 0, held.bytes()));
+        parcels.add(new HeldParcel(1, parcels.size(), held));
       }
       Collections.shuffle(parcels, random);
 

@@ -1,0 +1,39 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class BufferPoolTest {
+  private record Epoch(BufferPool.Arena arena, List<ByteBuffer> given, List<ByteBuffer> kept) {}
+
+  @Test
+  void bytesStayAsTheyWereWhileOtherArenasComeAndGo() {
+    Random random = new Random(1);
+    BufferPool pool = new BufferPool();
+    Deque<Epoch> open = new ArrayDeque<>();
+    for (int round = 0; round < 50; round++) {
+      open.add(new Epoch(pool.arena(), new ArrayList<>(), new ArrayList<>()));
+      for (Epoch epoch : open) {
+        for (int parcel = 0; parcel < 20; parcel++) {
+          byte[] bytes =
+              new byte[random.nextInt(2 * BufferPool.SLAB_BYTES >> random.nextInt(20) | 1)];
+          random.nextBytes(bytes);
+          epoch.given.add(ByteBuffer.wrap(bytes.clone()));
+          epoch.kept.add(epoch.arena.keep(bytes));
+        }
+      }
+      if (open.size() > 2) {
+        Epoch oldest = open.remove();
+        assertThat(oldest.kept).isEqualTo(oldest.given).anyMatch(ByteBuffer::isDirect);
+        oldest.arena.release();
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import throng.client.Feed;
+import throng.client.Verdict;
+import throng.model.ClockSource;
+import throng.testkit.Machine;
+import throng.testkit.World;
+
+/** No report with a receipt is lost while one of its holders lives. */
+class LiveHoldersTest {
+  private static final Map<Verdict, Long> ALL_COUNTED = Map.of(Verdict.COUNTED, 2000L);
+
+  @Test
+  void holdersThatKeepSeemingSilentAsTheyTallyAreWaitedFor() {
+    for (int seed = 0; seed < 20; seed++) {
+      Town town = new Town(seed, 5, 10_000, ClockSource.WALL);
+      World world = town.world;
+      Feed feed = town.feed("a");
+      town.sendCrowd(feed, 2000, world.nowMillis());
+      long until = world.nowMillis() + 20_000;
+      world.tap(
+          call -> {
+            if (call.method().name().equals("tally") && world.nowMillis() < until) {
+              world.cut(call.to(), call.from());
+              world.schedule(1200, () -> world.heal(call.to(), call.from()));
+            }
+          });
+      town.finish(feed);
+
+      assertThat(town.totals()).as("seed %d", seed).isEqualTo(ALL_COUNTED);
+      Audit.check(town);
+    }
+  }
+
+  @Test
+  void aProxyMayDieAsSoonAsAllAreHealthyAfterAnothersRestart() {
+    LongStream.range(0, 200)
+        .parallel()
+        .forEach(
+            seed -> {
+              Town town = new Town(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL);
+              World world = town.world;
+              Feed feed = town.feed("a");
+              town.sendCrowd(feed, 2000, world.nowMillis());
+              world.runFor(1000 + world.random().nextInt(10_000));
+              List<Machine<ProxyService>> proxies = town.proxies;
+              proxies.get(0).restart();
+              world.runUntil(town::healthy, 20_000);
+              proxies.get(1).crash();
+              town.finish(feed);
+
+              assertThat(town.totals()).as("seed %d", seed).isEqualTo(ALL_COUNTED);
+            });
+  }
+
+  @Test
+  void proxiesThatCannotReachEachOtherAreNotHealthy() {
+    Town town = new Town(1, 3, 10_000, ClockSource.WALL);
+    town.world.cut("proxy-0", "proxy-1");
+    town.world.runFor(1000);
+    assertThat(town.proxies.get(0).service().status().problems()).contains("can't reach proxy-1");
+
+    town.world.heal();
+    town.world.runUntil(town::healthy, 5000);
+  }
+}
