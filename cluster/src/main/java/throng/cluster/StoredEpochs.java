@@ -12,6 +12,7 @@ import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
 import throng.net.Endpoint;
+import throng.net.Method;
 import throng.protocol.BlockReader;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.Reading;
@@ -115,6 +116,8 @@ public final class StoredEpochs {
     BlockReader reader = new BlockReader(endpoint.network(), replicas);
     long[] unread = {first};
     summaries(
+        Reading.SUMMARIES,
+        Reading.MAX_SUMMARIES,
         first,
         last,
         summary -> {
@@ -130,12 +133,22 @@ public final class StoredEpochs {
 
   /** As {@link #read}, without the blocks. */
   public void summaries(long first, long last, Sink<Summary> sink) throws IOException {
+    summaries(Reading.FULL_SUMMARIES, replicas.placement().firstEpoch(1), first, last, sink);
+  }
+
+  private void summaries(
+      Method<Reading.Range, List<Summary>> method,
+      long page,
+      long first,
+      long last,
+      Sink<Summary> sink)
+      throws IOException {
     if (extent.newest == Epochs.NONE) {
       return;
     }
     long end = Math.min(last, extent.newest) + 1;
-    for (long from = Math.max(first, extent.oldest); from < end; from += Reading.MAX_SUMMARIES) {
-      Reading.Range range = new Reading.Range(from, Math.min(end, from + Reading.MAX_SUMMARIES));
+    for (long from = Math.max(first, extent.oldest); from < end; from += page) {
+      Reading.Range range = new Reading.Range(from, Math.min(end, from + page));
       for (Summary summary :
           onLoop(
               () ->
@@ -144,8 +157,7 @@ public final class StoredEpochs {
                       server ->
                           endpoint
                               .network()
-                              .call(
-                                  server, Reading.SUMMARIES, range, PATIENCE.deadlineMillis())))) {
+                              .call(server, method, range, PATIENCE.deadlineMillis())))) {
         sink.accept(summary);
       }
     }

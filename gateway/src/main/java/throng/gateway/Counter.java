@@ -1,5 +1,6 @@
 package throng.gateway;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -189,9 +190,13 @@ public final class Counter {
     if (!Distinct.suits(plan)) {
       return completedFuture(Optional.empty());
     }
+    Window window = plan.window();
+    int place = requireNonNull(plan.place()).id();
     return store
         .summaries()
-        .read(plan.window().first(), plan.window().end())
-        .thenApply(summaries -> Distinct.count(plan, frame.k(), summaries));
+        .read(window.first(), window.end())
+        .thenCombine(
+            store.placeCounts().read(place, window.first(), window.end()),
+            (summaries, counts) -> Distinct.count(plan, frame.k(), summaries, counts));
   }
 }

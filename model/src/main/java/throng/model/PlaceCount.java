@@ -15,6 +15,9 @@ public record PlaceCount(int place, List<Integer> newSince) {
   /** The longest window with a distinct count, in slots. */
   public static final int SLOTS = 12;
 
+  /** The most that one takes in memory. */
+  public static final int HEAP_BYTES = 300;
+
   public PlaceCount {
     newSince = List.copyOf(newSince);
   }

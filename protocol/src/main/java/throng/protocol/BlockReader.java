@@ -37,7 +37,7 @@ public final class BlockReader {
   public CompletableFuture<List<StoredEpoch>> read(long from, long to) {
     Reading.Range range = new Reading.Range(from, to);
     return replicas
-        .any(PATIENCE, server -> network.call(server, Reading.SUMMARIES, range, CALL_MILLIS))
+        .any(PATIENCE, server -> network.call(server, Reading.FULL_SUMMARIES, range, CALL_MILLIS))
         .thenCombine(blocks(from, to), BlockReader::join);
   }
 

@@ -21,6 +21,9 @@ public final class Reading {
   /** The most epochs in one call for summaries. */
   public static final int MAX_SUMMARIES = 10_000;
 
+  /** The most place counts in one answer: 32 slots of 2,000 places, or about 2 MB. */
+  public static final int MAX_PLACE_COUNTS = 64_000;
+
   /** The longest that a server holds a {@link #WATCH} call before it answers with no news. */
   public static final long WATCH_MILLIS = 1000;
 
@@ -49,6 +52,9 @@ public final class Reading {
   /** The epochs {@code [from, to)}. */
   public record Range(long from, long to) {}
 
+  /** Some epochs of one named place, by its id. */
+  public record PlaceRange(int place, Range range) {}
+
   private static final Wire<Signed> SIGNED = new Wire<>(Signed::write, Signed::read);
 
   static final Wire<Seen> SEEN =
@@ -60,6 +66,11 @@ public final class Reading {
       new Wire<>(
           (range, out) -> out.signed(range.from).signed(range.to),
           in -> new Range(in.signed(), in.signed()));
+
+  private static final Wire<PlaceRange> PLACE_RANGE =
+      new Wire<>(
+          (asked, out) -> RANGE.put(asked.range, out.unsigned(asked.place)),
+          in -> new PlaceRange(in.upTo(Integer.MAX_VALUE), RANGE.get(in)));
 
   static final Wire<News> NEWS =
       new Wire<>(
@@ -86,11 +97,23 @@ public final class Reading {
       Method.of(45, "relay-manifest", Signed.class, Empty.class, Role.GATEWAY);
 
   /**
-   * The summary of each manifest in a range, in order; an epoch with none is a gap. Any server can
-   * answer, and one that can't account for every epoch of the range is {@code UNAVAILABLE}.
+   * The summary of each manifest in a range, in order, without place counts; an epoch with none is
+   * a gap. Any server can answer, and one that can't account for every epoch of the range is {@code
+   * UNAVAILABLE}.
    */
   public static final Method<Range, List<Summary>> SUMMARIES =
-      new Method<>(41, "summaries", RANGE, Summary.WIRE, READERS);
+      new Method<>(47, "summaries", RANGE, Summary.WIRE, READERS);
+
+  /** As {@link #SUMMARIES}, with the counts of one place. */
+  public static final Method<PlaceRange, List<Summary>> PLACE_SUMMARIES =
+      new Method<>(48, "place-summaries", PLACE_RANGE, Summary.WIRE, READERS);
+
+  /**
+   * As {@link #SUMMARIES}, with the counts of every place. A range with more than {@link
+   * #MAX_PLACE_COUNTS} is {@code INVALID}.
+   */
+  public static final Method<Range, List<Summary>> FULL_SUMMARIES =
+      new Method<>(41, "full-summaries", RANGE, Summary.WIRE, READERS);
 
   /**
    * Encoded blocks in order of epoch, the very bytes that were published. A server stops after a

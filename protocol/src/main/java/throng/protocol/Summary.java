@@ -2,6 +2,7 @@ package throng.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.model.Box;
 import throng.model.FormatException;
@@ -38,6 +39,12 @@ public record Summary(
         manifest.wholeShards(),
         manifest.shards(),
         manifest.places());
+  }
+
+  /** This, with the counts of only those places whose ids are wanted. */
+  public Summary withPlaces(IntPredicate wanted) {
+    List<PlaceCount> kept = places.stream().filter(count -> wanted.test(count.place())).toList();
+    return new Summary(epoch, gap, rest, wholeShards, shards, kept.isEmpty() ? List.of() : kept);
   }
 
   public double coverage() {

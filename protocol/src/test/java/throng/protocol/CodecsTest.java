@@ -39,6 +39,10 @@ class CodecsTest {
       check(seed, Reading.WATCH.request(), new Reading.Seen(random.nextLong(), seed));
       check(seed, Reading.WATCH.response(), new Reading.News(signed, null, -seed, seed));
       check(seed, Reading.SUMMARIES.request(), new Reading.Range(-seed, random.nextLong()));
+      check(
+          seed,
+          Reading.PLACE_SUMMARIES.request(),
+          new Reading.PlaceRange(seed, new Reading.Range(-seed, 9)));
       check(seed, Reading.SUMMARIES.response(), summaries(random));
       check(seed, Reading.BLOCKS.request(), List.of(slice, slice(random)));
       check(seed, Reading.BLOCKS.response(), List.of(new Held<>(slice, List.of(bytes(random)))));

@@ -13,6 +13,7 @@ import throng.model.Format;
 import throng.model.Input;
 import throng.model.Manifest;
 import throng.model.Output;
+import throng.model.PlaceCount;
 import throng.model.Signed;
 
 /**
@@ -21,6 +22,9 @@ import throng.model.Signed;
  */
 record Link(Manifest manifest, Signed signed) {
   private static final Format SPAN = new Format("span of manifests", "THMS", 1);
+
+  /** About what a decoded manifest takes, without its place counts. */
+  private static final int HEAP_BYTES = 1000;
 
   static Link of(Signed signed) {
     return new Link(Manifest.decode(signed.content()), signed);
@@ -61,6 +65,10 @@ record Link(Manifest manifest, Signed signed) {
 
   long epoch() {
     return manifest.epoch();
+  }
+
+  int heapBytes() {
+    return HEAP_BYTES + signed.content().length + PlaceCount.HEAP_BYTES * manifest.places().size();
   }
 
   Digest digest() {

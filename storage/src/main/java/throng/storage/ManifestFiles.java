@@ -26,8 +26,8 @@ import throng.model.Placement;
  * is whole, has one file, and is read when needed, so history costs no memory and no time at start.
  */
 final class ManifestFiles {
-  /** Sealed spans kept decoded, at about 0.5 MB each. */
-  private static final int CACHED_SPANS = 8;
+  /** For sealed spans that are kept decoded. One takes 0.5 MB, or 8 with 2,000 named places. */
+  private static final long MAX_CACHED_BYTES = 16 << 20;
 
   private final Folder folder;
   private final Disk disk;
@@ -37,7 +37,13 @@ final class ManifestFiles {
   private final NavigableSet<Long> all = new TreeSet<>();
   private final NavigableMap<Long, NavigableMap<Long, Link>> open = new TreeMap<>();
   private final Cache<Long, NavigableMap<Long, Link>> cache =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(CACHED_SPANS).build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher(
+              (Long span, NavigableMap<Long, Link> links) ->
+                  links.values().stream().mapToInt(Link::heapBytes).sum())
+          .build();
 
   /** Tells {@code onLost} of each sealed span that turns out to be damaged. */
   ManifestFiles(Folder folder, Disk disk, Placement spans, DamageLog damage, LongConsumer onLost) {

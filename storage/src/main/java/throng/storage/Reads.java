@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import throng.model.FormatException;
 import throng.model.Placement;
 import throng.net.Empty;
@@ -86,7 +87,8 @@ final class Reads {
     return workers.run(() -> readEach(parts, slice -> new byte[0], new SegmentCollector()));
   }
 
-  CompletableFuture<List<Summary>> summaries(Reading.Range range) {
+  /** The summaries of a range, with the counts of the places whose ids are wanted. */
+  CompletableFuture<List<Summary>> summaries(Reading.Range range, IntPredicate places) {
     long length = range.to() - range.from();
     if (range.from() > range.to() || length < 0 || length > Reading.MAX_SUMMARIES) {
       throw Refusals.invalid("a range must hold 0 to " + Reading.MAX_SUMMARIES + " epochs");
@@ -103,7 +105,7 @@ final class Reads {
         .spans()
         .subSet(spans.span(range.from()), true, spans.span(range.to() - 1), true)
         .forEach(span -> readers.put(span, files.reader(span)));
-    return workers.run(() -> summarise(readers, range));
+    return workers.run(() -> summarise(readers, range, places));
   }
 
   CompletableFuture<Empty> vouch(Peering.Spare spare) {
@@ -128,21 +130,34 @@ final class Reads {
     }
   }
 
+  /** Decodes one span at a time, and keeps only what was asked for. */
   private List<Summary> summarise(
-      Map<Long, Callable<Collection<Link>>> readers, Reading.Range range) {
+      Map<Long, Callable<Collection<Link>>> readers, Reading.Range range, IntPredicate places) {
     List<Summary> summaries = new ArrayList<>();
-    readers.forEach(
-        (span, reader) -> {
-          try {
-            reader.call().stream()
-                .filter(link -> range.from() <= link.epoch() && link.epoch() < range.to())
-                .forEach(link -> summaries.add(Summary.of(link.manifest())));
-          } catch (Exception e) {
-            loop.execute(() -> scrubber.suspectManifests(span));
-            throw Refusals.unavailable("it can't read the manifests of some of those epochs");
-          }
-        });
+    int counts = 0;
+    for (var span : readers.entrySet()) {
+      for (Link link : manifests(span.getKey(), span.getValue())) {
+        if (range.from() <= link.epoch() && link.epoch() < range.to()) {
+          Summary summary = Summary.of(link.manifest()).withPlaces(places);
+          summaries.add(summary);
+          counts += summary.places().size();
+        }
+      }
+      if (counts > Reading.MAX_PLACE_COUNTS) {
+        throw Refusals.invalid(
+            "a range may hold at most " + Reading.MAX_PLACE_COUNTS + " place counts");
+      }
+    }
     return summaries;
+  }
+
+  private Collection<Link> manifests(long span, Callable<Collection<Link>> reader) {
+    try {
+      return reader.call();
+    } catch (Exception e) {
+      loop.execute(() -> scrubber.suspectManifests(span));
+      throw Refusals.unavailable("it can't read the manifests of some of those epochs");
+    }
   }
 
   /** Gathers the segments that fit in one answer. */

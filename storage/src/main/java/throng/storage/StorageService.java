@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import throng.index.Frame;
 import throng.model.Catalog;
@@ -23,6 +25,7 @@ import throng.protocol.Publishing;
 import throng.protocol.Reading;
 import throng.protocol.Replicas;
 import throng.protocol.Slice;
+import throng.protocol.Summary;
 
 /**
  * A storage server. {@link Intake} puts what is published into the {@link Store}; {@link Reads},
@@ -135,8 +138,12 @@ public final class StorageService implements Service {
 
     // A reader may hear of an epoch a moment before this server does, and asks each server once.
     Watchers early = new Watchers(context.loop(), store);
+    BiFunction<Reading.Range, IntPredicate, CompletableFuture<List<Summary>>> summaries =
+        (range, places) -> early.onReaching(range.to() - 1, () -> reads.summaries(range, places));
+    router.on(Reading.SUMMARIES, range -> summaries.apply(range, id -> false));
+    router.on(Reading.FULL_SUMMARIES, range -> summaries.apply(range, id -> true));
     router.on(
-        Reading.SUMMARIES, range -> early.onReaching(range.to() - 1, () -> reads.summaries(range)));
+        Reading.PLACE_SUMMARIES, call -> summaries.apply(call.range(), id -> id == call.place()));
     router.on(Reading.BLOCKS, slices -> early.onReaching(last(slices), () -> reads.blocks(slices)));
     router.on(
         Counting.COUNTS, call -> early.onReaching(last(call.slices()), () -> sums.counts(call)));

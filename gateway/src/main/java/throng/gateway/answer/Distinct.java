@@ -1,7 +1,5 @@
 package throng.gateway.answer;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.Optional;
 import throng.gateway.question.Plan;
@@ -37,21 +35,20 @@ public final class Distinct {
    *
    * @param plan one that {@link #suits}
    * @param summaries those of the window
+   * @param counts the place's, for each slot
    */
-  public static Optional<Answer.People> count(Plan plan, int k, List<Summary> summaries) {
+  public static Optional<Answer.People> count(
+      Plan plan, int k, List<Summary> summaries, List<PlaceCount> counts) {
     Epochs epochs = plan.epochs();
-    int place = requireNonNull(plan.place()).id();
     long firstSlot = epochs.slot(plan.window().first());
     long count = 0;
-    int slots = (int) (plan.window().length() / epochs.perSlot());
+    int slots = counts.size();
     for (int index = 0; index < slots; index++) {
       long slot = firstSlot + index;
-      List<Summary> inSlot =
-          summaries.stream().filter(summary -> epochs.slot(summary.epoch()) == slot).toList();
-      if (inSlot.stream().allMatch(Summary::gap)) {
+      if (summaries.stream().allMatch(each -> each.gap() || epochs.slot(each.epoch()) != slot)) {
         continue;
       }
-      List<Integer> newSince = newSince(inSlot.get(inSlot.size() - 1), place);
+      List<Integer> newSince = counts.get(index).newSince();
       if (newSince.size() <= index) {
         return Optional.empty();
       }
@@ -59,13 +56,5 @@ public final class Distinct {
     }
     return Optional.of(
         Answer.People.of((double) count, count, count + (k - 1L) * slots, Answer.Method.DISTINCT));
-  }
-
-  private static List<Integer> newSince(Summary lastOfSlot, int place) {
-    return lastOfSlot.places().stream()
-        .filter(counts -> counts.place() == place)
-        .map(PlaceCount::newSince)
-        .findFirst()
-        .orElse(List.of());
   }
 }

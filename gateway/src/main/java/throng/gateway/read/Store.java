@@ -8,6 +8,7 @@ public record Store(
     Follower follower,
     Calendar calendar,
     Summaries summaries,
+    PlaceCounts placeCounts,
     Past past,
     Snapshots snapshots,
     Precedents precedents) {
@@ -30,6 +31,7 @@ public record Store(
         follower,
         new Calendar(context.settings().parameters(), follower, recent),
         summaries,
+        new PlaceCounts(context.network(), frame.epochs(), follower),
         past,
         snapshots,
         new Precedents(context.loop(), follower, past));

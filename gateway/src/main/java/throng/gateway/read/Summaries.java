@@ -18,15 +18,15 @@ import throng.protocol.Replicas;
 import throng.protocol.Summary;
 
 /**
- * What the manifests say of each epoch, cached by span. The newest span grows with each manifest
- * that the {@link Follower} sees, so questions about the recent past make no call for it.
+ * What the manifests say of each epoch, but for {@link PlaceCounts}, cached by span. The newest
+ * span grows with each manifest that the {@link Follower} sees, so questions about the recent past
+ * make no call for it.
  */
 public final class Summaries {
-  /** 92 days of 10-second epochs, if there are few named places. */
+  /** 92 days of 10-second epochs. */
   private static final long MAX_CACHED_BYTES = 80 << 20;
 
   private static final int BYTES_PER_EPOCH = 70;
-  private static final int BYTES_PER_PLACE_COUNT = 280;
 
   /** For each span of a call. Asking a second server too soon would only double the work. */
   private static final long HEDGE_MILLIS = 40;
@@ -49,7 +49,7 @@ public final class Summaries {
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_CACHED_BYTES)
-            .weigher(this::weigh)
+            .weigher((Long span, Known known) -> BYTES_PER_EPOCH * (int) spans.firstEpoch(1))
             .build();
     follower.onManifest(this::append);
   }
@@ -125,25 +125,13 @@ public final class Summaries {
     long first = spans.firstEpoch(span);
     long end = Math.min(range.to(), spans.firstEpoch(span + 1));
     Known known = new Known(end, call.thenApply(all -> List.copyOf(within(all, first, end))));
-    put(span, known);
-    return known;
-  }
-
-  /** Puts it again once it has arrived, to be weighed with its place counts. */
-  private void put(long span, Known known) {
     cache.put(span, known);
-    known.summaries.thenRun(() -> cache.asMap().replace(span, known, known));
-  }
-
-  private int weigh(long span, Known known) {
-    List<Summary> arrived = known.summaries.exceptionally(failure -> List.of()).getNow(List.of());
-    return BYTES_PER_EPOCH * (int) spans.firstEpoch(1)
-        + BYTES_PER_PLACE_COUNT * arrived.stream().mapToInt(each -> each.places().size()).sum();
+    return known;
   }
 
   private void append(Manifest manifest) {
     long span = spans.span(manifest.epoch());
-    Summary summary = Summary.of(manifest);
+    Summary summary = Summary.of(manifest).withPlaces(id -> false);
     CompletableFuture<List<Summary>> before;
     if (manifest.previous() < spans.firstEpoch(span)) {
       before = CompletableFuture.completedFuture(List.of());
@@ -154,7 +142,7 @@ public final class Summaries {
       }
       before = known.summaries;
     }
-    put(
+    cache.put(
         span,
         new Known(
             manifest.epoch() + 1,

@@ -16,6 +16,7 @@ import throng.gateway.question.Window;
 import throng.index.Area;
 import throng.model.Epochs;
 import throng.model.Place;
+import throng.model.PlaceCount;
 import throng.protocol.Summary;
 import throng.proxy.Arrivals;
 import throng.proxy.HeldRows;
@@ -86,13 +87,17 @@ final class NamedPlaces {
     for (int place = 0; place < places.size(); place++) {
       for (int first = 0; first < visitors.size(); first++) {
         IntSet different = new IntOpenHashSet();
+        List<PlaceCount> counts = new ArrayList<>();
         for (int last = first; last < visitors.size(); last++) {
           different.addAll(visitors.get(last).get(place));
           long end = start + (last + 1L) * EPOCHS.perSlot();
+          int id = places.get(place).id();
+          Summary closing = summaries.get((int) (end - 1 - start));
+          counts.addAll(closing.withPlaces(each -> each == id).places());
           Window window = new Window(start + (long) first * EPOCHS.perSlot(), end, end);
           Plan plan = Plan.of(EPOCHS, areas.get(place), places.get(place), window, 0);
           score(
-              Distinct.count(plan, pipeline.frame.k(), summaries).orElseThrow(),
+              Distinct.count(plan, pipeline.frame.k(), summaries, counts).orElseThrow(),
               different.size(),
               samples);
         }

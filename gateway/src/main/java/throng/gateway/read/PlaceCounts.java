@@ -1,0 +1,91 @@
+package throng.gateway.read;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.PlaceCount;
+import throng.net.Network;
+import throng.protocol.Reading;
+import throng.protocol.Replicas;
+import throng.protocol.Summary;
+
+/**
+ * The visitors of named places, cached by place and slot. Those of each new manifest are kept, and
+ * older ones are fetched for one place at a time.
+ */
+public final class PlaceCounts {
+  /** Over an hour of 2,000 places. */
+  private static final long MAX_CACHED_BYTES = 16 << 20;
+
+  private static final int BYTES_PER_ENTRY = PlaceCount.HEAP_BYTES + 100;
+  private static final Replicas.Patience PATIENCE = new Replicas.Patience(80, 5000);
+
+  private record Key(int place, long slot) {}
+
+  private final Network network;
+  private final Epochs epochs;
+  private final Follower follower;
+  private final Cache<Key, PlaceCount> cache =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(MAX_CACHED_BYTES / BYTES_PER_ENTRY)
+          .build();
+
+  PlaceCounts(Network network, Epochs epochs, Follower follower) {
+    this.network = network;
+    this.epochs = epochs;
+    this.follower = follower;
+    follower.onManifest(this::keep);
+  }
+
+  /**
+   * A place's count for each slot of the published epochs {@code [from, to)}, which are whole
+   * slots. Where none was released, it has no numbers.
+   */
+  public CompletableFuture<List<PlaceCount>> read(int place, long from, long to) {
+    List<PlaceCount> counts = new ArrayList<>();
+    for (long slot = epochs.slot(from); slot < epochs.slot(to); slot++) {
+      PlaceCount count = cache.getIfPresent(new Key(place, slot));
+      if (count == null) {
+        return follower.spread().read(to - 1, () -> fetch(place, from, to));
+      }
+      counts.add(count);
+    }
+    return CompletableFuture.completedFuture(counts);
+  }
+
+  private CompletableFuture<List<PlaceCount>> fetch(int place, long from, long to) {
+    Reading.PlaceRange asked = new Reading.PlaceRange(place, new Reading.Range(from, to));
+    return follower
+        .replicas()
+        .any(
+            PATIENCE,
+            server ->
+                network.call(server, Reading.PLACE_SUMMARIES, asked, PATIENCE.deadlineMillis()))
+        .thenApply(found -> keep(place, epochs.slot(from), epochs.slot(to), found));
+  }
+
+  private List<PlaceCount> keep(int place, long firstSlot, long endSlot, List<Summary> found) {
+    List<PlaceCount> counts =
+        new ArrayList<>(
+            Collections.nCopies((int) (endSlot - firstSlot), new PlaceCount(place, List.of())));
+    for (Summary summary : found) {
+      int index = (int) (epochs.slot(summary.epoch()) - firstSlot);
+      summary.places().forEach(count -> counts.set(index, count));
+    }
+    for (int i = 0; i < counts.size(); i++) {
+      cache.put(new Key(place, firstSlot + i), counts.get(i));
+    }
+    return counts;
+  }
+
+  private void keep(Manifest manifest) {
+    long slot = epochs.slot(manifest.epoch());
+    manifest.places().forEach(count -> cache.put(new Key(count.place(), slot), count));
+  }
+}
