@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import throng.model.Catalog;
+import throng.model.Gap;
 import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Place;
@@ -15,14 +16,16 @@ public record CatalogDraft(
     List<Node> nodes,
     List<Place> places,
     List<PartnerKey> keys,
-    List<String> revoked) {
+    List<String> revoked,
+    List<Gap> gaps) {
   public static CatalogDraft after(Catalog catalog) {
     return new CatalogDraft(
         catalog.version() + 1,
         new ArrayList<>(catalog.nodes()),
         new ArrayList<>(catalog.places()),
         new ArrayList<>(catalog.keys()),
-        new ArrayList<>(catalog.revoked()));
+        new ArrayList<>(catalog.revoked()),
+        new ArrayList<>(catalog.gaps()));
   }
 
   void chooseVoters() {
@@ -39,6 +42,6 @@ public record CatalogDraft(
   }
 
   Catalog build() {
-    return new Catalog(version, nodes, places, keys, revoked);
+    return new Catalog(version, nodes, places, keys, revoked, gaps);
   }
 }

@@ -42,7 +42,8 @@ final class Samples {
         List.of(new Node("n", role, "::1", number(random), "", true, random.nextBoolean())),
         List.of(new Place(1, "Gare \"Côté\" 港", "POLYGON EMPTY", Place.ALWAYS, Place.FOREVER)),
         List.of(new PartnerKey("p", PartnerKey.hashOf("key"), random.nextDouble(), 1, false)),
-        List.of("feed-" + number(random)));
+        List.of("feed-" + number(random)),
+        List.of(new Gap(5, 6L + number(random), 3, digest(random))));
   }
 
   private static PlaceCount placeCount(RandomGenerator random) {

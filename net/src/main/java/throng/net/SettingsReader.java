@@ -56,6 +56,10 @@ final class SettingsReader {
       fixed.remove("revisedFrom");
     }
     Optional<Parameters> parameters = required("parameters", new TypeReference<Parameters>() {});
+    if (unread.get("catalog") instanceof ObjectNode fields) {
+      // It is left out while it is empty.
+      fields.putIfAbsent("gaps", fields.arrayNode());
+    }
     Optional<Catalog> catalog = required("catalog", new TypeReference<Catalog>() {});
     String listen = optional("listen", new TypeReference<String>() {}).orElse("");
     Map<String, String> routes =

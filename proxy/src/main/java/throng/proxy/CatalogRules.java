@@ -66,6 +66,7 @@ public final class CatalogRules {
   /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
   static void checkChange(Parameters parameters, Catalog current, Catalog next, long slot) {
     check(parameters, next);
+    require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     List<Place> before = current.places();
     int newest = before.stream().mapToInt(Place::id).max().orElse(0);
     for (Place old : before) {
