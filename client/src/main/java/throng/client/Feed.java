@@ -1,5 +1,6 @@
 package throng.client;
 
+import com.google.common.base.Preconditions;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -34,8 +35,13 @@ import throng.net.Settings;
  * }</pre>
  */
 public final class Feed implements AutoCloseable {
+  /** The {@link #phone} of a text that names none. A report with it is invalid. */
+  public static final long NO_PHONE = Long.MIN_VALUE + 1;
+
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(20);
-  private static final int MAX_SPEED_CM = 0xffff;
+
+  /** By default, a position may be off by this many sides of the minimum area. */
+  private static final int MAX_ERROR_CELLS = 2;
 
   private final Parameters parameters;
   private final Grid grid;
@@ -45,6 +51,7 @@ public final class Feed implements AutoCloseable {
   private final VerdictListener listener;
   private final Session session;
   private @Nullable Endpoint endpoint;
+  private volatile double maxError;
   private volatile @Nullable RuntimeException listenerFailure;
 
   /**
@@ -64,6 +71,7 @@ public final class Feed implements AutoCloseable {
     parameters = settings.parameters();
     grid = parameters.grid();
     epochs = parameters.epochs();
+    maxError = (double) MAX_ERROR_CELLS * parameters.minCell();
     ByteBuffer key = ByteBuffer.wrap(phoneKey);
     phoneHash = Hashing.sipHash24(key.getLong(), key.getLong());
     listener =
@@ -121,9 +129,25 @@ public final class Feed implements AutoCloseable {
     return grid.holds(units(lon), units(lat));
   }
 
-  /** The keyed hash by which the proxies know a phone. */
+  /** Sets the worst accuracy to take, in metres. It starts as twice the minimum area's side. */
+  public void setMaxError(double metres) {
+    Preconditions.checkArgument(metres > 0, "the maximum error must be more than 0 metres");
+    maxError = metres;
+  }
+
+  /** Whether a report of this accuracy, in metres, is taken. One of unknown accuracy is. */
+  public boolean accurateEnough(double accuracy) {
+    return Double.isNaN(accuracy) || accuracy <= maxError;
+  }
+
+  /**
+   * The keyed hash by which the proxies know a phone; {@link #NO_PHONE} if {@link
+   * PhoneNames#problem} finds one.
+   */
   public long phone(String name) {
-    return phoneHash.hashString(name, StandardCharsets.UTF_8).asLong();
+    return PhoneNames.problem(name).isPresent()
+        ? NO_PHONE
+        : phoneHash.hashString(PhoneNames.canonical(name), StandardCharsets.UTF_8).asLong();
   }
 
   /**
@@ -145,8 +169,21 @@ public final class Feed implements AutoCloseable {
    */
   public void send(
       long tag, long phone, long epoch, double lat, double lon, double speed, double heading) {
+    send(tag, phone, epoch, lat, lon, speed, heading, Double.NaN);
+  }
+
+  /** As the form above, with the position's accuracy in metres. */
+  public void send(
+      long tag,
+      long phone,
+      long epoch,
+      double lat,
+      double lon,
+      double speed,
+      double heading,
+      double accuracy) {
     awaitRoom();
-    add(tag, phone, epoch, lat, lon, speed, heading);
+    add(tag, phone, epoch, lat, lon, speed, heading, accuracy);
   }
 
   /** Whether {@link #send} would not wait. */
@@ -163,7 +200,8 @@ public final class Feed implements AutoCloseable {
         report.lat(),
         report.lon(),
         report.speed(),
-        report.heading());
+        report.heading(),
+        report.accuracy());
   }
 
   /**
@@ -212,22 +250,33 @@ public final class Feed implements AutoCloseable {
   }
 
   private void add(
-      long tag, long phone, long epoch, double lat, double lon, double speed, double heading) {
+      long tag,
+      long phone,
+      long epoch,
+      double lat,
+      double lon,
+      double speed,
+      double heading,
+      double accuracy) {
     checkListener();
     int latitude = units(lat);
     int longitude = units(lon);
     Verdict refusal;
-    if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180) || !Epochs.isTime(epoch)) {
+    if (phone == NO_PHONE
+        || !(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)
+        || !Epochs.isTime(epoch)) {
       refusal = Verdict.INVALID;
     } else if (!serves(lat, lon)) {
       refusal = Verdict.OUTSIDE;
+    } else if (!accurateEnough(accuracy)) {
+      refusal = Verdict.INACCURATE;
     } else {
       refusal = session.untimely(epoch);
     }
     if (refusal == null) {
-      boolean moving = speed >= 0 && heading >= 0 && Double.isFinite(speed + heading);
-      int speedCm = moving ? (int) Math.min(MAX_SPEED_CM, speed * 100 + 0.5) : 0;
-      int hundredths = moving ? (int) ((long) (heading * 100 + 0.5) % 36_000) : 0;
+      boolean moving = Report.knownMotion(speed, heading);
+      int speedCm = moving ? (int) (speed * 100 + 0.5) : 0;
+      int hundredths = moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0;
       refusal = session.outbox.add(tag, phone, epoch, latitude, longitude, speedCm, hundredths);
     }
     if (refusal != null) {

@@ -1,13 +1,49 @@
 package throng.client;
 
 /**
- * Where one phone was. A speed or heading that is negative or NaN, as phones send when unsure,
- * makes the report a still one.
+ * Where one phone was. If its speed or heading is unknown or impossible, it counts as still.
  *
- * @param phone any text that names the phone; only a keyed hash of it is sent
+ * @param phone text that {@linkplain PhoneNames names the phone}; only a keyed hash of it is sent
  * @param timeMillis Unix time, which picks the report's epoch
- * @param speed metres a second
- * @param heading degrees clockwise from north
+ * @param speed metres a second; NaN or negative if unknown
+ * @param heading degrees clockwise from north, from -360 to 360; NaN or -1 if unknown
+ * @param accuracy how far off the position may be, in metres; NaN or negative if unknown
  */
 public record Report(
-    String phone, long timeMillis, double lat, double lon, double speed, double heading) {}
+    String phone,
+    long timeMillis,
+    double lat,
+    double lon,
+    double speed,
+    double heading,
+    double accuracy) {
+  /** In metres a second. No train in service is as fast. */
+  public static final int MAX_SPEED = 150;
+
+  /** What phones send for a speed or heading that they don't know, whatever its unit. */
+  public static final double UNKNOWN = -1;
+
+  /** A report of unknown accuracy. */
+  public Report(
+      String phone, long timeMillis, double lat, double lon, double speed, double heading) {
+    this(phone, timeMillis, lat, lon, speed, heading, Double.NaN);
+  }
+
+  /** Whether a speed is a glitch, or a code such as 999 for "not available". */
+  public static boolean impossibleSpeed(double speed) {
+    return speed > MAX_SPEED;
+  }
+
+  /** Whether a heading is no angle, but a code such as 511 for "not available". */
+  public static boolean impossibleHeading(double heading) {
+    return Math.abs(heading) > 360;
+  }
+
+  static boolean knownMotion(double speed, double heading) {
+    return speed >= 0
+        && !impossibleSpeed(speed)
+        && !Double.isNaN(heading)
+        && heading != UNKNOWN
+        && !impossibleHeading(heading);
+  }
+}

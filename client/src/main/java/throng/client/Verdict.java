@@ -18,12 +18,14 @@ public enum Verdict {
   FUTURE,
   /** Refused: it is outside the service area. */
   OUTSIDE,
-  /** Refused: it is not a position on Earth. */
+  /** Refused: it names no phone, or no position on Earth. */
   INVALID,
   /** Refused: the proxies had no room until its epoch closed. */
   OVERLOADED,
   /** Refused: a fault kept it out of its epoch. */
-  UNAVAILABLE;
+  UNAVAILABLE,
+  /** Refused: its accuracy is worse than {@link Feed#setMaxError} allows. */
+  INACCURATE;
 
   private final String word = name().toLowerCase(Locale.ROOT);
 

@@ -3,20 +3,26 @@ package throng.model;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Instants as people write them. */
 public final class Times {
-  /** RFC 3339, and what databases export: a space for the T, and offsets such as +01 or +0100. */
+  /** RFC 3339, and what databases export: a space for the T, and +01, +0100 or UTC. */
   private static final DateTimeFormatter FORMAT =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
@@ -24,12 +30,24 @@ public final class Times {
           .appendPattern("-MM-dd['T'][ ]")
           .append(DateTimeFormatter.ISO_LOCAL_TIME)
           .appendPattern("[ ]")
-          .optionalStart()
           .parseLenient()
+          .optionalStart()
           .appendOffset("+HH", "Z")
+          .optionalEnd()
+          .parseStrict()
+          .appendPattern("[ ]")
+          .optionalStart()
+          .appendText(ChronoField.OFFSET_SECONDS, Map.of(0L, "UTC"))
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
+  private static final String NOT_A_TIME = "is not an RFC 3339 time such as 2027-01-05T17:00:00Z";
+
+  /** It is read as second 59, since Unix time has no leap seconds. */
+  private static final Pattern LEAP_SECOND = Pattern.compile("(?<=[Tt ]\\d\\d:\\d\\d:)60");
+
+  private static final int UNIX_DIGITS = 10;
+  private static final Pattern UNIX = Pattern.compile("[1-3]\\d{9}(?:\\d{3}){0,3}(?:[.,]\\d+)?");
   private static final Pattern RELATIVE = Pattern.compile("(?i:now)|(?i:now)?([+-])(.+)");
 
   private Times() {}
@@ -52,15 +70,62 @@ public final class Times {
    * out, since only the caller knows how much of it is safe to show.
    */
   public static Instant parse(String text) {
+    return parse(text, null);
+  }
+
+  /**
+   * As {@link #parse(String)}, but a time without an offset is in {@code zone}, if there is one.
+   */
+  public static Instant parse(String text, @Nullable ZoneId zone) {
+    Matcher leap = LEAP_SECOND.matcher(text);
+    boolean leaps = leap.find();
     TemporalAccessor time;
     try {
-      time = FORMAT.parse(text);
+      time = FORMAT.parse(leaps ? leap.replaceFirst("59") : text);
     } catch (DateTimeParseException e) {
-      throw new DateTimeException("is not an RFC 3339 time such as 2027-01-05T17:00:00Z", e);
+      throw new DateTimeException(NOT_A_TIME, e);
     }
-    if (!time.isSupported(ChronoField.OFFSET_SECONDS)) {
-      throw new DateTimeException("needs an offset: add Z for UTC, or one such as +01:00");
+    Instant instant =
+        time.isSupported(ChronoField.OFFSET_SECONDS)
+            ? Instant.from(time)
+            : inZone(LocalDateTime.from(time), zone);
+    if (leaps && (instant.getEpochSecond() + 1) % Duration.ofDays(1).toSeconds() != 0) {
+      throw new DateTimeException(NOT_A_TIME);
     }
-    return Instant.from(time);
+    return instant;
+  }
+
+  private static Instant inZone(LocalDateTime time, @Nullable ZoneId zone) {
+    if (zone == null) {
+      throw new NoOffsetException();
+    }
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
+    if (offsets.size() != 1) {
+      throw new DateTimeException(
+          "%s in %s, where the clocks change then; give it an offset"
+              .formatted(offsets.isEmpty() ? "does not exist" : "comes twice", zone));
+    }
+    return time.toInstant(offsets.get(0));
+  }
+
+  /**
+   * The whole second of a Unix time from 2001 to 2096, in seconds, milliseconds, microseconds or
+   * nanoseconds. In those years its length tells its unit. Empty for any other text.
+   */
+  public static Optional<Instant> unix(String text) {
+    // Spares the pattern for a date.
+    if (text.length() < UNIX_DIGITS || text.charAt(4) == '-' || !UNIX.matcher(text).matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(Instant.ofEpochSecond(Long.parseLong(text, 0, UNIX_DIGITS, 10)));
+  }
+
+  /** A time that would be right, given its zone. */
+  public static final class NoOffsetException extends DateTimeException {
+    private static final long serialVersionUID = 1;
+
+    NoOffsetException() {
+      super("needs an offset: add Z for UTC, or one such as +01:00");
+    }
   }
 }

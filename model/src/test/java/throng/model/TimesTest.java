@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +20,8 @@ class TimesTest {
         "2027-01-05T17:00:00Z",
         "2027-01-05t17:00:00z",
         "2027-01-05T17:00Z",
+        "2027-01-05 17:00:00 UTC",
+        "2027-01-05 17:00:00.000 +0000 UTC",
         "2027-01-05T17:00:00.000000000-00:00",
         "2027-01-05T22:45:00+05:45",
         "2027-01-05 18:00:00+01",
@@ -24,6 +29,41 @@ class TimesTest {
       })
   void everyFormNamesTheSameInstant(String text) {
     assertThat(Times.parse(text)).isEqualTo("2027-01-05T17:00:00Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2016-12-31T23:59:60Z", "2016-12-31T15:59:60-08:00"})
+  void aLeapSecondIsSecond59(String text) {
+    assertThat(Times.parse(text)).isEqualTo("2016-12-31T23:59:59Z");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1799169303, 2027-01-05T17:15:03Z",
+    "1799169303.75, 2027-01-05T17:15:03Z",
+    "1799169303750, 2027-01-05T17:15:03Z",
+    "1799169303750000, 2027-01-05T17:15:03Z",
+    "1799169303750000000, 2027-01-05T17:15:03Z",
+    "0,",
+    "20270105171503,",
+    "46392.71,",
+    "1.79917E+12,"
+  })
+  void aUnixTimeHasTheUnitThatItsLengthGives(String text, Instant time) {
+    assertThat(Times.unix(text)).isEqualTo(Optional.ofNullable(time));
+  }
+
+  @Test
+  void aZoneGivesTheOffsetUnlessItsClocksChangeThen() {
+    ZoneId rome = ZoneId.of("Europe/Rome");
+    assertThat(Times.parse("2027-07-05 19:00:00", rome)).isEqualTo("2027-07-05T17:00:00Z");
+    assertThat(Times.parse("2027-07-05 19:00:00Z", rome)).isEqualTo("2027-07-05T19:00:00Z");
+    assertThatExceptionOfType(DateTimeException.class)
+        .isThrownBy(() -> Times.parse("2027-10-31 02:30:00", rome))
+        .withMessageStartingWith("comes twice in Europe/Rome");
+    assertThatExceptionOfType(DateTimeException.class)
+        .isThrownBy(() -> Times.parse("2027-03-28 02:30:00", rome))
+        .withMessageStartingWith("does not exist");
   }
 
   @ParameterizedTest
@@ -36,6 +76,10 @@ class TimesTest {
   @ParameterizedTest
   @CsvSource({
     "2027-01-05T17:00:00, needs an offset",
+    "2027-01-05T17:00:60Z, is not an RFC 3339 time",
+    "2027-01-05 17:00:00 +01:00 UTC, is not an RFC 3339 time",
+    "2027-01-05 17:00:00 UTC+1, is not an RFC 3339 time",
+    "2027-01-05 17:00:00 CST, is not an RFC 3339 time",
     "2027-01-05, is not an RFC 3339 time",
     "2027-02-30T17:00:00Z, is not an RFC 3339 time",
     "2027-01-05T24:00:00Z, is not an RFC 3339 time",

@@ -1,0 +1,112 @@
+package throng.client;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Which texts name a phone, and which name the same one. A name that many phones share loses them
+ * from the counts. A phone with two names is worse: it stands for two of a group's k users.
+ */
+public final class PhoneNames {
+  /** What programs write for a missing value, in lower case. */
+  private static final Set<String> NO_VALUE =
+      Set.of(
+          "",
+          "-",
+          "--",
+          "?",
+          "\\n",
+          "na",
+          "n/a",
+          "#n/a",
+          "<na>",
+          "nan",
+          "nil",
+          "none",
+          "null",
+          "(null)",
+          "<null>",
+          "undefined",
+          "unknown");
+
+  private static final int LONGEST_NO_VALUE = "undefined".length();
+
+  private static final CharMatcher PADDING =
+      CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF")).precomputed();
+
+  /** Every flawed or reformatted number has one of these. Most names have none. */
+  private static final CharMatcher MARKS = CharMatcher.anyOf(".,#Ee\uFFFD").precomputed();
+
+  private static final CharMatcher ZEROS = CharMatcher.anyOf("0-:");
+
+  /** An IMEI's digits without the check digit. Fewer zeros may be the first of a sequence. */
+  private static final int SHORTEST_NIL_ID = 14;
+
+  /** A whole number as a data frame or spreadsheet shows it: 15550100.0 or 15,550,100. */
+  private static final Pattern FORMATTED =
+      Pattern.compile("([+-]?\\d{1,3}(?:,\\d{3})+|[+-]?\\d+)(?:[.,]0+)?");
+
+  private record Flaw(String cause, Pattern pattern) {
+    Flaw(String cause, String pattern) {
+      this(cause, Pattern.compile(pattern, Pattern.DOTALL));
+    }
+  }
+
+  private static final List<Flaw> FLAWS =
+      List.of(
+          new Flaw("is not UTF-8 text; save it as UTF-8", ".*\uFFFD.*"),
+          new Flaw("is a spreadsheet's error value", "#+|#[A-Z/0]+[!?]"),
+          // Without a point or a sign, as in 12345e67, it may be hexadecimal.
+          new Flaw(
+              "is a number with an exponent, which may have lost digits; export ids as text",
+              "[+-]?\\d+(?:[.,]\\d+[Ee]\\+?|[Ee]\\+)\\d+"),
+          new Flaw(
+              "is a floating-point number too long to be exact; export ids as text",
+              "[+-]?\\d{16,}[.,]0+"));
+
+  private PhoneNames() {}
+
+  /** Whether a text, with no spaces around it, is what some program writes for a missing value. */
+  public static boolean isNoValue(String text) {
+    return text.length() <= LONGEST_NO_VALUE && NO_VALUE.contains(Ascii.toLowerCase(text));
+  }
+
+  /** Why a text names no phone, completing "this text ..."; empty if it names one. */
+  public static Optional<String> problem(String text) {
+    String name = PADDING.trimFrom(text);
+    if (name.isEmpty()) {
+      return Optional.of("is missing");
+    }
+    if (isNoValue(name) || (name.length() >= SHORTEST_NIL_ID && ZEROS.matchesAllOf(name))) {
+      return Optional.of("is a placeholder, which many phones may share");
+    }
+    if (MARKS.matchesAnyOf(name)) {
+      for (Flaw flaw : FLAWS) {
+        if (flaw.pattern.matcher(name).matches()) {
+          return Optional.of(flaw.cause);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The one spelling of a name, which is the one that is hashed. */
+  static String canonical(String text) {
+    String name = PADDING.trimFrom(text);
+    if (name.indexOf('.') >= 0 || name.indexOf(',') >= 0) {
+      Matcher number = FORMATTED.matcher(name);
+      if (number.matches()) {
+        return number.group(1).replace(",", "");
+      }
+    }
+    return CharMatcher.ascii().matchesAllOf(name)
+        ? name
+        : Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+}

@@ -1,0 +1,102 @@
+package throng.client.input;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * The values of a report, with their usual names. A name is read as words, whatever its letter case
+ * and punctuation, and may end in a unit: {@code Speed (km/h)} and {@code speedKmh} are the same.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // The set is immutable.
+public enum ReportField {
+  // Not "id", which may number the rows: one phone would then make up a whole group.
+  PHONE("phone"),
+  TIME("time", "timestamp"),
+  LAT("lat", "latitude"),
+  LON("lon", "longitude", "lng", "long"),
+  SPEED("speed", "velocity", "groundspeed", "gpsspeed"),
+  HEADING("heading", "course", "bearing", "cog"),
+  ACCURACY("accuracy", "horizontalaccuracy", "hacc");
+
+  private static final Splitter WORDS =
+      Splitter.on(Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})")).omitEmptyStrings();
+
+  private static final double RADIAN = Math.toDegrees(1);
+  private static final Map<String, Double> DEGREES = Map.of("deg", 1.0, "degrees", 1.0);
+  private static final Map<String, Double> ANGLES =
+      Map.of("deg", 1.0, "degrees", 1.0, "rad", RADIAN, "radians", RADIAN);
+  private static final Map<String, Double> LENGTHS =
+      Map.of("m", 1.0, "meters", 1.0, "metres", 1.0, "km", 1000.0, "ft", 0.3048, "feet", 0.3048);
+
+  /** Names that suggest a field but leave its unit or meaning open, as words with spaces. */
+  private static final Map<ReportField, Pattern> HINTS =
+      Map.of(
+          SPEED,
+          Pattern.compile("speed|veloc|\\b(vel|spd|sog|v[xy]|kmh|km h|kph|mph|mps|m s|knots)\\b"),
+          HEADING,
+          Pattern.compile("heading|course|bearing|azimuth|\\b(direction|dir|hdg|angle)\\b|^track$"),
+          ACCURACY,
+          Pattern.compile("^(horizontal |gps |location |position )?accuracy"));
+
+  private final Set<String> names;
+
+  ReportField(String... names) {
+    this.names = Set.of(names);
+  }
+
+  /** Whether every report needs it. */
+  public boolean required() {
+    return compareTo(LON) <= 0;
+  }
+
+  /** Whether a name is one of this field's usual ones, alone or with a unit. */
+  boolean isNamed(List<String> words) {
+    return IntStream.rangeClosed(1, words.size())
+        .anyMatch(
+            end ->
+                names.contains(String.join("", words.subList(0, end)))
+                    && (end == words.size() || unitFrom(words, end).isPresent()));
+  }
+
+  boolean isSuggestedBy(List<String> words) {
+    Pattern hint = HINTS.get(this);
+    return hint != null && !words.contains("id") && hint.matcher(String.join(" ", words)).find();
+  }
+
+  /** The size of the unit in which a name ends, in metres, metres a second or degrees. */
+  Optional<Double> unit(List<String> words) {
+    return IntStream.range(0, words.size())
+        .mapToObj(first -> unitFrom(words, first))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  private Optional<Double> unitFrom(List<String> words, int first) {
+    String unit = String.join("", words.subList(first, words.size()));
+    return switch (this) {
+      case PHONE, TIME -> Optional.empty();
+      case LAT, LON -> Optional.ofNullable(DEGREES.get(unit));
+      case SPEED -> SpeedUnit.named(unit).map(SpeedUnit::metresASecond);
+      case HEADING -> Optional.ofNullable(ANGLES.get(unit));
+      case ACCURACY -> Optional.ofNullable(LENGTHS.get(unit));
+    };
+  }
+
+  /** A name's words in lower case; none if it is too long to be a name. */
+  static List<String> words(String name) {
+    return name.length() > ReportLayout.MAX_NAME_CHARS
+        ? List.of()
+        : WORDS.splitToStream(name).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

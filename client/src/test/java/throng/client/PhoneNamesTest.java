@@ -1,0 +1,62 @@
+package throng.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PhoneNamesTest {
+  @ParameterizedTest
+  @CsvSource({
+    "' ', missing",
+    "NULL, placeholder",
+    "' nan', placeholder",
+    "\\N, placeholder",
+    "undefined, placeholder",
+    "00000000-0000-0000-0000-000000000000, placeholder",
+    "000000000000000, placeholder",
+    "#VALUE!, error value",
+    "1.01000E+12, exponent",
+    "'1,01E+12', exponent",
+    "1.555E7, exponent",
+    "1e+15, exponent",
+    "12345678901234568.0, too long to be exact",
+    "Zo\uFFFD, not UTF-8"
+  })
+  void aTextThatManyPhonesMayShareNamesNone(String text, String cause) {
+    assertThat(PhoneNames.problem(text).orElseThrow()).contains(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0",
+        "007",
+        "0000000000",
+        "+15550100",
+        "12345e67",
+        "10.0.0.0",
+        "1.5",
+        "Nancy",
+        "#7"
+      })
+  void otherTextsAreNamesAsTheyStand(String text) {
+    assertThat(PhoneNames.problem(text)).isEmpty();
+    assertThat(PhoneNames.canonical(text)).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "15550100.0, 15550100",
+    "'15550100,00', 15550100",
+    "'15,550,100', 15550100",
+    "'15,000', 15000",
+    "' 15550100\u00A0', 15550100",
+    "Zoe\u0308, Zoë"
+  })
+  void aPhoneHasOneNameHoweverItIsFormatted(String text, String name) {
+    assertThat(PhoneNames.problem(text)).isEmpty();
+    assertThat(PhoneNames.canonical(text)).isEqualTo(name);
+  }
+}
