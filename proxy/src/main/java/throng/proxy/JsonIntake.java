@@ -30,7 +30,7 @@ final class JsonIntake {
   private final Epochs epochs;
   private int requests;
 
-  /** {@code detail} says what is wrong with an invalid report. */
+  /** {@code detail} says what is wrong with a report. */
   private record Answer(@Nullable String epoch, String verdict, String reason, String detail) {}
 
   private record Answers(List<Answer> verdicts) {}
@@ -74,7 +74,7 @@ final class JsonIntake {
             context.loop(),
             context.network(),
             (row, epoch, verdict, sent, answered) ->
-                answers.set((int) row, answer(epoch, verdict)));
+                answers.set((int) row, answer(epoch, verdict, answers.get((int) row).detail())));
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     return feed.connected()
         .thenCompose(
@@ -99,14 +99,18 @@ final class JsonIntake {
         answers.set(
             tag, new Answer(null, Verdict.INVALID.kind(), Verdict.INVALID.reason(), row.problem()));
       } else {
+        if (!row.problem().isEmpty()) {
+          answers.set(tag, new Answer(null, Verdict.UNKNOWN.kind(), "", row.problem()));
+        }
         feed.offer(tag, report);
       }
     }
   }
 
-  private Answer answer(long epoch, Verdict verdict) {
+  private Answer answer(long epoch, Verdict verdict, String problem) {
     String start = Instant.ofEpochMilli(epochs.startMillis(epoch)).toString();
-    String detail = verdict == Verdict.INVALID ? "lat and lon are not a position on Earth" : "";
+    String detail =
+        verdict == Verdict.INVALID ? "lat and lon are not a position on Earth" : problem;
     return new Answer(start, verdict.kind(), verdict.reason(), detail);
   }
 
