@@ -3,6 +3,7 @@ package throng.cli;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -61,13 +62,25 @@ public final class Throng {
   private Throng() {}
 
   public static void main(String[] args) {
-    System.setOut(utf8(FileDescriptor.out));
-    System.setErr(utf8(FileDescriptor.err));
-    System.exit(commandLine().execute(args));
+    StandardOutput out = new StandardOutput();
+    System.setOut(utf8(out));
+    System.setErr(utf8(new FileOutputStream(FileDescriptor.err)));
+    int code = commandLine().execute(args);
+    IOException unwritten = out.failure().orElse(null);
+    if (unwritten != null && !readerLeft(unwritten)) {
+      Output.note("throng: can't write to standard output: " + Failures.describe(unwritten));
+      code = Math.max(code, Failures.FAILED);
+    }
+    System.exit(code);
   }
 
-  private static PrintStream utf8(FileDescriptor descriptor) {
-    return new PrintStream(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
+  private static PrintStream utf8(OutputStream stream) {
+    return new PrintStream(stream, true, StandardCharsets.UTF_8);
+  }
+
+  /** Whether the reader has had enough, as with "throng dump | head". */
+  private static boolean readerLeft(Exception failure) {
+    return Failures.describe(failure).equals("Broken pipe");
   }
 
   static CommandLine commandLine() {
@@ -108,12 +121,10 @@ public final class Throng {
   }
 
   private static int failed(Exception failure, CommandLine command) {
-    String message = Failures.describe(failure);
-    if (message.equals("Broken pipe")) {
-      // The reader has had enough, as with "throng dump | head".
+    if (readerLeft(failure)) {
       return Failures.FAILED;
     }
-    message.lines().forEach(line -> command.getErr().println("throng: " + line));
+    Failures.describe(failure).lines().forEach(line -> command.getErr().println("throng: " + line));
     boolean foreseen =
         failure instanceof IllegalArgumentException
             || failure instanceof IOException
