@@ -107,10 +107,10 @@ public final class LiveHistory implements History {
   }
 
   /** The bytes of a {@link Segment} with the blocks held. Questions go on meanwhile; adds wait. */
-  public byte[] compact() {
+  public byte[] compact(Segment.Origin origin) {
     return locked(
         lock.readLock(),
-        () -> new SegmentWriter(epochs, slots).write(partition, span, occupancy, tables));
+        () -> new SegmentWriter(epochs, slots).write(partition, span, origin, occupancy, tables));
   }
 
   private boolean append(Block block) {

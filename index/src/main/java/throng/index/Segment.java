@@ -1,16 +1,20 @@
 package throng.index;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import throng.model.Block;
+import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.Input;
-import throng.model.Partitions;
 
 /**
  * A finished history, read piece by piece from bytes that {@link LiveHistory#compact} made.
@@ -18,7 +22,8 @@ import throng.model.Partitions;
  * <pre>
  * length of the head (4 bytes, big-endian)
  * head    partition, span, the epochs held; for each tile, when it was occupied and its weight
- *         summed over the span; the length of each piece below
+ *         summed over the span; the length of each piece below;
+ *         from version 2, the checksum of each piece, and the {@link Origin}
  * totals  each tile's weight through time
  * then, for each tile that ever held an object:
  *   sums    each series of the tile, summed over the span
@@ -30,6 +35,18 @@ import throng.model.Partitions;
  * throw a {@link FormatException}, and then has added nothing.
  */
 public final class Segment implements History {
+  /**
+   * What a segment was made from.
+   *
+   * @param lastManifest the digest of the span's last manifest, which vouches for all its blocks
+   * @param blockVersion the format of those blocks, which is the same for a whole span
+   */
+  public record Origin(Digest lastManifest, int blockVersion) {}
+
+  /** A block as it was published. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record EncodedBlock(long epoch, byte[] bytes) {}
+
   /** A segment's bytes. It is called on the threads that ask questions. */
   @FunctionalInterface
   public interface Source {
@@ -74,30 +91,38 @@ public final class Segment implements History {
   /** Names this segment in the cache without keeping it, and its file, alive. */
   private final Object identity = new Object();
 
+  private final SegmentHead head;
   private final int partition;
   private final long span;
   private final long[] epochs;
-  private final PackedTable occupancy;
   private final SumTable tileSums;
   private final long[] offsets;
 
-  private Segment(Frame frame, Source source, Cache cache, Input head, long headEnd) {
+  /** They tie the pieces to the head, should the file be swapped while it is open. */
+  private final int[] checksums;
+
+  private final @Nullable Digest lastManifest;
+  private final int blockVersion;
+
+  private Segment(Frame frame, Source source, Cache cache, Input in, int version, long headEnd) {
     this.frame = frame;
     this.source = source;
     this.cache = cache;
-    partition = head.upTo(Partitions.COUNT - 1);
-    span = head.signed();
-    epochs =
-        Arrays.stream(KeyedTable.readKeys(head, frame.epochsPerSpan()))
-            .mapToLong(offset -> span * frame.epochsPerSpan() + offset)
-            .toArray();
-    occupancy = PackedTable.read(head, frame.grid().tiles());
-    tileSums = SumTable.read(head, frame.grid().tiles());
+    head = SegmentHead.read(frame, in);
+    partition = head.partition();
+    span = head.span();
+    epochs = Arrays.stream(head.epochs()).mapToLong(offset -> firstEpoch() + offset).toArray();
+    tileSums = head.tileSums();
     offsets = new long[sumsPiece(tileSums.size()) + 1];
     offsets[0] = headEnd;
     for (int piece = 1; piece < offsets.length; piece++) {
-      offsets[piece] = offsets[piece - 1] + head.upTo(Pieces.MAX_BYTES);
+      offsets[piece] = offsets[piece - 1] + in.upTo(Pieces.MAX_BYTES);
     }
+    boolean bound = version >= 2;
+    checksums = new int[bound ? offsets.length - 1 : 0];
+    Arrays.setAll(checksums, piece -> (int) in.signed());
+    lastManifest = bound ? Digest.read(in) : null;
+    blockVersion = Block.FORMAT.requireReadable(bound ? in.upTo(Integer.MAX_VALUE) : 1);
   }
 
   /** Reads the head alone: a kilobyte or two. */
@@ -107,9 +132,10 @@ public final class Segment implements History {
     if (length < 0 || length > Pieces.MAX_BYTES) {
       throw FormatException.corrupt("not a segment");
     }
-    return Pieces.read(
+    return Pieces.readHead(
         source.read(Integer.BYTES, length),
-        head -> new Segment(frame, source, cache, head, (long) Integer.BYTES + length));
+        (in, version) ->
+            new Segment(frame, source, cache, in, version, (long) Integer.BYTES + length));
   }
 
   /** A segment that shares no cache, so that reading it reads the bytes given. */
@@ -125,11 +151,24 @@ public final class Segment implements History {
     return this;
   }
 
+  /** As in {@link Origin}. Version 1 does not say, so only {@link SegmentCheck} can tell. */
+  public Optional<Digest> lastManifest() {
+    return Optional.ofNullable(lastManifest);
+  }
+
+  /** This segment in the current version, for a caller that has checked it against a manifest. */
+  public byte[] upgrade(Digest checkedAgainst) {
+    return SegmentWriter.layOut(
+        head,
+        new Origin(checkedAgainst, blockVersion),
+        IntStream.range(0, offsets.length - 1).mapToObj(this::piece).toList());
+  }
+
   @Override
   public void count(Area area, Counts into) {
     List<TileCover> tiles = area.cover().tiles(partition);
     new SeriesSum(epochs, epochs.length, into)
-        .addBlankTiles(tiles, occupancy)
+        .addBlankTiles(tiles, head.occupancy())
         .addWeights(tiles, new CachedTables())
         .finish(frame.k());
   }
@@ -157,8 +196,10 @@ public final class Segment implements History {
         sum.add(tile, cached(sumsPiece(entry), this::readSums, SumTable::heapBytes));
       }
     }
-    Counts blank = new Counts(span * frame.epochsPerSpan(), frame.epochsPerSpan());
-    new SeriesSum(epochs, epochs.length, blank).addBlankTiles(tiles, occupancy).finish(frame.k());
+    Counts blank = new Counts(firstEpoch(), frame.epochsPerSpan());
+    new SeriesSum(epochs, epochs.length, blank)
+        .addBlankTiles(tiles, head.occupancy())
+        .finish(frame.k());
     return SpanSum.of(sum.total(), blank);
   }
 
@@ -170,6 +211,17 @@ public final class Segment implements History {
     PackedTable[] details = new PackedTable[tileSums.size()];
     Arrays.setAll(details, entry -> Pieces.read(piece(sumsPiece(entry) + 1), this::readDetail));
     return new BlockIterator(frame, partition, epochs, tileSums, details, first, first + length);
+  }
+
+  /** As {@link #blocks}, in the version that they were published in. */
+  public Iterator<EncodedBlock> encodedBlocks(long first, int length) {
+    return Iterators.transform(
+        blocks(first, length),
+        block -> new EncodedBlock(block.epoch(), block.encode(frame.k(), blockVersion)));
+  }
+
+  Iterator<EncodedBlock> encodedBlocks() {
+    return encodedBlocks(firstEpoch(), frame.epochsPerSpan());
   }
 
   /** Reads every piece afresh and checks its checksum. */
@@ -231,6 +283,14 @@ public final class Segment implements History {
   }
 
   private byte[] piece(int piece) {
-    return source.read(offsets[piece], (int) (offsets[piece + 1] - offsets[piece]));
+    byte[] bytes = source.read(offsets[piece], (int) (offsets[piece + 1] - offsets[piece]));
+    if (piece < checksums.length && Pieces.checksum(bytes) != checksums[piece]) {
+      throw FormatException.corrupt("a piece of a segment is not the one that its head names");
+    }
+    return bytes;
+  }
+
+  private long firstEpoch() {
+    return span * frame.epochsPerSpan();
   }
 }

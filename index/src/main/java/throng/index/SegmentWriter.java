@@ -4,9 +4,9 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import throng.model.Output;
 
 /** Puts a live history's slots into order of time, and lays them out as a {@link Segment}. */
 final class SegmentWriter {
@@ -20,7 +20,12 @@ final class SegmentWriter {
     IntArrays.quickSort(order, (a, b) -> Long.compare(epochs[a], epochs[b]));
   }
 
-  byte[] write(int partition, long span, SeriesTable occupancy, SeriesSum.Tables tables) {
+  byte[] write(
+      int partition,
+      long span,
+      Segment.Origin origin,
+      SeriesTable occupancy,
+      SeriesSum.Tables tables) {
     PackedTable totals = PackedTable.of(tables.totals(), order);
     List<byte[]> pieces = new ArrayList<>();
     pieces.add(Pieces.write(totals::write));
@@ -29,25 +34,30 @@ final class SegmentWriter {
       pieces.add(Pieces.write(SumTable.of(detail, order.length)::write));
       pieces.add(Pieces.write(detail::write));
     }
+    long first = span * epochs.length;
+    return layOut(
+        new SegmentHead(
+            partition,
+            span,
+            Arrays.stream(order).map(slot -> (int) (epochs[slot] - first)).toArray(),
+            PackedTable.of(occupancy, order),
+            SumTable.of(totals, order.length)),
+        origin,
+        pieces);
+  }
+
+  /** Puts the pieces behind a head of the current version. */
+  static byte[] layOut(SegmentHead contents, Segment.Origin origin, List<byte[]> pieces) {
     byte[] head =
         Pieces.write(
             out -> {
-              out.unsigned(partition).signed(span);
-              writeEpochs(span * epochs.length, out);
-              PackedTable.of(occupancy, order).write(out);
-              SumTable.of(totals, order.length).write(out);
+              contents.write(out);
               pieces.forEach(piece -> out.unsigned(piece.length));
+              pieces.forEach(piece -> out.signed(Pieces.checksum(piece)));
+              origin.lastManifest().write(out);
+              out.unsigned(origin.blockVersion());
             });
-    pieces.addAll(0, List.of(Ints.toByteArray(head.length), head));
-    return Bytes.concat(pieces.toArray(byte[][]::new));
-  }
-
-  private void writeEpochs(long firstOfSpan, Output out) {
-    out.unsigned(order.length);
-    long next = firstOfSpan;
-    for (int slot : order) {
-      out.unsigned(epochs[slot] - next);
-      next = epochs[slot] + 1;
-    }
+    return Bytes.concat(
+        Ints.toByteArray(head.length), head, Bytes.concat(pieces.toArray(byte[][]::new)));
   }
 }

@@ -15,12 +15,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.model.Block;
 import throng.model.CloakedObjects;
+import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.Input;
 import throng.model.Output;
 import throng.model.Partitions;
 
 class HistoryTest {
+  private static final Segment.Origin ORIGIN = new Segment.Origin(Digest.NONE, 1);
   private static final long SPAN = 499_000;
 
   @Test
@@ -35,7 +37,7 @@ class HistoryTest {
                   .toList();
           Segment.Cache cache = new Segment.Cache(samples.random.nextInt(100_000));
           List<Segment> segments =
-              live.stream().map(each -> open(samples.frame, each.compact(), cache)).toList();
+              live.stream().map(each -> open(samples.frame, each.compact(ORIGIN), cache)).toList();
           for (int i = 0; i < 6; i++) {
             Area area = samples.area();
             int epochs = samples.frame.epochsPerSpan();
@@ -75,8 +77,8 @@ class HistoryTest {
         30,
         samples -> {
           List<Block> blocks = hour(samples).stream().filter(b -> b.partition() == 0).toList();
-          byte[] bytes = live(samples, 0, blocks).compact();
-          assertThat(live(samples, 0, blocks).compact()).isEqualTo(bytes);
+          byte[] bytes = live(samples, 0, blocks).compact(ORIGIN);
+          assertThat(live(samples, 0, blocks).compact(ORIGIN)).isEqualTo(bytes);
 
           Segment segment = open(samples.frame, bytes, new Segment.Cache(0));
           int epochs = samples.frame.epochsPerSpan();
@@ -91,7 +93,7 @@ class HistoryTest {
     Samples.forSeeds(
         5,
         samples -> {
-          Segment.Source bytes = Segment.Source.of(live(samples, 0, hour(samples)).compact());
+          Segment.Source bytes = Segment.Source.of(live(samples, 0, hour(samples)).compact(ORIGIN));
           AtomicInteger reads = new AtomicInteger();
           Segment.Source counted =
               (offset, length) -> {
@@ -117,7 +119,7 @@ class HistoryTest {
     Samples.forSeeds(
         5,
         samples -> {
-          byte[] bytes = live(samples, 0, hour(samples)).compact();
+          byte[] bytes = live(samples, 0, hour(samples)).compact(ORIGIN);
           for (int i = 0; i < 100; i++) {
             int at = samples.random.nextInt(i % 4 == 0 ? 20 : bytes.length);
             byte[] damaged = Arrays.copyOf(bytes, i % 3 == 0 ? at : bytes.length);
@@ -145,7 +147,7 @@ class HistoryTest {
             Wide.ZERO,
             Wide.ZERO);
     assertThat(live.sum(area).total()).isEqualTo(expected);
-    assertThat(open(HALVERN, live.compact(), new Segment.Cache(0)).sum(area).total())
+    assertThat(open(HALVERN, live.compact(ORIGIN), new Segment.Cache(0)).sum(area).total())
         .isEqualTo(expected);
   }
 

@@ -7,10 +7,15 @@ package throng.model;
  * step from the last key and the weight divided by k.
  */
 public record Block(long epoch, int partition, CloakedObjects objects) {
-  private static final Format FORMAT = new Format("block", "THBL", 1);
+  public static final Format FORMAT = new Format("block", "THBL", 1);
 
   /** Throws unless every weight is a multiple of {@code k}: the format can't hold a small group. */
   public byte[] encode(int k) {
+    return encode(k, FORMAT.current());
+  }
+
+  /** The bytes that it has in some version: a manifest names a block by their digest. */
+  public byte[] encode(int k, int version) {
     Output out = new Output().signed(epoch).unsigned(partition).unsigned(k);
     out.unsigned(objects.size());
     int last = -1;
@@ -22,7 +27,7 @@ public record Block(long epoch, int partition, CloakedObjects objects) {
       out.unsigned(key - last - 1L).unsigned(objects.weight(i) / k - 1L);
       last = key;
     }
-    return FORMAT.wrap(out.toByteArray());
+    return FORMAT.wrap(out.toByteArray(), version);
   }
 
   public static Block decode(byte[] bytes) {

@@ -31,8 +31,14 @@ public record Format(String name, String magic, int oldest, int current) {
   }
 
   public byte[] wrap(byte[] body) {
+    return wrap(body, current);
+  }
+
+  /** Wraps a body that is laid out as an earlier version, to give back the bytes that it had. */
+  public byte[] wrap(byte[] body, int version) {
+    requireReadable(version);
     ByteBuffer out = ByteBuffer.allocate(HEADER + body.length + Integer.BYTES);
-    out.putInt(magicNumber()).put((byte) current).put(body);
+    out.putInt(magicNumber()).put((byte) version).put(body);
     return out.putInt(checksum(out.array())).array();
   }
 
@@ -54,23 +60,33 @@ public record Format(String name, String magic, int oldest, int current) {
     if (in.getInt(end) != checksum(bytes)) {
       throw FormatException.corrupt("a " + name + " fails its checksum");
     }
-    int found = Byte.toUnsignedInt(bytes[HEADER - 1]);
-    if (found > current) {
-      throw new FormatException(
-          FormatException.Kind.TOO_NEW,
-          "a %s has format %d, and this release reads up to %d".formatted(name, found, current));
-    }
-    if (found < oldest) {
-      throw new FormatException(
-          FormatException.Kind.TOO_OLD,
-          "a %s has format %d, and this release reads from %d".formatted(name, found, oldest));
-    }
+    int found = requireReadable(versionOf(bytes));
     Input body = new Input(bytes, HEADER, end);
     T value = reader.read(body, found);
     if (body.remaining() != 0) {
       throw FormatException.corrupt("a " + name + " has bytes after its end");
     }
     return value;
+  }
+
+  /** The version of an envelope that has been read. */
+  public static int versionOf(byte[] envelope) {
+    return Byte.toUnsignedInt(envelope[HEADER - 1]);
+  }
+
+  /** Gives back a version, or throws a {@link FormatException} if this release can't read it. */
+  public int requireReadable(int version) {
+    if (version > current) {
+      throw new FormatException(
+          FormatException.Kind.TOO_NEW,
+          "a %s has format %d, and this release reads up to %d".formatted(name, version, current));
+    }
+    if (version < oldest) {
+      throw new FormatException(
+          FormatException.Kind.TOO_OLD,
+          "a %s has format %d, and this release reads from %d".formatted(name, version, oldest));
+    }
+    return version;
   }
 
   private int magicNumber() {

@@ -1,7 +1,10 @@
 package throng.model;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param wholeShards of {@code shards}, how many shards' worth of its reports were tallied
  * @param expiredBefore epochs before this one have expired; it never falls
  * @param places in a slot's last epoch, that slot's counts
+ * @param encoding the bytes that it was first given, which are what is signed and chained to
  */
 public record Manifest(
     long epoch,
@@ -24,12 +28,80 @@ public record Manifest(
     int wholeShards,
     int shards,
     long expiredBefore,
-    List<PlaceCount> places) {
+    List<PlaceCount> places,
+    Encoding encoding) {
   private static final Format FORMAT = new Format("manifest", "THMA", 1);
+
+  /** Bytes that are never changed, with their digest. */
+  public static final class Encoding {
+    private final byte[] bytes;
+    private final Supplier<Digest> digest;
+
+    private Encoding(byte[] bytes) {
+      this.bytes = bytes;
+      digest = Suppliers.memoize(() -> Digest.of(bytes));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Encoding encoding && Arrays.equals(bytes, encoding.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public String toString() {
+      return bytes.length + " bytes";
+    }
+  }
 
   public Manifest {
     blocks = List.copyOf(blocks);
     places = List.copyOf(places);
+  }
+
+  /** A new manifest, in the current format. */
+  public Manifest(
+      long epoch,
+      long previous,
+      Digest previousDigest,
+      List<Digest> blocks,
+      @Nullable Rest rest,
+      int wholeShards,
+      int shards,
+      long expiredBefore,
+      List<PlaceCount> places) {
+    this(
+        epoch,
+        previous,
+        previousDigest,
+        blocks,
+        rest,
+        wholeShards,
+        shards,
+        expiredBefore,
+        places,
+        write(
+            new ManifestId(previous, previousDigest),
+            epoch,
+            blocks,
+            rest,
+            wholeShards,
+            shards,
+            expiredBefore,
+            places));
+  }
+
+  public ManifestId id() {
+    return new ManifestId(epoch, encoding.digest.get());
+  }
+
+  /** The manifest before. */
+  public ManifestId parent() {
+    return new ManifestId(previous, previousDigest);
   }
 
   /** Whether no report at all reached this epoch. That is missing data, not an empty city. */
@@ -41,9 +113,22 @@ public record Manifest(
     return (double) wholeShards / shards;
   }
 
+  /** Its original bytes, in whatever version they are. The caller must not change them. */
   public byte[] encode() {
-    Output out = new Output().signed(epoch).signed(previous);
-    previousDigest.write(out);
+    return encoding.bytes;
+  }
+
+  private static Encoding write(
+      ManifestId parent,
+      long epoch,
+      List<Digest> blocks,
+      @Nullable Rest rest,
+      int wholeShards,
+      int shards,
+      long expiredBefore,
+      List<PlaceCount> places) {
+    Output out = new Output().signed(epoch);
+    parent.write(out);
     out.unsigned(blocks.size());
     blocks.forEach(block -> block.write(out));
     out.unsigned(rest == null ? 0 : rest.weight());
@@ -52,14 +137,15 @@ public record Manifest(
     }
     out.unsigned(wholeShards).unsigned(shards).signed(expiredBefore);
     PlaceCount.writeAll(places, out);
-    return FORMAT.wrap(out.toByteArray());
+    return new Encoding(FORMAT.wrap(out.toByteArray()));
   }
 
+  /** It keeps {@code bytes}, so the caller must not change them. */
   public static Manifest decode(byte[] bytes) {
-    return FORMAT.read(bytes, Manifest::read);
+    return FORMAT.read(bytes, in -> read(in, new Encoding(bytes)));
   }
 
-  private static Manifest read(Input in) {
+  private static Manifest read(Input in, Encoding encoding) {
     long epoch = in.signed();
     long previous = in.signed();
     Digest previousDigest = Digest.read(in);
@@ -74,7 +160,16 @@ public record Manifest(
     long expiredBefore = in.signed();
     List<PlaceCount> places = PlaceCount.readAll(in);
     return new Manifest(
-        epoch, previous, previousDigest, blocks, rest, wholeShards, shards, expiredBefore, places);
+        epoch,
+        previous,
+        previousDigest,
+        blocks,
+        rest,
+        wholeShards,
+        shards,
+        expiredBefore,
+        places,
+        encoding);
   }
 
   private static int number(Input in) {

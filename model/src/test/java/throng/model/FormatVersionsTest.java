@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.model.FormatException.Kind;
 
@@ -29,6 +31,19 @@ class FormatVersionsTest {
   void aFormatWithSeveralVersionsRefusesAReaderThatIgnoresThem() {
     assertThatIllegalStateException()
         .isThrownBy(() -> TWO_TO_THREE.read(writtenAs(3), Input::remaining));
+  }
+
+  @Test
+  void aManifestKeepsTheBytesThatItCameIn() {
+    byte[] usual = new Manifest(1, 0, Digest.NONE, List.of(), null, 1, 1, 0, List.of()).encode();
+    // The same fields, with the epoch's number spread over two bytes.
+    byte[] body = Arrays.copyOfRange(usual, Integer.BYTES, usual.length - Integer.BYTES);
+    body[0] = (byte) (body[1] | 0x80);
+    body[1] = 0;
+    byte[] unusual = new Format("manifest", "THMA", 1).wrap(body);
+    Manifest manifest = Manifest.decode(unusual);
+    assertThat(manifest.encode()).isEqualTo(unusual);
+    assertThat(manifest.id()).isEqualTo(new ManifestId(1, Digest.of(unusual)));
   }
 
   private static byte[] writtenAs(int version) {

@@ -13,6 +13,7 @@ import throng.index.LiveHistory;
 import throng.index.Segment;
 import throng.index.SpanSum;
 import throng.model.Block;
+import throng.model.Digest;
 import throng.model.Partitions;
 
 /**
@@ -21,6 +22,8 @@ import throng.model.Partitions;
  * file that keeps the simulated hour between runs.
  */
 public final class HistoryBenchmark {
+  private static final Segment.Origin ORIGIN =
+      new Segment.Origin(Digest.NONE, Block.FORMAT.current());
   private static final int AREAS = 200;
   private static final int TWENTY_MINUTES = 120;
 
@@ -45,7 +48,7 @@ public final class HistoryBenchmark {
             .mapToObj(partition -> new LiveHistory(frame, partition, recording.firstEpoch / epochs))
             .toList();
     double adding = Stopwatch.once(() -> blocks.forEach(b -> live.get(b.partition()).add(b)));
-    List<byte[]> files = live.stream().map(LiveHistory::compact).toList();
+    List<byte[]> files = live.stream().map(history -> history.compact(ORIGIN)).toList();
     double objects = blocks.stream().mapToLong(block -> block.objects().size()).sum();
     System.out.printf(
         "%,.0f objects an epoch. Bytes an object: blocks %.2f, live %.2f, segments %.3f%n",
@@ -55,7 +58,7 @@ public final class HistoryBenchmark {
         files.stream().mapToLong(file -> file.length).sum() / objects);
     System.out.printf(
         "Adding an epoch: %,.0f. Compacting the hour: %,.0f%n%n",
-        adding / epochs, Stopwatch.once(() -> live.forEach(LiveHistory::compact)));
+        adding / epochs, Stopwatch.once(() -> live.forEach(history -> history.compact(ORIGIN))));
 
     List<Segment> warm = open(files, Long.MAX_VALUE);
     List<Segment> cold = open(files, 0);

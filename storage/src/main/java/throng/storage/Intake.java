@@ -19,6 +19,7 @@ import throng.index.Frame;
 import throng.model.Block;
 import throng.model.Catalog;
 import throng.model.Digest;
+import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Grid;
 import throng.model.Manifest;
@@ -151,7 +152,9 @@ final class Intake {
           "a block has an unknown motion class");
       require(block.objects().weight(i) % frame.k() == 0, "a weight is not a multiple of k");
     }
-    require(Arrays.equals(block.encode(frame.k()), bytes), "a block is not in canonical form");
+    require(
+        Arrays.equals(block.encode(frame.k(), Format.versionOf(bytes)), bytes),
+        "a block is not in canonical form");
     return new Arrival(block.epoch(), block.partition(), Digest.of(bytes), bytes);
   }
 

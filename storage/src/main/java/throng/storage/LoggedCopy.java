@@ -1,18 +1,22 @@
 package throng.storage;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import throng.index.LiveHistory;
 import throng.index.Segment;
+import throng.index.SegmentCheck;
 import throng.model.Block;
 import throng.model.Digest;
+import throng.model.Format;
 import throng.model.FormatException;
+import throng.model.Manifest;
 
 /** The blocks of one partition that are in a span's log and match their manifests. */
 final class LoggedCopy implements Copy {
@@ -27,6 +31,7 @@ final class LoggedCopy implements Copy {
   private final BitSet held = new BitSet();
   private final BitSet lacking = new BitSet();
   private final BitSet covered;
+  private final List<Manifest> manifests;
 
   LoggedCopy(
       Indexes indexes,
@@ -51,6 +56,7 @@ final class LoggedCopy implements Copy {
         entries.put(epoch, new Entry(digest, location));
       }
     }
+    manifests = chain.files().of(span).values().stream().map(Link::manifest).toList();
     covered = chain.gaps(span);
     covered.or(held);
   }
@@ -114,14 +120,11 @@ final class LoggedCopy implements Copy {
 
   /** Builds the segment, and shows that it gives back exactly the blocks that were published. */
   byte[] compact() throws IOException {
-    byte[] segment = history(held).compact();
-    Iterator<Block> blocks =
-        Segment.of(indexes.frame(), segment).blocks(first, indexes.frame().epochsPerSpan());
-    for (Entry entry : entries.values()) {
-      if (!blocks.hasNext()
-          || !Digest.of(blocks.next().encode(indexes.frame().k())).equals(entry.digest)) {
-        throw new IllegalStateException("compacting " + log + " would change a block");
-      }
+    int version = Format.versionOf(Records.read(log, entries.firstEntry().getValue().location));
+    Digest last = Iterables.getLast(manifests).id().digest();
+    byte[] segment = history(held).compact(new Segment.Origin(last, version));
+    if (!SegmentCheck.matches(Segment.of(indexes.frame(), segment), partition, manifests)) {
+      throw new IllegalStateException("compacting " + log + " would change a block");
     }
     return segment;
   }

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.function.Predicate;
 import throng.index.Segment;
-import throng.model.Block;
 
 /** A compacted copy. It is written only when it has every block, so it covers its whole span. */
 final class SegmentCopy implements Copy {
@@ -48,12 +47,12 @@ final class SegmentCopy implements Copy {
   public void blocks(BitSet epochs, Predicate<Encoded> visitor) {
     long first = span * indexes.frame().epochsPerSpan();
     int from = epochs.nextSetBit(0);
-    Iterator<Block> blocks = history(epochs).blocks(first + from, epochs.length() - from);
+    Iterator<Segment.EncodedBlock> blocks =
+        history(epochs).encodedBlocks(first + from, epochs.length() - from);
     while (blocks.hasNext()) {
-      Block block = blocks.next();
+      Segment.EncodedBlock block = blocks.next();
       int epoch = (int) (block.epoch() - first);
-      if (epochs.get(epoch)
-          && !visitor.test(new Encoded(epoch, block.encode(indexes.frame().k())))) {
+      if (epochs.get(epoch) && !visitor.test(new Encoded(epoch, block.bytes()))) {
         return;
       }
     }

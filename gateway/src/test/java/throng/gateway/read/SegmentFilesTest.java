@@ -11,7 +11,9 @@ import throng.gateway.Cluster;
 import throng.gateway.read.SegmentFiles.SegmentId;
 import throng.index.Frame;
 import throng.index.LiveHistory;
+import throng.index.Segment;
 import throng.model.ClockSource;
+import throng.model.Digest;
 import throng.model.Role;
 import throng.net.NodeContext;
 import throng.testkit.World;
@@ -42,7 +44,9 @@ class SegmentFilesTest {
 
   private SegmentId add(long span) {
     SegmentId key = new SegmentId(span, 0);
-    world.await(files.add(key, new LiveHistory(frame, 0, span).compact()));
+    world.await(
+        files.add(
+            key, new LiveHistory(frame, 0, span).compact(new Segment.Origin(Digest.NONE, 1))));
     return key;
   }
 }
