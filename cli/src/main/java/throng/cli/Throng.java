@@ -51,6 +51,7 @@ import throng.model.Durations;
       NodeCommands.class,
       CertCommands.class,
       ReopenCommand.class,
+      ClockCommands.class,
       InitCommand.class,
       ServeCommand.class,
       BenchCommand.class,

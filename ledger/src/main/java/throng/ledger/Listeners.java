@@ -10,13 +10,16 @@ import org.apache.ratis.server.RaftServer;
  * one.
  */
 final class Listeners {
+  static final String GET_ROLE = "getRole";
+  static final String STOP_FOLLOWING = "shutdownFollowerState";
+
   private Listeners() {}
 
   static void stopTimer(RaftServer.Division division) {
     // Ratis changes a member's role under this monitor.
     synchronized (division) {
       if (division.getInfo().isListener()) {
-        call(call(division, "getRole"), "shutdownFollowerState");
+        call(call(division, GET_ROLE), STOP_FOLLOWING);
       }
     }
   }

@@ -36,5 +36,15 @@ public final class Administration {
   public static final Method<Closed, Closed> REOPEN =
       Method.of(22, "reopen", Closed.class, Closed.class, Role.OPERATOR);
 
+  /** A reading of a clock, in Unix time. */
+  public record Time(long millis) {}
+
+  /**
+   * Tells one proxy that the time is what most voters' machines say, however far that is from the
+   * cluster's. The cluster's time moves once most voters have been told.
+   */
+  public static final Method<Empty, Time> ACCEPT_CLOCKS =
+      Method.of(23, "accept-clocks", Empty.class, Time.class, Role.OPERATOR);
+
   private Administration() {}
 }

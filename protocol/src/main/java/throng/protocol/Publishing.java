@@ -25,6 +25,8 @@ public final class Publishing {
   /** A server takes a catalog of up to 4 MiB, and a manifest is far shorter than the rest. */
   private static final int MAX_TIP_BYTES = 5 << 20;
 
+  private static final int MAX_TIME_BYTES = 1024;
+
   /** A signed {@link Notice}, sent to every server. A server keeps the highest. */
   public static final Method<Signed, Empty> NOTICE =
       Method.of(14, "publish-notice", Signed.class, Empty.class, Role.PROXY);
@@ -53,6 +55,11 @@ public final class Publishing {
   public static final Method<Empty, Tip> TIP =
       Method.of(13, "publish-tip", Empty.class, Tip.class, Role.PROXY)
           .replyingWithin(MAX_TIP_BYTES);
+
+  /** The server's clock. It can only keep proxies that all start together from trusting theirs. */
+  public static final Method<Empty, Administration.Time> CLOCK =
+      Method.of(15, "read-clock", Empty.class, Administration.Time.class, Role.PROXY)
+          .replyingWithin(MAX_TIME_BYTES);
 
   private Publishing() {}
 }

@@ -2,6 +2,7 @@ package throng.proxy;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ final class Census {
   /** Proxies that started after the epoch's first parcel, and so may have forgotten some. */
   private final Set<String> restarted = new HashSet<>();
 
+  private final Map<String, Inventory> inventories;
+
   /** {@code lastChoice} tallies only what no other proxy holds any of. */
   Census(
       long epoch,
@@ -48,6 +51,7 @@ final class Census {
       Map<String, Inventory> inventories,
       @Nullable String lastChoice) {
     this.shards = shards;
+    this.inventories = inventories;
     this.lastChoice = lastChoice;
     inventories.forEach(
         (name, inventory) -> {
@@ -86,9 +90,16 @@ final class Census {
     return silent;
   }
 
-  /** Whether parcels may be missing if the epoch is sealed without these proxies. */
-  boolean needsOneOf(Set<String> unheard) {
-    return !unheard.isEmpty() && Sets.union(unheard, restarted).size() >= 2;
+  /**
+   * Whether parcels may be missing if the epoch is sealed without these proxies.
+   *
+   * @param heldMillis how long they have held reports; a proxy that started since may have lost
+   *     some
+   */
+  boolean needsOneOf(Set<String> unheard, long heldMillis) {
+    Set<String> young =
+        Maps.filterValues(inventories, each -> each.uptimeMillis() < heldMillis).keySet();
+    return !unheard.isEmpty() && Sets.union(unheard, Sets.union(restarted, young)).size() >= 2;
   }
 
   /** The highest place id up to which every report was tested against every place. */

@@ -1,105 +1,78 @@
 package throng.proxy;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import throng.client.wire.FeedProtocol;
-import throng.model.ClockSource;
+import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Receipt;
 import throng.model.Epochs;
-import throng.model.Parameters;
-import throng.net.Loop;
+import throng.net.NodeContext;
+import throng.proxy.ProxyProtocol.Pulse;
 
 /**
- * The cluster's time: the latest moment that a majority of the voters' clocks have reached. One
- * clock that runs ahead therefore closes nothing, and one that lags holds nothing up.
+ * The cluster's time as one proxy knows it, and every rule that depends on what moves that time:
+ * the {@link WallClock} or the {@link FeedClock}.
  */
-final class ClusterClock {
-  static final long NO_TIME = FeedProtocol.View.NO_TIME;
+sealed interface ClusterClock permits WallClock, FeedClock {
+  long NO_TIME = FeedProtocol.View.NO_TIME;
 
-  private final String self;
-  private final Loop loop;
-  private final FeedClock feeds;
-  private final Epochs epochs;
-  private final boolean wall;
-  private final long graceMillis;
-
-  /** Each peer's last reading; under the wall clock less the elapsed time, so that it runs on. */
-  private final Map<String, Long> readings = new HashMap<>();
-
-  private List<String> voters = List.of();
-
-  ClusterClock(String self, Parameters parameters, Loop loop, FeedClock feeds) {
-    this.self = self;
-    this.loop = loop;
-    this.feeds = feeds;
-    epochs = parameters.epochs();
-    wall = parameters.clock() == ClockSource.WALL;
-    graceMillis = wall ? parameters.graceMillis() : 0;
+  static ClusterClock of(NodeContext context, StorageTier storage) {
+    return switch (context.settings().parameters().clock()) {
+      case WALL -> new WallClock(context, storage);
+      case FEED -> new FeedClock(context);
+    };
   }
 
-  /** Whether time passes by itself, rather than by the feeds' progress. */
-  boolean wall() {
-    return wall;
-  }
-
-  void voters(List<String> names) {
-    voters = names;
-  }
-
-  void heard(String proxy, long clockMillis) {
-    if (clockMillis == NO_TIME) {
-      return;
-    }
-    if (wall) {
-      readings.put(proxy, clockMillis - loop.elapsedMillis());
-    } else {
-      readings.merge(proxy, clockMillis, Math::max);
-    }
-  }
-
-  /** This proxy's own reading. */
-  long ownMillis() {
-    if (wall) {
-      return loop.wallMillis();
-    }
-    return feeds.epoch() == Epochs.NONE ? NO_TIME : epochs.startMillis(feeds.epoch());
-  }
-
-  /** The cluster's time, or {@link #NO_TIME} until a majority has been heard. */
-  long nowMillis() {
-    long[] sorted = voters.stream().mapToLong(this::reading).sorted().toArray();
-    return sorted.length == 0 ? NO_TIME : sorted[(sorted.length - 1) / 2];
-  }
+  /** The cluster's time, or {@link #NO_TIME}. */
+  long nowMillis();
 
   /** The epoch that holds the cluster's time, or {@link Epochs#NONE}. */
-  long current() {
-    return epochAt(0);
-  }
+  long current();
 
-  /** The newest epoch whose grace ended at least {@code agoMillis} ago, or {@link Epochs#NONE}. */
-  long closed(long agoMillis) {
-    long open = epochAt(graceMillis + agoMillis);
-    return open == Epochs.NONE ? open : open - 1;
-  }
+  /** The newest epoch that is due to be sealed, or {@link Epochs#NONE}. */
+  long closed();
 
-  /** Under the wall clock, the time until the next epoch closes. */
-  long untilNextClose() {
-    return epochs.lengthMillis() - Math.floorMod(nowMillis() - graceMillis, epochs.lengthMillis());
-  }
+  /** The newest epoch that is overdue by at least so long, or {@link Epochs#NONE}. */
+  long overdueBy(long millis);
 
-  private long epochAt(long agoMillis) {
-    long now = nowMillis();
-    return now == NO_TIME ? Epochs.NONE : epochs.at(now - agoMillis);
-  }
+  /** For how long the epoch after this one has been due. */
+  long lagMillis(long published);
 
-  private long reading(String proxy) {
-    if (proxy.equals(self)) {
-      return ownMillis();
-    }
-    Long reading = readings.get(proxy);
-    if (reading == null) {
-      return NO_TIME;
-    }
-    return wall ? reading + loop.elapsedMillis() : reading;
-  }
+  /** The time until the next epoch closes by itself, or {@link Long#MAX_VALUE}. */
+  long untilNextClose();
+
+  /** Whether epochs close by themselves, so that reports can miss them and they can be empty. */
+  boolean hasDeadlines();
+
+  /** Why the time rules out reports for an epoch, if it does. */
+  Optional<Receipt> refusal(long epoch);
+
+  /** Whether time can't reach an epoch until a slower feed has sent more. */
+  boolean beyondSlowestFeed(long epoch);
+
+  /** How long a proxy that may have the only copy of a parcel must be silent to be given up. */
+  long holderTimeoutMillis();
+
+  /** How long a manifest is on a majority before its reports are acknowledged. */
+  long settleMillis();
+
+  /** This machine's clock less the cluster's. */
+  long skewMillis();
+
+  /** Why this proxy can't work until it learns the time. */
+  Optional<String> obstacle();
+
+  void voters(List<String> names);
+
+  /** This proxy's own reading, or {@link #NO_TIME}. */
+  long ownMillis();
+
+  /** Takes a peer's readings. They are {@code fresh} if they are known not to have been held up. */
+  void heard(Pulse pulse, boolean fresh);
+
+  /** Notes a feed's progress, and returns whether the peers should hear of it at once. */
+  boolean heard(Progress progress);
+
+  /** To be called several times a second. Returns whether the peers should hear of it at once. */
+  boolean tick();
 }

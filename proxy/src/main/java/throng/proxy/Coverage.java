@@ -32,7 +32,7 @@ final class Coverage {
   boolean tooEarly() {
     return 2
             * witnesses.stream()
-                .filter(each -> each.uptimeMillis() < FeedClock.REJOIN_MILLIS)
+                .filter(each -> each.uptimeMillis() < FeedLeases.REJOIN_MILLIS)
                 .count()
         > witnesses.size();
   }

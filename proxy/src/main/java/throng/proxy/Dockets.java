@@ -39,7 +39,8 @@ final class Dockets {
       throw new CallException(
           CallException.Code.INVALID, "due must list at most " + Progress.MAX_DUE + " epochs");
     }
-    if (due != null && (feeds.size() < FeedClock.MAX_FEEDS || feeds.containsKey(progress.feed()))) {
+    if (due != null
+        && (feeds.size() < FeedLeases.MAX_FEEDS || feeds.containsKey(progress.feed()))) {
       feeds.merge(
           progress.feed(), progress, (old, now) -> BinaryOperator.maxBy(AGE).apply(now, old));
     }

@@ -1,76 +1,119 @@
 package throng.proxy;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.Optional;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Receipt;
 import throng.model.Epochs;
-import throng.net.CallException;
-import throng.net.Loop;
+import throng.net.NodeContext;
+import throng.protocol.Publishing;
+import throng.proxy.ProxyProtocol.Pulse;
 
-/**
- * One proxy's reading under the feed clock. It is the epoch of the slowest connected feed; when no
- * feed is connected, the furthest that any got. It never goes back.
- */
-final class FeedClock {
-  static final int MAX_FEEDS = 10_000;
+/** Time that follows the slowest connected feed. Nothing is ever overdue. */
+final class FeedClock implements ClusterClock {
+  /** A replay has no deadline, and keeps proxies so busy that they may seem silent. */
+  private static final long HOLDER_TIMEOUT_MILLIS = 30_000;
 
-  /** A feed that has sent the last epoch of all stands one past it. */
-  private static final long MAX_EPOCH = Epochs.MAX + 1;
+  private final Epochs epochs;
+  private final FeedLeases feeds;
+  private final VoterReadings readings;
 
-  /**
-   * After a start, time stands still this long, so that the first feed back can't pass the rest.
-   */
-  static final long REJOIN_MILLIS = 2500;
-
-  private final Loop loop;
-  private final long startedAt;
-  private final Map<Long, Lease> feeds = new HashMap<>();
-  private long furthestEnd = Epochs.NONE;
-  private long epoch = Epochs.NONE;
-
-  private record Lease(long epoch, boolean done, long renewedAt) {}
-
-  FeedClock(Loop loop) {
-    this.loop = loop;
-    startedAt = loop.elapsedMillis();
+  FeedClock(NodeContext context) {
+    epochs = context.settings().parameters().epochs();
+    feeds = new FeedLeases(context.loop());
+    readings = new VoterReadings(context.self().name(), this::ownMillis, () -> 0);
   }
 
-  long epoch() {
-    return epoch;
+  @Override
+  public long nowMillis() {
+    return readings.majority();
   }
 
-  /** Notes a feed's progress, and returns whether time moved. */
-  boolean heard(Progress progress) {
-    if (progress.epoch() < Epochs.NONE
-        || (progress.epoch() != Epochs.NONE && Math.abs(progress.epoch()) > MAX_EPOCH)) {
-      throw new CallException(CallException.Code.INVALID, "that epoch is not a time");
-    }
-    if (feeds.size() >= MAX_FEEDS && !feeds.containsKey(progress.feed())) {
-      throw new CallException(CallException.Code.UNAVAILABLE, "too many feeds");
-    }
-    feeds.put(progress.feed(), new Lease(progress.epoch(), progress.done(), loop.elapsedMillis()));
-    if (progress.done()) {
-      furthestEnd = Math.max(furthestEnd, progress.epoch());
-    }
-    return update();
+  @Override
+  public long current() {
+    long now = nowMillis();
+    return now == NO_TIME ? Epochs.NONE : epochs.at(now);
   }
 
-  /** Forgets silent feeds, and returns whether time moved. */
-  boolean update() {
-    if (loop.elapsedMillis() - startedAt < REJOIN_MILLIS) {
-      return false;
-    }
-    long expiry = loop.elapsedMillis() - FeedProtocol.LEASE_MILLIS;
-    feeds.values().removeIf(lease -> lease.renewedAt < expiry);
-    long reached =
-        feeds.values().stream()
-            .filter(lease -> !lease.done)
-            .mapToLong(Lease::epoch)
-            .min()
-            .orElse(furthestEnd);
-    long before = epoch;
-    epoch = Math.max(epoch, reached);
-    return epoch > before;
+  @Override
+  public long closed() {
+    long open = current();
+    return open == Epochs.NONE ? open : open - 1;
+  }
+
+  @Override
+  public long overdueBy(long millis) {
+    return Epochs.NONE;
+  }
+
+  @Override
+  public long lagMillis(long published) {
+    return 0;
+  }
+
+  @Override
+  public long untilNextClose() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean hasDeadlines() {
+    return false;
+  }
+
+  @Override
+  public Optional<Receipt> refusal(long epoch) {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean beyondSlowestFeed(long epoch) {
+    return FeedProtocol.beyondSlowestFeed(epoch, current());
+  }
+
+  @Override
+  public long holderTimeoutMillis() {
+    return HOLDER_TIMEOUT_MILLIS;
+  }
+
+  @Override
+  public long settleMillis() {
+    return Publishing.SETTLE_MILLIS;
+  }
+
+  @Override
+  public long skewMillis() {
+    return 0;
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void voters(List<String> names) {
+    readings.voters(names);
+  }
+
+  @Override
+  public long ownMillis() {
+    return feeds.epoch() == Epochs.NONE ? NO_TIME : epochs.startMillis(feeds.epoch());
+  }
+
+  @Override
+  public void heard(Pulse pulse, boolean fresh) {
+    readings.put(pulse.proxy(), Math.max(readings.of(pulse.proxy()), pulse.clockMillis()));
+  }
+
+  @Override
+  public boolean heard(Progress progress) {
+    return feeds.heard(progress);
+  }
+
+  @Override
+  public boolean tick() {
+    return feeds.update();
   }
 }

@@ -6,7 +6,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.Batch;
-import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
@@ -77,6 +76,11 @@ final class Holder {
     return held.values().stream().mapToLong(HeldEpoch::rows).sum();
   }
 
+  /** The time since the first parcel of the oldest epoch came, or 0 if none is held. */
+  long heldMillis() {
+    return held.isEmpty() ? 0 : loop.elapsedMillis() - held.firstEntry().getValue().openedAt();
+  }
+
   /** Whether nothing here could still be asked for soon. */
   boolean idle() {
     return !needed(Long.MAX_VALUE);
@@ -103,7 +107,7 @@ final class Holder {
       return Receipt.LATE;
     }
     if (!hasRoomFor(epoch)) {
-      if (clock.wall() && held.containsKey(epoch)) {
+      if (clock.hasDeadlines() && held.containsKey(epoch)) {
         held.get(epoch).markMissed();
       }
       return Receipt.OVERLOADED;
@@ -143,12 +147,12 @@ final class Holder {
   }
 
   /**
-   * Under the wall clock, to be called several times a second. Feeds could not deliver the last
-   * reports of an epoch that ended while this process stood still.
+   * To be called several times a second. Feeds could not deliver the last reports of an epoch that
+   * ended while this process stood still.
    */
   void noticeStall() {
     long now = loop.elapsedMillis();
-    if (clock.wall() && now - runningAt >= STALL_MILLIS) {
+    if (clock.hasDeadlines() && now - runningAt >= STALL_MILLIS) {
       held.tailMap(frozenThrough, false)
           .forEach(
               (epoch, reports) -> {
@@ -184,7 +188,7 @@ final class Holder {
    * only half the room, lest they fill what it needs to move on.
    */
   private boolean hasRoomFor(long epoch) {
-    int shares = !clock.wall() && FeedProtocol.beyondSlowestFeed(epoch, clock.current()) ? 2 : 1;
+    int shares = clock.beyondSlowestFeed(epoch) ? 2 : 1;
     long bytes = held.values().stream().mapToLong(HeldEpoch::bytes).sum();
     return bytes < maxBytes / shares
         && (held.size() < MAX_EPOCHS / shares || held.containsKey(epoch));

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.Batch;
@@ -27,9 +28,6 @@ import throng.proxy.ProxyProtocol.Copy;
 final class Intake {
   /** A holder that takes longer than this is given a substitute. */
   private static final long HEDGE_MILLIS = 200;
-
-  /** Feeds send up to one epoch ahead; one more allows for their idea of the time. */
-  private static final int EPOCHS_AHEAD = 2;
 
   private final Loop loop;
   private final Parameters parameters;
@@ -64,17 +62,9 @@ final class Intake {
     if (!Epochs.isTime(epoch)) {
       throw new CallException(CallException.Code.INVALID, "that epoch is not a time");
     }
-    if (clock.wall()) {
-      long current = clock.current();
-      if (current == Epochs.NONE) {
-        return CompletableFuture.completedFuture(Receipt.RETRY);
-      }
-      if (epoch > current + EPOCHS_AHEAD) {
-        return CompletableFuture.completedFuture(Receipt.FUTURE);
-      }
-      if (epoch <= clock.closed(FeedProtocol.LATE_MILLIS)) {
-        return CompletableFuture.completedFuture(Receipt.LATE);
-      }
+    Optional<Receipt> refusal = clock.refusal(epoch);
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(refusal.get());
     }
     long slot = parameters.epochs().slot(epoch);
     List<Parcel> reduced =

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.net.CallException;
@@ -31,6 +32,7 @@ final class Peers {
   private final NodeContext context;
   private final Loop loop;
   private final ClusterClock clock;
+  private final LongSupplier heldMillis;
   private final Runnable onTime;
   private final Map<String, Peer> peers = new HashMap<>();
   private final Set<Call> calls = new LinkedHashSet<>();
@@ -47,6 +49,7 @@ final class Peers {
     long heardAt;
     boolean failed;
     int pulses;
+    long heldMillis;
 
     /** A peer is taken to be up until it has had the time to say so. */
     Peer(long now) {
@@ -55,15 +58,16 @@ final class Peers {
   }
 
   /** {@code onTime} runs whenever the cluster's time may have moved. */
-  Peers(NodeContext context, ClusterClock clock, Runnable onTime) {
+  Peers(NodeContext context, ClusterClock clock, LongSupplier heldMillis, Runnable onTime) {
     this.context = context;
     this.clock = clock;
+    this.heldMillis = heldMillis;
     this.onTime = onTime;
     loop = context.loop();
     boot = context.random().nextLong(1, Long.MAX_VALUE);
     pulsedAt = loop.elapsedMillis();
     loop.repeat(PULSE_MILLIS, this::tick);
-    context.router().answer(ProxyProtocol.PULSE, this::onPulse);
+    context.router().answer(ProxyProtocol.PULSE, pulse -> onPulse(pulse, false));
   }
 
   void adopt(List<Node> proxies) {
@@ -109,6 +113,16 @@ final class Peers {
   /** Whether a proxy has answered since a moment of {@link Loop#elapsedMillis}. */
   boolean heardSince(String name, long moment) {
     return find(name).filter(node -> isSelf(node) || peer(node).heardAt >= moment).isPresent();
+  }
+
+  /** For how long any of these proxies has held reports, going by its last pulse. */
+  long heldMillis(Set<String> names) {
+    return others().stream()
+        .filter(node -> names.contains(node.name()))
+        .map(this::peer)
+        .filter(peer -> peer.heldMillis > 0)
+        .mapToLong(peer -> peer.heldMillis + loop.elapsedMillis() - peer.heardAt)
+        .reduce(0, Math::max);
   }
 
   /** Names this run of this proxy. */
@@ -194,13 +208,15 @@ final class Peers {
   private void pulse(Node node) {
     Peer peer = peer(node);
     peer.pulses++;
+    long sentAt = loop.elapsedMillis();
     loop.when(
         context.network().call(node, ProxyProtocol.PULSE, own(), patience(PULSE_CALL_MILLIS)),
         pulse -> {
           peer.pulses--;
           peer.failed = false;
+          peer.heldMillis = pulse.heldMillis();
           peer.heardAt = loop.elapsedMillis();
-          onPulse(pulse);
+          onPulse(pulse, peer.heardAt - sentAt < SILENCE_MILLIS);
         },
         failure -> {
           peer.pulses--;
@@ -208,11 +224,11 @@ final class Peers {
         });
   }
 
-  private Pulse onPulse(Pulse pulse) {
+  private Pulse onPulse(Pulse pulse, boolean fresh) {
     if (!Objects.equals(boots.put(pulse.proxy(), pulse.boot()), pulse.boot())) {
       lastLossAt = loop.elapsedMillis();
     }
-    clock.heard(pulse.proxy(), pulse.clockMillis());
+    clock.heard(pulse, fresh);
     onTime.run();
     return own();
   }
@@ -222,7 +238,8 @@ final class Peers {
   }
 
   private Pulse own() {
-    return new Pulse(context.self().name(), boot, clock.ownMillis());
+    return new Pulse(
+        context.self().name(), boot, clock.ownMillis(), loop.wallMillis(), heldMillis.getAsLong());
   }
 
   private Optional<Node> find(String name) {

@@ -25,8 +25,10 @@ final class ProxyProtocol {
    *
    * @param boot changes when it restarts, and so forgets what it held
    * @param clockMillis its own reading of the time, or {@link ClusterClock#NO_TIME}
+   * @param machineMillis what its machine's clock says
+   * @param heldMillis the time since it got the first parcel of its oldest epoch, or 0
    */
-  record Pulse(String proxy, long boot, long clockMillis) {}
+  record Pulse(String proxy, long boot, long clockMillis, long machineMillis, long heldMillis) {}
 
   static final Method<Pulse, Pulse> PULSE =
       cbor(110, "pulse", Pulse.class, Pulse.class).asControl();

@@ -31,8 +31,8 @@ import throng.protocol.Administration;
 public final class ProxyService implements Service {
   private static final long TICK_MILLIS = 100;
 
-  /** Holders keep an unsealed epoch a little longer than any sealer would ask for it. */
-  private static final long KEEP_MILLIS = Sealer.QUEUE_MILLIS + 15_000;
+  /** Holders keep an unsealed epoch this much longer than any sealer would ask for it. */
+  private static final long KEEP_MILLIS = 15_000;
 
   private static final long SKEW_WARNING_MILLIS = 2000;
   private static final long LAG_WARNING_MILLIS = 5000;
@@ -41,7 +41,6 @@ public final class ProxyService implements Service {
   private final NodeContext context;
   private final Loop loop;
   private final Epochs epochs;
-  private final FeedClock feeds;
   private final Dockets dockets;
   private final ClusterClock clock;
   private final Peers peers;
@@ -84,18 +83,17 @@ public final class ProxyService implements Service {
     loop = context.loop();
     epochs = context.settings().parameters().epochs();
     ProxyMetrics metrics = new ProxyMetrics(context.metrics());
-    feeds = new FeedClock(loop);
-    clock = new ClusterClock(context.self().name(), context.settings().parameters(), loop, feeds);
-    peers = new Peers(context, clock, this::onTime);
+    decisions = new Decisions(context, ledger, this::onDecided);
+    StorageTier storage = new StorageTier(context, decisions);
+    clock = ClusterClock.of(context, storage);
+    peers = new Peers(context, clock, this::heldMillis, this::onTime);
     dockets = new Dockets(epochs);
     holder = new Holder(context, clock, peers, dockets, maxHeldBytes);
     intake = new Intake(context, clock, peers, holder, metrics);
-    decisions = new Decisions(context, ledger, this::onDecided);
-    StorageTier storage = new StorageTier(context, decisions);
-    reconciler = new Reconciler(context, decisions, storage);
+    reconciler = new Reconciler(context, clock, decisions, storage);
     visitors = new Visitors(context, peers, decisions);
     sealer = new Sealer(context, clock, peers, decisions, reconciler, visitors, metrics);
-    publisher = new Publisher(context, signingKey, decisions, storage, reconciler);
+    publisher = new Publisher(context, signingKey, clock, decisions, storage, reconciler);
     new VerdictDesk(context, clock, peers, decisions, holder).serve(context.router());
     new CatalogDesk(context, clock, decisions, reconciler, publisher.catalogs())
         .serve(context.router());
@@ -108,7 +106,10 @@ public final class ProxyService implements Service {
 
     metrics.gauge(
         "throng_seal_lag_seconds", "How long the next epoch is overdue", () -> lag() / 1e3);
-    metrics.gauge("throng_clock_skew_seconds", "This clock less the cluster's", () -> skew() / 1e3);
+    metrics.gauge(
+        "throng_clock_skew_seconds",
+        "This clock less the cluster's",
+        () -> clock.skewMillis() / 1e3);
     metrics.gauge("throng_coverage", "The newest epoch's coverage", this::coverage);
     metrics.gauge("throng_held_reports", "Reports in this proxy's memory", holder::rows);
     metrics.gauge(
@@ -125,8 +126,8 @@ public final class ProxyService implements Service {
     boolean alone = peers.others().stream().noneMatch(peers::up);
     if (alone) {
       problems.add("no other proxy answers");
-    } else if (clock.wall() && clock.current() == Epochs.NONE) {
-      problems.add("waiting for a majority of the proxies' clocks");
+    } else {
+      clock.obstacle().ifPresent(problems::add);
     }
     boolean ready = problems.isEmpty() && door.isOpen();
     if (reconciler.awaitsOperator()) {
@@ -142,8 +143,16 @@ public final class ProxyService implements Service {
     if (visitors.incomplete()) {
       problems.add("is fetching the last hour's visits to named places");
     }
-    if (Math.abs(skew()) > SKEW_WARNING_MILLIS) {
-      problems.add("its clock is %+d s off the cluster's".formatted(skew() / 1000));
+    if (Math.abs(clock.skewMillis()) > SKEW_WARNING_MILLIS) {
+      problems.add(
+          "its clock is %+d s off the cluster's; mend it, or run 'throng clock accept' if most proxies' clocks have moved and are right"
+              .formatted(clock.skewMillis() / 1000));
+    }
+    long last = decisions.now().lastEpoch();
+    if (clock.hasDeadlines() && clock.current() != Epochs.NONE && last > clock.current()) {
+      problems.add(
+          "every report is late until %s, which is already closed"
+              .formatted(epochs.start(last + 1)));
     }
     if (lag() > LAG_WARNING_MILLIS) {
       problems.add("the next epoch is %d s overdue".formatted(lag() / 1000));
@@ -166,21 +175,20 @@ public final class ProxyService implements Service {
   }
 
   private void tick() {
-    if (clock.wall()) {
-      holder.noticeStall();
-      holder.forgetThrough(clock.closed(KEEP_MILLIS) - 1);
-      if (clock.current() != Epochs.NONE && clock.untilNextClose() < TICK_MILLIS) {
-        loop.schedule(clock.untilNextClose(), this::onTime);
-      }
-    } else if (feeds.update()) {
+    if (clock.tick()) {
       peers.announce();
+    }
+    holder.noticeStall();
+    holder.forgetThrough(Sealer.expired(clock, KEEP_MILLIS));
+    if (clock.untilNextClose() < TICK_MILLIS) {
+      loop.schedule(clock.untilNextClose(), this::onTime);
     }
     onTime();
     publisher.poll();
   }
 
   private Empty onProgress(FeedProtocol.Progress progress) {
-    boolean moved = !clock.wall() && feeds.heard(progress);
+    boolean moved = clock.heard(progress);
     // Before time moves, since that may close the epoch that this accounts for.
     dockets.heard(progress);
     if (moved) {
@@ -215,24 +223,16 @@ public final class ProxyService implements Service {
     }
   }
 
-  /** Under the wall clock, for how many milliseconds the next epoch has been closed. */
+  private long heldMillis() {
+    return holder.heldMillis();
+  }
+
   private long lag() {
-    long published = decisions.now().published();
-    if (!clock.wall() || published == Epochs.NONE || clock.current() == Epochs.NONE) {
-      return 0;
-    }
-    long grace = context.settings().parameters().graceMillis();
-    return Math.max(0, clock.nowMillis() - epochs.endMillis(published + 1) - grace);
+    return clock.lagMillis(decisions.now().published());
   }
 
   private double coverage() {
     Manifest last = decisions.now().last();
     return last == null ? 0 : last.coverage();
-  }
-
-  private long skew() {
-    return clock.wall() && clock.current() != Epochs.NONE
-        ? clock.ownMillis() - clock.nowMillis()
-        : 0;
   }
 }

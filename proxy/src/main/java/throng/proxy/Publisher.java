@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Placement;
@@ -32,6 +31,7 @@ final class Publisher {
   private final NodeContext context;
   private final Loop loop;
   private final PrivateKey key;
+  private final ClusterClock clock;
   private final Decisions decisions;
   private final StorageTier storage;
   private final Reconciler reconciler;
@@ -55,12 +55,14 @@ final class Publisher {
   Publisher(
       NodeContext context,
       PrivateKey key,
+      ClusterClock clock,
       Decisions decisions,
       StorageTier storage,
       Reconciler reconciler) {
     this.reconciler = reconciler;
     this.context = context;
     this.key = key;
+    this.clock = clock;
     this.decisions = decisions;
     this.storage = storage;
     loop = context.loop();
@@ -95,11 +97,7 @@ final class Publisher {
     if (!recording && delivered >= oldest) {
       recording = true;
       long epoch = delivered;
-      if (context.settings().parameters().clock() == ClockSource.FEED) {
-        loop.schedule(Publishing.SETTLE_MILLIS, () -> recordDelivery(epoch));
-      } else {
-        recordDelivery(epoch);
-      }
+      loop.schedule(clock.settleMillis(), () -> recordDelivery(epoch));
     }
     if (!publishing) {
       unpublished.stream()

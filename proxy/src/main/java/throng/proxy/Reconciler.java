@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import throng.model.Catalog;
-import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.Empty;
@@ -38,6 +37,7 @@ final class Reconciler {
 
   private final NodeContext context;
   private final Loop loop;
+  private final ClusterClock clock;
   private final Decisions decisions;
   private final StorageTier storage;
   private final long startedAt;
@@ -58,8 +58,9 @@ final class Reconciler {
   private boolean appending;
   private String lastFailure = "";
 
-  Reconciler(NodeContext context, Decisions decisions, StorageTier storage) {
+  Reconciler(NodeContext context, ClusterClock clock, Decisions decisions, StorageTier storage) {
     this.context = context;
+    this.clock = clock;
     this.decisions = decisions;
     this.storage = storage;
     loop = context.loop();
@@ -98,7 +99,7 @@ final class Reconciler {
    * from a backup, and the feed clock, unlike the wall's, has gone back with it.
    */
   boolean awaitsOperator() {
-    return context.settings().parameters().clock() == ClockSource.FEED && decisions.now().resumed();
+    return !clock.hasDeadlines() && decisions.now().resumed();
   }
 
   /** Whether this proxy, as the leader, may seal an epoch. */

@@ -31,7 +31,7 @@ import throng.proxy.ProxyProtocol.Tallied;
  */
 final class Sealer {
   /** Under the wall clock, an epoch that could not be sealed for this long becomes a gap. */
-  static final long QUEUE_MILLIS = 60_000;
+  private static final long QUEUE_MILLIS = 60_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
 
@@ -40,12 +40,6 @@ final class Sealer {
 
   /** What is at hand is sealed this long before it would become a gap, whoever is missing. */
   private static final long LAST_CALL_MILLIS = 15_000;
-
-  /** How long a proxy that may have the only copy of a parcel must be silent to be given up. */
-  private static final long HOPE_MILLIS = 3000;
-
-  /** A replay has no deadline, and keeps proxies so busy that they may seem silent. */
-  private static final long REPLAY_HOPE_MILLIS = 30_000;
 
   private static final long APPLY_MILLIS = 2000;
 
@@ -88,6 +82,12 @@ final class Sealer {
     parameters = context.settings().parameters();
   }
 
+  /** The newest epoch that no sealer has asked for in the last so long, or {@link Epochs#NONE}. */
+  static long expired(ClusterClock clock, long agoMillis) {
+    long overdue = clock.overdueBy(QUEUE_MILLIS + agoMillis);
+    return overdue == Epochs.NONE ? overdue : overdue - 1;
+  }
+
   /** Starts an attempt, if one is due and none is under way. */
   void poll() {
     if (busy || !decisions.ledger().leading() || !reconciler.reconciled()) {
@@ -99,7 +99,7 @@ final class Sealer {
       loop.when(skip(decided, reconciler.noticed()), done -> end(false), failure -> end(false));
       return;
     }
-    long through = clock.closed(0);
+    long through = clock.closed();
     if (through <= Math.max(decided.lastEpoch(), emptyThrough)
         || decided.unpublished().size() >= MAX_UNPUBLISHED) {
       return;
@@ -109,7 +109,7 @@ final class Sealer {
       hopingSince = Long.MAX_VALUE;
       suspect = null;
     }
-    long after = clock.wall() ? Math.max(base, clock.closed(QUEUE_MILLIS) - 1) : base;
+    long after = Math.max(base, expired(clock, 0));
     boolean firstTry = suspect == null;
     busy = true;
     loop.when(
@@ -145,7 +145,7 @@ final class Sealer {
         || worthWaiting(epoch, census, census.silent())) {
       return CompletableFuture.completedFuture(false);
     }
-    if (oldest == Epochs.NONE && !clock.wall()) {
+    if (oldest == Epochs.NONE && !clock.hasDeadlines()) {
       emptyThrough = through;
       base = Long.MIN_VALUE;
       return CompletableFuture.completedFuture(true);
@@ -184,13 +184,13 @@ final class Sealer {
 
   /** A holder that shows any sign of life is waited for. A wrong guess costs only time. */
   private boolean worthWaiting(long epoch, Census census, Set<String> unheard) {
-    if (!census.needsOneOf(unheard)
-        || (clock.wall() && epoch <= clock.closed(QUEUE_MILLIS - LAST_CALL_MILLIS))) {
+    if (!census.needsOneOf(unheard, peers.heldMillis(unheard))
+        || epoch <= clock.overdueBy(QUEUE_MILLIS - LAST_CALL_MILLIS)) {
       return false;
     }
     long now = loop.elapsedMillis();
     hopingSince = Math.min(hopingSince, now);
-    long since = now - (clock.wall() ? HOPE_MILLIS : REPLAY_HOPE_MILLIS);
+    long since = now - clock.holderTimeoutMillis();
     return hopingSince > since || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
   }
 

@@ -22,6 +22,7 @@ import throng.net.Empty;
 import throng.net.NodeContext;
 import throng.net.NodeStatus;
 import throng.net.Service;
+import throng.protocol.Administration;
 import throng.protocol.Notice;
 import throng.protocol.Publishing;
 
@@ -70,6 +71,9 @@ final class Archive {
               catalogs.put(name, signed);
               return Empty.VALUE;
             });
+    context
+        .router()
+        .answer(Publishing.CLOCK, any -> new Administration.Time(context.loop().wallMillis()));
     context.router().answer(Publishing.TIP, any -> claims.getOrDefault(name, tip(name)));
     return new Service() {
       @Override

@@ -2,7 +2,6 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -138,20 +137,6 @@ class SealingTest {
     town.finish(feed);
 
     assertThat(town.totals()).isEqualTo(Map.of(Verdict.COUNTED, 2000L));
-  }
-
-  @Test
-  void aMajorityOfWrongClocksCannotMakeExpiryJump() {
-    Town town = new Town(1, 3, 10_000, ClockSource.WALL);
-    town.world.runFor(12_000);
-    long before = town.archive.manifests().get(0).expiredBefore();
-    town.proxies.forEach(proxy -> proxy.setClockOffset(Duration.ofDays(40).toMillis()));
-    town.world.runFor(20_000);
-
-    List<Manifest> manifests = town.archive.manifests();
-    Manifest last = manifests.get(manifests.size() - 1);
-    assertThat(last.epoch() - manifests.get(0).epoch()).isGreaterThan(300_000);
-    assertThat(last.expiredBefore() - before).isLessThan(60);
   }
 
   @Test

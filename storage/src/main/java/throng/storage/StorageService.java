@@ -19,6 +19,7 @@ import throng.net.NodeStatus;
 import throng.net.Router;
 import throng.net.Service;
 import throng.net.http.Routes;
+import throng.protocol.Administration;
 import throng.protocol.Counting;
 import throng.protocol.Peering;
 import throng.protocol.Publishing;
@@ -115,6 +116,7 @@ public final class StorageService implements Service {
 
   private void takePublications(Router router) {
     router.on(Publishing.NOTICE, notice -> confirm(store.notices().accept(notice)));
+    router.answer(Publishing.CLOCK, any -> new Administration.Time(context.loop().wallMillis()));
     router.on(Publishing.BLOCKS, call -> confirm(intake.blocks(call.blocks())));
     router.on(Publishing.MANIFEST, manifest -> confirm(intake.manifest(manifest)));
     router.on(Reading.RELAY, manifest -> confirm(intake.adoptManifest(manifest)));

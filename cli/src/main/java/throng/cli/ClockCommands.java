@@ -1,0 +1,27 @@
+package throng.cli;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import throng.cluster.Clocks;
+import throng.cluster.Operator;
+
+/** {@code throng clock}. */
+@Command(
+    name = "clock",
+    description = "Let the cluster's time follow a jump of the proxies' clocks.",
+    subcommands = ClockCommands.Accept.class)
+final class ClockCommands {
+  @Command(
+      name = "accept",
+      description =
+          "Say that most proxies' clocks are right. The epochs up to their time are closed for"
+              + " good, so look at 'throng status' first.")
+  static final class Accept extends ClusterCommand {
+    @Override
+    protected void run() throws IOException {
+      try (Operator operator = Operator.open(dir())) {
+        System.out.println("The cluster's time is " + Clocks.accept(operator) + ".");
+      }
+    }
+  }
+}

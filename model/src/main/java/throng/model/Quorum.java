@@ -1,0 +1,21 @@
+package throng.model;
+
+/** The arithmetic of majorities. Any two majorities of the same members share one. */
+public final class Quorum {
+  private Quorum() {}
+
+  /** The fewest that are a majority of so many members. */
+  public static int of(int members) {
+    return members / 2 + 1;
+  }
+
+  /** Whether so many are a majority. */
+  public static boolean reached(long count, int members) {
+    return count >= of(members);
+  }
+
+  /** Whether so many leave no majority among the rest, and so share one with every majority. */
+  public static boolean blocked(long count, int members) {
+    return !reached(members - count, members);
+  }
+}
