@@ -1,7 +1,11 @@
 package throng.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A gateway's answer, for a person to read. */
 final class AnswerText {
@@ -60,12 +64,28 @@ final class AnswerText {
           min(point),
           max(point),
           number(point.path("peak")),
-          (point.path("predicted").asBoolean() ? "predicted" : "")
-              + (point.has("forecast")
-                  ? "; forecast about " + number(point.path("forecast"))
-                  : ""));
+          remarks(point));
     }
     return table;
+  }
+
+  private static String remarks(JsonNode point) {
+    List<String> remarks = new ArrayList<>();
+    if (point.path("predicted").asBoolean()) {
+      remarks.add("predicted");
+    }
+    if (point.has("forecast")) {
+      remarks.add("forecast about " + number(point.path("forecast")));
+    }
+    BigDecimal share = point.path("data_share").decimalValue();
+    if (share.signum() > 0 && share.compareTo(BigDecimal.ONE) < 0) {
+      BigDecimal percent = share.movePointRight(2).round(new MathContext(2, RoundingMode.DOWN));
+      remarks.add("data in " + percent.toPlainString() + "% of its epochs");
+    }
+    if (point.path("coverage").asDouble(1) < 1) {
+      remarks.add("coverage " + text(point, "coverage"));
+    }
+    return String.join("; ", remarks);
   }
 
   private static String span(JsonNode window) {

@@ -4,31 +4,62 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import throng.model.Json;
 
-/** Each number that a release saved wrongly, and what is right. The changelog names the rules. */
+/** Each field that a release saved wrongly or not at all. The changelog names the rules. */
 final class Corrections {
   /**
-   * One number, as JSON.
+   * One field, as JSON.
    *
    * @param path its place in the fixture's list of questions and answers
+   * @param saved empty if the release had no such field
    */
   private record Correction(Set<String> releases, String path, String saved, String right) {}
 
-  private static final List<Correction> ALL =
+  private static final Set<String> UP_TO_0_3 = Set.of("0.1.0", "0.2.0", "0.3.0");
+
+  private static final List<Correction> WRONG =
       List.of(
           // Visits are never under the peak.
-          new Correction(Set.of("0.1.0", "0.2.0"), "/2/answer/people/count", "574.723", "575.561"));
+          new Correction(Set.of("0.1.0", "0.2.0"), "/2/answer/people/count", "574.723", "575.561"),
+          // A window over a day has its epochs' peaks. It holds the same data as the one above.
+          new Correction(UP_TO_0_3, "/3/answer/people/count", "574.723", "575.561"),
+          new Correction(UP_TO_0_3, "/3/answer/people/min", "385", "420"),
+          new Correction(
+              UP_TO_0_3,
+              "/3/answer/peak",
+              """
+              {"time": "2027-01-05T17:00:00Z", "over": "1h",
+               "count": 556.699, "min": 384.262, "max": 1342.667}""",
+              """
+              {"time": "2027-01-05T16:50:20Z", "over": "10s",
+               "count": 575.561, "min": 420, "max": 1366}"""));
+
+  /** 67 epochs have data, of 96 and of 10,446; the first two steps have 1 and 18 of 24. */
+  private static final List<Correction> ADDED =
+      Stream.of(
+              added("/%d/answer/data_share", "1", "1", "0.697916", "0.00641393", "1", "1", "1"),
+              added("/2/answer/series/%d/data_share", "0.0416666", "0.75", "1", "1"),
+              added("/2/answer/series/%d/coverage", "1.0", "1.0", "1.0", "1.0"),
+              added("/2/answer/series/%d/withheld_at_most", "0", "0", "0", "0"),
+              added("/6/answer/series/%d/data_share", "1", "1", "1"),
+              added("/6/answer/series/%d/coverage", "1.0", "1.0", "1.0"),
+              added("/6/answer/series/%d/withheld_at_most", "76", "76", "76"))
+          .flatMap(List::stream)
+          .toList();
 
   private Corrections() {}
 
   /** A fixture's questions, each with the answer that it must get. */
   static JsonNode answersOf(Fixture fixture) throws IOException {
     JsonNode answers = Json.MAPPER.readTree(fixture.answers().toFile());
-    for (Correction each : ALL) {
+    for (Correction each : Iterables.concat(WRONG, ADDED)) {
       if (each.releases.contains(fixture.toString())) {
         JsonPointer path = JsonPointer.compile(each.path);
         assertThat(answers.at(path)).as(each.path).isEqualTo(Json.MAPPER.readTree(each.saved));
@@ -38,5 +69,11 @@ final class Corrections {
       }
     }
     return answers;
+  }
+
+  private static List<Correction> added(String paths, String... values) {
+    return IntStream.range(0, values.length)
+        .mapToObj(i -> new Correction(UP_TO_0_3, paths.formatted(i), "", values[i]))
+        .toList();
   }
 }

@@ -26,7 +26,6 @@ import throng.gateway.read.Store;
 import throng.index.Area;
 import throng.index.DualSpaceIndex;
 import throng.index.Frame;
-import throng.model.Place;
 import throng.protocol.Replicas;
 
 /**
@@ -125,17 +124,20 @@ public final class Counter {
     if (question.where() instanceof Where.Drawn drawn) {
       return Plan.of(frame.epochs(), drawn.area(), null, window, question.stepMillis());
     }
-    Place place = places.named(((Where.Named) question.where()).name(), window.first());
-    return Plan.of(frame.epochs(), places.area(place), place, window, question.stepMillis());
+    String name = ((Where.Named) question.where()).name();
+    return Plan.of(frame.epochs(), places.parts(name, window), window, question.stepMillis());
   }
 
   private CompletableFuture<Void> readPast(Plan plan, Timeline timeline, Worker worker) {
-    Window window = plan.window();
-    if (window.first() == window.split()) {
-      return completedFuture(null);
+    CompletableFuture<Void> read = completedFuture(null);
+    for (Plan.Part part : plan.parts()) {
+      if (part.first() < plan.window().split()) {
+        read =
+            read.thenCompose(done -> cover(part.area(), worker))
+                .thenCompose(done -> readPages(plan, part, part.first(), timeline, worker));
+      }
     }
-    return cover(plan.area(), worker)
-        .thenCompose(done -> readPages(plan, window.first(), timeline, worker));
+    return read;
   }
 
   /** The first use of an area works out its cover, which for a long outline is a worker's job. */
@@ -146,17 +148,18 @@ public final class Counter {
   }
 
   private CompletableFuture<Void> readPages(
-      Plan plan, long from, Timeline timeline, Worker worker) {
-    if (from == plan.window().split()) {
+      Plan plan, Plan.Part part, long from, Timeline timeline, Worker worker) {
+    long end = Math.min(part.end(), plan.window().split());
+    if (from == end) {
       return completedFuture(null);
     }
-    long pageEnd = from + PAGE_EPOCHS - Math.floorMod(from + PAGE_EPOCHS, plan.epochsPerHour());
-    long to = Math.min(plan.window().split(), pageEnd);
+    long pageEnd = from + PAGE_EPOCHS - Math.floorMod(from + PAGE_EPOCHS, frame.epochsPerSpan());
+    long to = Math.min(end, pageEnd);
     return store
         .past()
-        .read(plan.area(), from, to, plan::summable, patience(plan), worker)
+        .read(part.area(), from, to, patience(plan), worker)
         .thenCompose(stretches -> worker.run(() -> stretches.forEach(timeline::add)))
-        .thenCompose(done -> readPages(plan, to, timeline, worker));
+        .thenCompose(done -> readPages(plan, part, to, timeline, worker));
   }
 
   /** A heavy question is slow on any server, and asking a second would only double the work. */

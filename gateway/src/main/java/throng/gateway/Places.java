@@ -2,14 +2,17 @@ package throng.gateway;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Fields;
+import throng.gateway.question.Plan;
 import throng.gateway.question.Problem;
+import throng.gateway.question.Window;
 import throng.gateway.read.Follower;
 import throng.index.Area;
 import throng.index.Frame;
@@ -20,6 +23,7 @@ import throng.model.Place;
 /** The catalog's named places, and their areas. */
 final class Places {
   private static final int MAX_NAMES_IN_A_PROBLEM = 10;
+  private static final long MAX_CACHED_BYTES = 64 << 20;
 
   /** The answer to {@code GET /v1/places}, in GeoJSON. */
   record FeatureCollection(String type, List<Feature> features) {}
@@ -36,7 +40,12 @@ final class Places {
   private final Follower follower;
 
   /** By id: a place's shape never changes. */
-  private final Map<Integer, Area> areas = new HashMap<>();
+  private final Cache<Integer, Area> areas =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher((Integer id, Area area) -> area.heapBytes())
+          .build();
 
   Places(Frame frame, Follower follower) {
     this.frame = frame;
@@ -44,25 +53,34 @@ final class Places {
   }
 
   /**
-   * The place that had a name in an epoch or, before any had it, the first that did. A name can be
-   * retired and given again, but only from a future slot, so this never changes for a past epoch.
+   * Cuts a window where a name passed from one place to another. A stored epoch belongs to the
+   * place that had the name then or, before any had it, to the first that did. A name is given
+   * again only from a future slot, so that never changes. Predicted epochs belong to the newest
+   * place.
    */
-  Place named(String name, long epoch) {
-    Place found = null;
-    for (Place place : follower.catalog().places()) {
-      if (place.name().equals(name)
-          && (found == null || place.fromSlot() <= frame.epochs().slot(epoch))) {
-        found = place;
-      }
-    }
-    if (found == null) {
+  List<Plan.Part> parts(String name, Window window) {
+    List<Place> named =
+        follower.catalog().places().stream().filter(place -> place.name().equals(name)).toList();
+    if (named.isEmpty()) {
       throw unknown(name);
     }
-    return found;
+    List<Plan.Part> parts = new ArrayList<>();
+    long first = window.first();
+    for (int i = 0; i < named.size(); i++) {
+      long end =
+          i + 1 == named.size()
+              ? window.end()
+              : Math.min(window.split(), named.get(i + 1).fromSlot() * frame.epochs().perSlot());
+      if (first < end) {
+        parts.add(new Plan.Part(first, end, area(named.get(i)), named.get(i)));
+        first = end;
+      }
+    }
+    return parts;
   }
 
-  Area area(Place place) {
-    return areas.computeIfAbsent(place.id(), id -> Area.of(frame, place));
+  private Area area(Place place) {
+    return areas.asMap().computeIfAbsent(place.id(), id -> Area.of(frame, place));
   }
 
   FeatureCollection list() {

@@ -1,11 +1,11 @@
 package throng.gateway;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.partner.Partners;
-import throng.gateway.question.Limits;
 import throng.gateway.read.Snapshot;
 import throng.gateway.read.Store;
 import throng.gateway.read.Tip;
@@ -83,9 +83,7 @@ final class Rehearsal {
     nextLong(questions, questions.objects() > 0 ? LONG_QUESTIONS : 0);
   }
 
-  /**
-   * These get half the time at most. A history of a day or less is not read by hours, and has none.
-   */
+  /** These get half the time at most. A history of a day or less has none. */
   private void nextLong(MadeUpQuestions questions, int left) {
     Tip tip = store.follower().tip();
     int hour = frame.epochsPerSpan();
@@ -95,7 +93,7 @@ final class Rehearsal {
     if (left == 0
         || over
         || loop.elapsedMillis() > untilMillis - MAX_MILLIS / 2
-        || (to - from) * frame.epochs().lengthMillis() <= Limits.MAX_DETAILED_WINDOW_MILLIS) {
+        || (to - from) * frame.epochs().lengthMillis() <= Duration.ofDays(1).toMillis()) {
       next(questions, Math.min(MAX_QUESTIONS, questions.objects() / OBJECTS_PER_QUESTION));
     } else {
       loop.when(

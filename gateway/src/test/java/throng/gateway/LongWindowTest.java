@@ -6,10 +6,7 @@ import static throng.gateway.Cluster.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,39 +41,16 @@ class LongWindowTest {
     "-12550, 30, 360",
     "-9000, 0, 90"
   })
-  void meansAreExactAndPeaksAreOverHours(long from, long to, long step) {
+  void everyNumberIsAsInAShortWindow(long from, long to, long step) {
     long first = START + from;
     long end = START + to;
 
     JsonNode answer =
         cluster.count(question(BOX, first, end, step == 0 ? "" : ",'step':" + step * 10)).json();
 
-    List<Scan.Row> rows = new Scan(cluster, BOX).rows(first, end, START - 1);
-    Scan.checkMeans(answer.get("mean"), rows);
-    Scan.checkGaps(answer.get("gaps"), rows, first, end);
-    Scan.checkHighest(answer.get("withheld_at_most"), rows, Scan.Row::withheld);
-    assertThat(answer.at("/peak/over").asText()).isEqualTo("1h");
-    Scan.checkNumber(answer.at("/peak/count"), highestHour(rows, Scan.Row::count));
-    Scan.checkNumber(answer.at("/peak/min"), highestHour(rows, Scan.Row::min));
-    Scan.checkNumber(answer.at("/peak/max"), highestHour(rows, Scan.Row::max));
-    for (JsonNode point : answer.path("series")) {
-      long start = Scan.epoch(point.get("time"));
-      List<Scan.Row> inStep =
-          rows.stream().filter(row -> start <= row.epoch() && row.epoch() < start + step).toList();
-      Scan.checkMeans(point, inStep);
-      Scan.checkNumber(point.get("peak"), highestHour(inStep, Scan.Row::count));
-    }
-  }
-
-  @Test
-  void rollUpsGiveTheSameAnswerAsEpochs() {
-    JsonNode summed = cluster.count(question(BOX, START - 216 * HOUR, START, "")).json();
-    JsonNode detailed =
-        cluster.count(question(BOX, START - 216 * HOUR, START, ",'step':'30m'")).json();
-
-    for (String field : List.of("people", "peak", "mean", "withheld_at_most")) {
-      assertThat(summed.get(field)).isNotNull().isEqualTo(detailed.get(field));
-    }
+    new Scan(cluster, BOX).check(answer, first, end, step);
+    assertThat(answer.at("/peak/over").asText()).isEqualTo("10s");
+    assertThat(answer.at("/people/min")).isEqualTo(answer.at("/peak/min"));
   }
 
   @Test
@@ -92,11 +66,5 @@ class LongWindowTest {
 
     assertThat(reply.status()).isEqualTo(200);
     assertThat(fetched).isEmpty();
-  }
-
-  private static double highestHour(List<Scan.Row> rows, ToDoubleFunction<Scan.Row> number) {
-    Collection<List<Scan.Row>> hours =
-        rows.stream().collect(Collectors.groupingBy(row -> row.epoch() / HOUR)).values();
-    return hours.stream().mapToDouble(hour -> Scan.mean(hour, number)).max().orElse(-1);
   }
 }

@@ -2,6 +2,7 @@ package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
@@ -58,7 +59,7 @@ final class Scan {
         .toList();
   }
 
-  /** Checks every number of an answer but {@code people}, for a window of up to a day. */
+  /** Checks every number of an answer but {@code people}. */
   void check(JsonNode answer, long first, long end, long step) {
     long newest = answer.has("as_of") ? epoch(answer.get("as_of")) : Long.MAX_VALUE;
     List<Row> rows = rows(first, end, newest);
@@ -69,8 +70,7 @@ final class Scan {
     checkHighest(answer.at("/peak/count"), rows, Row::count);
     checkHighest(answer.at("/peak/min"), rows, Row::min);
     checkHighest(answer.at("/peak/max"), rows, Row::max);
-    checkHighest(answer.get("withheld_at_most"), rows, Row::withheld);
-    checkNumber(answer.get("coverage"), rows.stream().mapToDouble(Row::coverage).min().orElse(-1));
+    checkCaveats(answer, rows, end - first);
     checkGaps(answer.get("gaps"), rows, first, end);
     assertThat(answer.path("series")).hasSize(step == 0 ? 0 : (int) ((end - first - 1) / step + 1));
     for (JsonNode point : answer.path("series")) {
@@ -79,10 +79,18 @@ final class Scan {
       List<Row> inStep =
           rows.stream().filter(row -> from <= row.epoch && row.epoch < from + step).toList();
       checkMeans(point, inStep);
+      checkCaveats(point, inStep, Math.min(end - from, step));
       checkHighest(point.get("peak"), inStep, Row::count);
       assertThat(point.get("predicted").booleanValue())
           .isEqualTo(Math.min(end, from + step) - 1 > newest);
     }
+  }
+
+  private static void checkCaveats(JsonNode numbers, List<Row> rows, long epochs) {
+    checkHighest(numbers.get("withheld_at_most"), rows, Row::withheld);
+    checkNumber(numbers.get("coverage"), rows.stream().mapToDouble(Row::coverage).min().orElse(-1));
+    assertThat(numbers.get("data_share").asDouble())
+        .isCloseTo((double) rows.size() / epochs, withinPercentage(0.001));
   }
 
   static void checkMeans(JsonNode numbers, List<Row> rows) {

@@ -30,6 +30,9 @@ public final class Area {
   /** In sides of the finest cell. Thinner bands spare a few shares, but there are more to try. */
   private static final double BAND_TOLERANCE = 0.125;
 
+  private static final int BYTES_PER_CELL = 400;
+  private static final int MIN_CELLS = 8;
+
   private record Measured(Box box, long share) {}
 
   private final Frame frame;
@@ -120,6 +123,11 @@ public final class Area {
   /** The vertices of the clipped area; for a circle, of its polygon. */
   public int vertices() {
     return geometry.getNumPoints();
+  }
+
+  /** About what it holds in memory once it has been used. */
+  public int heapBytes() {
+    return BYTES_PER_CELL * (MIN_CELLS + outlineCells + vertices());
   }
 
   /** The clipped area in longitude and latitude; for a circle, a polygon close to it. */

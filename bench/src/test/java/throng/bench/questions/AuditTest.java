@@ -24,7 +24,7 @@ class AuditTest {
       {"from": "1970-01-01T00:00:00Z", "to": "1970-01-01T00:00:10Z", "closed": true, "gaps": [],
        "people": {"count": N, "min": N, "max": N, "method": "snapshot"},
        "peak": {"time": "1970-01-01T00:00:00Z", "count": N, "min": N, "max": N},
-       "mean": {"count": N, "min": N, "max": N}, "withheld_at_most": 57}
+       "mean": {"count": N, "min": N, "max": N}, "withheld_at_most": 57, "data_share": 1}
       """;
 
   private final History history =

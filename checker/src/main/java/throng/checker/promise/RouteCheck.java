@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Route;
 import throng.checker.scan.CellCheck;
@@ -24,8 +23,7 @@ import throng.model.Json;
  */
 public final class RouteCheck {
   private static final String HEADER =
-      "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most";
-  private static final Set<String> WINDOW_COLUMNS = Set.of("coverage", "withheld_at_most");
+      "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share";
   private static final Splitter COMMAS = Splitter.on(',');
 
   private final History history;
@@ -84,7 +82,7 @@ public final class RouteCheck {
       rows.add(
           COMMAS
               .splitToStream(HEADER)
-              .map(name -> WINDOW_COLUMNS.contains(name) ? count.path(name) : point.path(name))
+              .map(point::path)
               .map(node -> value(node.isNull() ? "" : node.asText()))
               .toList());
     }

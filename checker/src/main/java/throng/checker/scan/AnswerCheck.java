@@ -9,10 +9,9 @@ import org.locationtech.jts.geom.Location;
 import throng.model.Place;
 
 /**
- * Compares the answers about one area or place with a {@link Scan}, for windows of up to a day. It
- * is exact for polygons; a circle's numbers must lie between those of one a little smaller and one
- * a little larger. It is for one thread; keep it for all answers about its area, since it remembers
- * past epochs.
+ * Compares the answers about one area or place with a {@link Scan}. It is exact for polygons; a
+ * circle's numbers must lie between those of one a little smaller and one a little larger. It is
+ * for one thread; keep it for all answers about its area, since it remembers past epochs.
  */
 public final class AnswerCheck {
   /** The servers measure a circle on a polygon within 6 cm of it, and the scan within 1 cm. */

@@ -25,6 +25,7 @@ final class Expectation {
   private static final double CIRCLE_INFLOW_DOUBT = 0.02;
 
   private static final double INFLOW_DOUBT = 1e-4;
+  private static final double SHARE_DOUBT = 1e-5;
   private static final double MAX_DRIFT_PER_INFLOW = 4;
 
   private final History history;
@@ -62,8 +63,8 @@ final class Expectation {
     if (question.has("step")) {
       expectSeries();
     }
+    expectCaveats("", window.first(), window.last());
     if (!present.isEmpty()) {
-      expectCaveats();
       expectPeakTime();
     }
   }
@@ -189,17 +190,34 @@ final class Expectation {
       check(path + "/time", Window.millis(answer.at(path + "/time")), epochs.startMillis(first));
       expect(path, Numbers.mean(inStep));
       expectNumber(path + "/peak", highest(inStep).count());
+      expectCaveats(path, first, Math.min(window.last(), first + step - 1));
     }
   }
 
-  private void expectCaveats() {
-    long[] used = LongStream.rangeClosed(window.firstStored(), window.lastStored()).toArray();
+  /** For the whole window, or for one point. A predicted epoch has the newest one's caveats. */
+  private void expectCaveats(String path, long first, long last) {
+    long[] used =
+        present.subMap(first, last + 1).keySet().stream()
+            .mapToLong(epoch -> Math.min(epoch, window.newest()))
+            .toArray();
     expectNumber(
-        "/withheld_at_most", LongStream.of(used).mapToDouble(scan::withheldAtMost).max().orElse(0));
+        path + "/withheld_at_most",
+        LongStream.of(used).mapToDouble(scan::withheldAtMost).max().orElse(Double.NaN));
     if (history.hasManifests()) {
       expectNumber(
-          "/coverage",
-          history.released(LongStream.of(used)).mapToDouble(Summary::coverage).min().orElse(1));
+          path + "/coverage",
+          history
+              .released(LongStream.of(used))
+              .mapToDouble(Summary::coverage)
+              .min()
+              .orElse(Double.NaN));
+    }
+    // A share is too small for the rounding that counts are allowed, so it is checked as epochs.
+    JsonNode share = answer.at(path + "/data_share");
+    double epochsWithData = share.asDouble(Double.NaN) * (last - first + 1);
+    if (!(Math.abs(epochsWithData - used.length) <= SHARE_DOUBT * used.length)) {
+      misstatements.add(
+          path + "/data_share is " + share + ", and " + used.length + " epochs have data");
     }
   }
 

@@ -46,7 +46,7 @@ class ScanTest {
        "people": {"count": 90, "min": 40, "max": 163, "method": "visits"},
        "peak": {"time": "1970-01-01T00:00:00Z", "count": 90, "min": 40, "max": 140},
        "mean": {"count": 46, "min": 20, "max": 81.5},
-       "withheld_at_most": 19,
+       "withheld_at_most": 19, "data_share": 0.666666,
        "gaps": [{"from": "1970-01-01T00:00:10Z", "to": "1970-01-01T00:00:20Z"}]}""";
 
   private final History history =
@@ -127,6 +127,8 @@ class ScanTest {
         .singleElement()
         .asString()
         .startsWith("/mean/count is 46.01");
+    assertThat(check.differences(json(QUESTION), json(ANSWER.replace("0.666666", "1"))))
+        .containsExactly("/data_share is 1, and 2 epochs have data");
   }
 
   private Scan scan() throws IOException {

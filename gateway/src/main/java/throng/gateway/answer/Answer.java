@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param forecast there only if it was asked for and the window is open
  * @param coverage the lowest share of reports tallied in any epoch used
  * @param withheldAtMost k-1 for each blank tile that the area overlaps, in the worst epoch
+ * @param dataShare the share of its epochs that are not gaps
  * @param clipped whether part of the area was outside the service area
  */
 public record Answer(
@@ -32,6 +33,7 @@ public record Answer(
     List<Gap> gaps,
     @Nullable Double coverage,
     @JsonProperty("withheld_at_most") @Nullable Long withheldAtMost,
+    @JsonProperty("data_share") BigDecimal dataShare,
     boolean clipped) {
 
   Answer with(Estimate estimate, @Nullable List<Point> points) {
@@ -48,6 +50,7 @@ public record Answer(
         gaps,
         coverage,
         withheldAtMost,
+        dataShare,
         clipped);
   }
 
@@ -78,7 +81,7 @@ public record Answer(
   /**
    * The highest count and its time, the highest min and the highest max.
    *
-   * @param over the length of time that each of the compared values is a mean of
+   * @param over the length of an epoch
    */
   public record Peak(
       @Nullable Instant time,
@@ -92,7 +95,7 @@ public record Answer(
       @Nullable BigDecimal count, @Nullable BigDecimal min, @Nullable BigDecimal max) {}
 
   /**
-   * One step of the series: its means and its highest count.
+   * One step of the series: the means, highest count and caveats of an answer about it alone.
    *
    * @param predicted whether any of its epochs is
    * @param forecast the estimated mean of those that are
@@ -104,9 +107,13 @@ public record Answer(
       @Nullable BigDecimal max,
       @Nullable BigDecimal peak,
       boolean predicted,
-      @Nullable BigDecimal forecast) {
+      @Nullable BigDecimal forecast,
+      @Nullable Double coverage,
+      @Nullable Long withheldAtMost,
+      BigDecimal dataShare) {
     Point with(BigDecimal estimate) {
-      return new Point(time, count, min, max, peak, predicted, estimate);
+      return new Point(
+          time, count, min, max, peak, predicted, estimate, coverage, withheldAtMost, dataShare);
     }
   }
 

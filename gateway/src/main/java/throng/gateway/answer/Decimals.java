@@ -1,10 +1,21 @@
 package throng.gateway.answer;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 
 /** Rounds for printing. Unlike a double's, a decimal's text is the same on every JDK. */
 public final class Decimals {
+  private static final MathContext SHARE = new MathContext(6, RoundingMode.DOWN);
+
   private Decimals() {}
+
+  /** Six significant digits, rounded down, so that only none is 0 and only all is 1. */
+  static BigDecimal share(long part, long whole) {
+    return part == whole
+        ? BigDecimal.ONE
+        : BigDecimal.valueOf(part).divide(BigDecimal.valueOf(whole), SHARE).stripTrailingZeros();
+  }
 
   /** The nearest thousandth. */
   public static BigDecimal of(double value) {

@@ -33,13 +33,11 @@ public final class Forecaster {
     this.plan = plan;
     window = plan.window();
     for (Stretch stretch : precedents) {
-      if (stretch instanceof Stretch.Detailed detailed) {
-        Counts counts = detailed.counts().get();
-        for (Summary summary : detailed.present()) {
-          if (summary.coverage() >= MIN_COVERAGE) {
-            double count = counts.count(summary.epoch()) + rest(summary);
-            stored.put(summary.epoch(), count / summary.coverage());
-          }
+      Counts counts = stretch.counts().get();
+      for (Summary summary : stretch.present()) {
+        if (summary.coverage() >= MIN_COVERAGE) {
+          double count = counts.count(summary.epoch()) + rest(summary);
+          stored.put(summary.epoch(), count / summary.coverage());
         }
       }
     }

@@ -21,9 +21,12 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
   private static final SerializableString PEAK = new SerializedString("peak");
   private static final SerializableString PREDICTED = new SerializedString("predicted");
   private static final SerializableString FORECAST = new SerializedString("forecast");
+  private static final SerializableString COVERAGE = new SerializedString("coverage");
+  private static final SerializableString WITHHELD = new SerializedString("withheld_at_most");
+  private static final SerializableString DATA_SHARE = new SerializedString("data_share");
 
   @Override
-  public void serialize(Answer.Point point, JsonGenerator json, SerializerProvider unused)
+  public void serialize(Answer.Point point, JsonGenerator json, SerializerProvider others)
       throws IOException {
     json.writeStartObject();
     json.writeFieldName(TIME);
@@ -37,6 +40,11 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
     if (point.forecast() != null) {
       write(json, FORECAST, point.forecast());
     }
+    json.writeFieldName(COVERAGE);
+    others.defaultSerializeValue(point.coverage(), json);
+    json.writeFieldName(WITHHELD);
+    others.defaultSerializeValue(point.withheldAtMost(), json);
+    write(json, DATA_SHARE, point.dataShare());
     json.writeEndObject();
   }
 

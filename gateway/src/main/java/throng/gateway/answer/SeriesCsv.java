@@ -12,11 +12,10 @@ public final class SeriesCsv {
 
   private SeriesCsv() {}
 
-  /** Every row repeats the whole window's caveats, so that no short count goes without them. */
   public static byte[] write(Answer answer) {
     StringBuilder csv =
         new StringBuilder(
-            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most\r\n");
+            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share\r\n");
     for (Answer.Point point : requireNonNull(answer.series())) {
       ROW.appendTo(
               csv,
@@ -27,8 +26,9 @@ public final class SeriesCsv {
               point.peak(),
               point.predicted(),
               point.forecast(),
-              answer.coverage(),
-              answer.withheldAtMost())
+              point.coverage(),
+              point.withheldAtMost(),
+              point.dataShare().toPlainString())
           .append("\r\n");
     }
     return csv.toString().getBytes(UTF_8);

@@ -4,7 +4,7 @@ import throng.index.Forecast;
 
 /**
  * What work is charged to a key, in units of one small count. It is known before the work starts,
- * and follows what the indexes do: an area's outline times the sums that are read.
+ * and follows what the indexes do: an area's outline times the epochs that are read.
  */
 public final class Cost {
   /** An answer that the gateway has already worked out. */
@@ -35,21 +35,17 @@ public final class Cost {
 
   public static double ofCount(Plan plan) {
     Window window = plan.window();
-    long stored = window.split() - window.first();
-    long reads = (window.end() - window.split()) * READS_PER_PREDICTED_EPOCH;
+    long ahead = (window.end() - window.split()) * READS_PER_PREDICTED_EPOCH;
     if (plan.forecast()) {
-      reads += Forecast.DAYS_BACK.size() * (window.end() - window.newest());
+      ahead += Forecast.DAYS_BACK.size() * (window.end() - window.newest());
     }
-    if (plan.hourly()) {
-      long hour = plan.epochsPerHour();
-      boolean onTheHour = plan.step() % hour == 0 && Math.floorMod(window.first(), hour) == 0;
-      long detailedHours = 2 + (onTheHour ? 0 : plan.points());
-      reads += Math.min(stored, stored / hour + detailedHours * hour);
-    } else {
-      reads += stored;
+    double cellReads = (double) plan.area().outlineCells() * ahead;
+    for (Plan.Part part : plan.parts()) {
+      long stored = Math.min(part.end(), window.split()) - part.first();
+      cellReads += (double) part.area().outlineCells() * (COVER_READS + stored);
     }
     return 1
-        + (double) plan.area().outlineCells() * (COVER_READS + reads) / CELL_READS_PER_UNIT
+        + cellReads / CELL_READS_PER_UNIT
         + (window.closed() ? 0 : plan.area().vertices() / SWEPT_VERTICES_PER_UNIT)
         + window.length() / EPOCHS_PER_UNIT
         + plan.points() / POINTS_PER_UNIT;

@@ -6,9 +6,6 @@ import java.time.Duration;
 public final class Limits {
   public static final long MAX_WINDOW_MILLIS = Duration.ofDays(366).toMillis();
 
-  /** A longer window is read as hourly means, not epoch by epoch. */
-  public static final long MAX_DETAILED_WINDOW_MILLIS = Duration.ofDays(1).toMillis();
-
   /** How far past the end of the newest epoch a window may reach. */
   public static final long HORIZON_MILLIS = Duration.ofHours(1).toMillis();
 

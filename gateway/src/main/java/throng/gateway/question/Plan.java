@@ -1,29 +1,39 @@
 package throng.gateway.question;
 
-import java.util.Objects;
+import com.google.common.collect.Lists;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.index.Area;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Place;
-import throng.model.Placement;
 
 /**
  * A question with its place looked up and its times turned into epochs.
  *
+ * @param parts in order of time, from the window's first epoch. There is one, unless a place was
+ *     redrawn under its name. Predicted epochs are all in the last.
  * @param step the epochs in each point of the series, or 0 for no series
  * @param forecast whether to add one; the window is then open
  */
-public record Plan(
-    Epochs epochs, Area area, @Nullable Place place, Window window, long step, boolean forecast) {
-  /** Throws a {@link Problem} if the step does not suit the epochs or the window. */
+public record Plan(Epochs epochs, List<Part> parts, Window window, long step, boolean forecast) {
+  /** The epochs {@code [first, end)} of the window, and the shape that they are counted in. */
+  public record Part(long first, long end, Area area, @Nullable Place place) {}
+
+  /** A plan with one shape throughout. */
   public static Plan of(
       Epochs epochs, Area area, @Nullable Place place, Window window, long stepMillis) {
+    return of(
+        epochs, List.of(new Part(window.first(), window.end(), area, place)), window, stepMillis);
+  }
+
+  /** Throws a {@link Problem} if the step does not suit the epochs or the window. */
+  public static Plan of(Epochs epochs, List<Part> parts, Window window, long stepMillis) {
     if (stepMillis % epochs.lengthMillis() != 0) {
       throw Problem.invalid(
           "step", "must be a multiple of the epoch, " + Durations.text(epochs.lengthMillis()));
     }
-    Plan plan = new Plan(epochs, area, place, window, stepMillis / epochs.lengthMillis(), false);
+    Plan plan = new Plan(epochs, parts, window, stepMillis / epochs.lengthMillis(), false);
     if (plan.points() > Limits.MAX_SERIES_POINTS) {
       throw Problem.invalid(
           "step",
@@ -35,15 +45,33 @@ public record Plan(
 
   /** This plan with a forecast, if one is wanted and there is a future to make it of. */
   public Plan withForecast(boolean wanted) {
-    return new Plan(epochs, area, place, window, step, wanted && !window.closed());
+    return new Plan(epochs, parts, window, step, wanted && !window.closed());
   }
 
   /** Whether an earlier plan of the same question needs the same epochs of the same place. */
   public boolean hasTheAnswerOf(Plan earlier) {
-    return Objects.equals(place, earlier.place)
+    return Lists.transform(parts, Part::place).equals(Lists.transform(earlier.parts, Part::place))
         && window.first() == earlier.window.first()
         && window.end() == earlier.window.end()
         && (earlier.window.closed() || window.newest() == earlier.window.newest());
+  }
+
+  /** The area of the window's last epoch, and of all that are predicted. */
+  public Area area() {
+    return parts.get(parts.size() - 1).area;
+  }
+
+  public Area areaAt(long epoch) {
+    return parts.stream().filter(part -> epoch < part.end).findFirst().orElseThrow().area;
+  }
+
+  /** The named place, if it is the same one throughout. */
+  public @Nullable Place place() {
+    return parts.size() == 1 ? parts.get(0).place : null;
+  }
+
+  public boolean clipped() {
+    return parts.stream().anyMatch(part -> part.area.clipped());
   }
 
   public long points() {
@@ -53,24 +81,5 @@ public record Plan(
   /** The point of the series that holds an epoch; with no series, all are in one. */
   public long pointOf(long epoch) {
     return step == 0 ? 0 : (epoch - window.first()) / step;
-  }
-
-  /** Whether peaks are over the means of the clock's hours, not over epochs. */
-  public boolean hourly() {
-    return window.length() * epochs.lengthMillis() > Limits.MAX_DETAILED_WINDOW_MILLIS;
-  }
-
-  public long epochsPerHour() {
-    return Placement.SPAN_MILLIS / epochs.lengthMillis();
-  }
-
-  /** The epochs in each of the means that peaks are taken over. */
-  public long over() {
-    return hourly() ? epochsPerHour() : 1;
-  }
-
-  /** Whether one sum will do for the hour that starts at an epoch: no point may start inside it. */
-  public boolean summable(long hourStart) {
-    return hourly() && pointOf(hourStart) == pointOf(hourStart + epochsPerHour() - 1);
   }
 }

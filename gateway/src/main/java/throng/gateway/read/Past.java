@@ -8,24 +8,17 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import throng.gateway.question.Worker;
 import throng.index.Area;
 import throng.index.Counts;
 import throng.index.Segment;
-import throng.index.SpanSum;
 import throng.model.FormatException;
 import throng.model.Placement;
-import throng.net.Method;
 import throng.net.Network;
 import throng.protocol.Counting;
-import throng.protocol.Held;
 import throng.protocol.Replicas;
 import throng.protocol.Slice;
 import throng.protocol.Summary;
@@ -35,7 +28,7 @@ import throng.protocol.Summary;
  * the servers that hold them. It gives a whole sum or none.
  */
 public final class Past {
-  /** Storage servers share a question that needs more spans than this epoch by epoch. */
+  /** Storage servers share a question that needs more spans than this. */
   private static final int MAX_SPANS_HERE = 8;
 
   private record Copied(Slice slice, Segment segment) {}
@@ -57,23 +50,15 @@ public final class Past {
   /**
    * The stretches of the published epochs {@code [from, to)} that have data, in order.
    *
-   * @param summable says, of the first epoch of a whole span, whether the span's sum will do. The
-   *     first and last stretch are detailed all the same, since {@code visits} needs both ends.
    * @param worker counts in this gateway's copies of segments
    */
   public CompletableFuture<List<Stretch>> read(
-      Area area,
-      long from,
-      long to,
-      LongPredicate summable,
-      Replicas.Patience patience,
-      Worker worker) {
+      Area area, long from, long to, Replicas.Patience patience, Worker worker) {
     Supplier<CompletableFuture<List<Stretch>>> read =
         () ->
             summaries
                 .read(from, to)
-                .thenCompose(
-                    found -> new Read(area, from, to, patience, worker).start(found, summable));
+                .thenCompose(found -> new Read(area, from, to, patience, worker).start(found));
     return recent.settled(to).thenCompose(settled -> follower.spread().read(to - 1, read));
   }
 
@@ -100,10 +85,8 @@ public final class Past {
     private final Replicas replicas = follower.replicas();
     private final Placement spans = replicas.placement();
     private final int perSpan = (int) spans.firstEpoch(1);
-    private final List<Slice> detailed = new ArrayList<>();
-    private final List<Slice> summed = new ArrayList<>();
+    private final List<Slice> slices = new ArrayList<>();
     private final Map<Long, Counts> counts = new HashMap<>();
-    private final Map<Long, SpanSum> sums = new HashMap<>();
     private final Area area;
     private final long from;
     private final long to;
@@ -118,55 +101,38 @@ public final class Past {
       this.worker = worker;
     }
 
-    CompletableFuture<List<Stretch>> start(List<Summary> found, LongPredicate summable) {
-      NavigableMap<Long, List<Summary>> withData = new TreeMap<>();
+    CompletableFuture<List<Stretch>> start(List<Summary> found) {
+      List<Stretch> stretches = new ArrayList<>();
       for (long span = spans.span(from); span <= spans.span(to - 1); span++) {
         List<Summary> present = new ArrayList<>(Summaries.within(found, first(span), end(span)));
         present.removeIf(Summary::gap);
         if (!present.isEmpty()) {
-          withData.put(span, present);
+          stretches.add(stretch(span, present));
         }
       }
-      List<Supplier<Stretch>> stretches = new ArrayList<>();
-      withData.forEach(
-          (span, present) -> {
-            boolean inner = withData.firstKey() < span && span < withData.lastKey();
-            stretches.add(
-                inner && summable.test(first(span)) ? sum(span, present) : detail(span, present));
-          });
-      return CompletableFuture.allOf(
-              countHere().thenCompose(others -> gather(Counting.COUNTS, others, this::addCounts)),
-              gather(Counting.SUMS, summed, this::addSum))
-          .thenApply(done -> stretches.stream().map(Supplier::get).toList());
+      return countHere().thenCompose(this::gather).thenApply(done -> stretches);
     }
 
-    private Supplier<Stretch> sum(long span, List<Summary> present) {
-      BitSet all = new BitSet();
-      all.set(0, perSpan);
-      area.partitions().forEach(partition -> summed.add(new Slice(partition, span, all)));
-      return () -> new Stretch.Summed(present, requireNonNull(sums.get(span)));
-    }
-
-    private Supplier<Stretch> detail(long span, List<Summary> present) {
+    private Stretch stretch(long span, List<Summary> present) {
       BitSet epochs = present(present, spans.firstEpoch(span), perSpan);
       Optional<Supplier<Counts>> here = recent.counter(area, first(span), end(span), epochs);
       if (here.isPresent()) {
-        return () -> new Stretch.Detailed(present, here.get());
+        return new Stretch(present, here.get());
       }
       Counts gathered = new Counts(first(span), (int) (end(span) - first(span)));
       counts.put(span, gathered);
-      area.partitions().forEach(partition -> detailed.add(new Slice(partition, span, epochs)));
-      return () -> new Stretch.Detailed(present, () -> gathered);
+      area.partitions().forEach(partition -> slices.add(new Slice(partition, span, epochs)));
+      return new Stretch(present, () -> gathered);
     }
 
-    /** Counts the detailed slices that have a good copy here, and gives the others. */
+    /** Counts the slices that have a good copy here, and gives the others. */
     private CompletableFuture<List<Slice>> countHere() {
       if (counts.size() > MAX_SPANS_HERE) {
-        return CompletableFuture.completedFuture(detailed);
+        return CompletableFuture.completedFuture(slices);
       }
       List<Slice> others = new ArrayList<>();
       List<Copied> copies = new ArrayList<>();
-      for (Slice slice : detailed) {
+      for (Slice slice : slices) {
         Segment segment = segments.find(slice);
         if (segment == null) {
           others.add(slice);
@@ -209,29 +175,21 @@ public final class Past {
       return Math.min(to, spans.firstEpoch(span + 1));
     }
 
-    private <R> CompletableFuture<Void> gather(
-        Method<Counting.Question, List<Held<R>>> method,
-        List<Slice> slices,
-        Consumer<Held<R>> sink) {
-      if (slices.isEmpty()) {
+    private CompletableFuture<Void> gather(List<Slice> wanted) {
+      if (wanted.isEmpty()) {
         return CompletableFuture.completedFuture(null);
       }
       byte[] encoded = area.encode();
-      return replicas.gather(
-          slices,
+      return replicas.<Counts>gather(
+          wanted,
           patience,
           (server, some) ->
               network.call(
-                  server, method, new Counting.Question(encoded, some), patience.deadlineMillis()),
-          sink);
-    }
-
-    private void addCounts(Held<Counts> held) {
-      requireNonNull(counts.get(held.slice().span())).add(held.value());
-    }
-
-    private void addSum(Held<SpanSum> held) {
-      sums.merge(held.slice().span(), held.value(), SpanSum::plus);
+                  server,
+                  Counting.COUNTS,
+                  new Counting.Question(encoded, some),
+                  patience.deadlineMillis()),
+          held -> requireNonNull(counts.get(held.slice().span())).add(held.value()));
     }
   }
 }

@@ -52,6 +52,6 @@ public final class Precedents {
   private CompletableFuture<List<Stretch>> read(Plan plan, long from, long to, Worker worker) {
     return from < follower.tip().oldest()
         ? CompletableFuture.completedFuture(List.of())
-        : past.read(plan.area(), from, to, span -> false, PATIENCE, worker);
+        : past.read(plan.area(), from, to, PATIENCE, worker);
   }
 }

@@ -15,7 +15,7 @@ function pointsOf(answer) {
     ...point,
     from: Date.parse(point.time),
     to: Date.parse(series[i + 1]?.time ?? answer.to),
-    withheld: isWithheld(point, answer.withheld_at_most),
+    withheld: isWithheld(point, point.withheld_at_most),
   }));
 }
 
@@ -23,7 +23,11 @@ function describe(point) {
   if (point.count === null) return `${clock(point.time)}: no data`;
   if (point.withheld) return `${clock(point.time)}: withheld`;
   const forecast = point.forecast === undefined ? "" : `, forecast ${whole(point.forecast)}`;
-  return `${clock(point.time)}: ${whole(point.count)} (${bounds(point)})${forecast}`;
+  return `${clock(point.time)}: ${whole(point.count)} (${bounds(point)})${forecast}${caveat(point)}`;
+}
+
+function caveat({ data_share, coverage }) {
+  return (data_share < 1 ? ", partly a gap" : "") + (coverage < 1 ? ", may be short" : "");
 }
 
 function options(hooks) {

@@ -3,6 +3,7 @@ package throng.gateway.answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,7 +19,9 @@ class PointWriterTest {
         "2028-02-29T23:59:58.500Z"
       })
   void aTimeAlwaysHasItsSecondsAndZone(String time) {
-    Answer.Point point = new Answer.Point(Instant.parse(time), null, null, null, null, false, null);
+    Answer.Point point =
+        new Answer.Point(
+            Instant.parse(time), null, null, null, null, false, null, null, null, BigDecimal.ZERO);
 
     assertThat(new String(AnswerJson.write(point), UTF_8))
         .startsWith("{\"time\":\"" + time + "\",");

@@ -65,11 +65,10 @@ class PastTest {
     cluster.world.await(store.calendar().window(When.NEWEST, "from", "to"));
     Replicas.Patience patience = new Replicas.Patience(100, 5000);
     List<Stretch> stretches =
-        cluster.world.await(
-            store.past().read(everywhere, from, to, hour -> false, patience, AT_ONCE));
+        cluster.world.await(store.past().read(everywhere, from, to, patience, AT_ONCE));
     long counted = 0;
     for (Stretch stretch : stretches) {
-      Counts counts = ((Stretch.Detailed) stretch).counts().get();
+      Counts counts = stretch.counts().get();
       counted += counts.total(counts.first(), counts.length()).min();
     }
 

@@ -153,7 +153,7 @@ final class FutureTrial {
   private static Stretch stored(Snapshot snapshot, Area area) {
     Counts counts = new Counts(snapshot.summary().epoch(), 1);
     snapshot.index().count(area, counts);
-    return new Stretch.Detailed(List.of(snapshot.summary()), () -> counts);
+    return new Stretch(List.of(snapshot.summary()), () -> counts);
   }
 
   private void score(

@@ -159,7 +159,7 @@ final class PastTrial {
               .map(release -> release.summary(List.of()))
               .toList();
       Timeline timeline = new Timeline(Pipeline.plan(area, first, end, end), pipeline.frame);
-      timeline.add(new Stretch.Detailed(summaries, () -> counts));
+      timeline.add(new Stretch(summaries, () -> counts));
       return timeline.answer(Optional.empty()).people();
     }
   }
