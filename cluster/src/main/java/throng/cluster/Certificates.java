@@ -12,6 +12,7 @@ import throng.model.PartnerKey;
 import throng.model.Role;
 import throng.net.Authority;
 import throng.net.Credentials;
+import throng.net.DurableFiles;
 import throng.net.Settings;
 
 /** Issues, renews and revokes the certificates of a cluster's folder, while the cluster runs. */
@@ -61,7 +62,7 @@ public final class Certificates {
     if (role == Role.OPERATOR) {
       String secret = Keys.newSecret();
       new Keys(operator).add(Keys.own(Keys.ofOperator(name), secret));
-      Folders.writePartnerKey(Files.createDirectories(folder.client(name)), secret);
+      Folders.writePartnerKey(DurableFiles.createFolders(folder.client(name)), secret);
     }
     folder.writeClient(authority, name, role, operator.parameters(), operator.knownCatalog());
     return folder.client(name);

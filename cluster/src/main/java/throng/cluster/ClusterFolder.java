@@ -21,6 +21,7 @@ import throng.model.PartnerKey;
 import throng.model.Place;
 import throng.model.Role;
 import throng.net.Authority;
+import throng.net.DurableFiles;
 import throng.net.Settings;
 import throng.proxy.CatalogRules;
 
@@ -66,7 +67,7 @@ public final class ClusterFolder {
     Map<String, String> secrets = new TreeMap<>(Map.of(Keys.FIRST, Keys.newSecret()));
     blueprint.operators().forEach(name -> secrets.put(Keys.ofOperator(name), Keys.newSecret()));
     Catalog catalog = firstCatalog(blueprint, secrets);
-    ClusterFolder folder = new ClusterFolder(Files.createDirectories(dir));
+    ClusterFolder folder = new ClusterFolder(DurableFiles.createFolders(dir));
     return folder.exclusively(() -> folder.fill(blueprint, catalog, secrets));
   }
 
@@ -87,7 +88,7 @@ public final class ClusterFolder {
     try {
       new ClusterFolder(draft).writeAll(blueprint, catalog, secrets);
       for (String entry : entries) {
-        Files.move(draft.resolve(entry), path.resolve(entry));
+        DurableFiles.move(draft.resolve(entry), path.resolve(entry));
       }
     } finally {
       MoreFiles.deleteRecursively(draft, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -128,7 +129,7 @@ public final class ClusterFolder {
   void writeNode(
       Authority authority, Node node, String listen, Parameters parameters, Catalog catalog)
       throws IOException {
-    Path folder = Files.createDirectories(node(node.name()));
+    Path folder = DurableFiles.createFolders(node(node.name()));
     authority.issue(folder, node.name(), node.role(), node.host());
     new Settings(node.name(), parameters, catalog, listen, Map.of(), 0).write(folder);
   }
@@ -136,7 +137,7 @@ public final class ClusterFolder {
   void writeClient(
       Authority authority, String name, Role role, Parameters parameters, Catalog catalog)
       throws IOException {
-    Path folder = Files.createDirectories(client(name));
+    Path folder = DurableFiles.createFolders(client(name));
     authority.issue(folder, name, role, "");
     new Settings(name, parameters, catalog, "", Map.of(), 0).write(folder);
   }
@@ -193,7 +194,8 @@ public final class ClusterFolder {
   /** Moves a removed node's folder aside. Deleting its data is left to the operator. */
   void setAside(String name) throws IOException {
     if (Files.exists(node(name))) {
-      Files.move(node(name), Files.createDirectories(path.resolve(REMOVED)).resolve(name));
+      DurableFiles.move(
+          node(name), DurableFiles.createFolders(path.resolve(REMOVED)).resolve(name));
     }
   }
 

@@ -45,12 +45,12 @@ final class Folder {
   private final Path group;
 
   Folder(Path root) throws IOException {
-    this.root = Files.createDirectories(root.toAbsolutePath());
+    this.root = DurableFiles.createFolders(root.toAbsolutePath());
     this.group = raft().resolve(Member.GROUP.getUuid().toString());
   }
 
   static void askForRecovery(Path root) throws IOException {
-    Files.write(Files.createDirectories(root).resolve(RECOVER), new byte[0]);
+    DurableFiles.write(root.resolve(RECOVER), new byte[0]);
   }
 
   boolean recoveryAsked() {

@@ -76,7 +76,7 @@ final class Machine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, group, raftStorage);
-    Files.createDirectories(snapshots);
+    DurableFiles.createFolders(snapshots);
     reinitialize();
   }
 

@@ -32,6 +32,25 @@ public final class DurableFiles {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
+  /** Makes a folder, and any above it that are missing, so that they outlast a power cut. */
+  public static Path createFolders(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = createFolders(folderOf(folder));
+      Files.createDirectories(folder);
+      sync(parent);
+    }
+    return folder;
+  }
+
+  /** Renames a file or folder, replacing any file of that name, so that it outlasts a power cut. */
+  public static void move(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    if (!folderOf(from).equals(folderOf(to))) {
+      sync(folderOf(from));
+    }
+    sync(folderOf(to));
+  }
+
   /** Makes a file's bytes, or a folder's entries, last. One in memory has nothing to sync. */
   public static void sync(Path path) throws IOException {
     if (path.getFileSystem().equals(FileSystems.getDefault())) {
@@ -43,9 +62,7 @@ public final class DurableFiles {
 
   private static void replace(Path file, byte[] bytes, FileAttribute<?>... attributes)
       throws IOException {
-    Path folder = requireNonNull(file.toAbsolutePath().getParent());
-    Files.createDirectories(folder);
-    Path draft = folder.resolve(file.getFileName() + ".new");
+    Path draft = createFolders(folderOf(file)).resolve(file.getFileName() + ".new");
     Files.deleteIfExists(draft);
     try (FileChannel out = FileChannel.open(draft, Set.of(CREATE_NEW, WRITE), attributes)) {
       ByteBuffer rest = ByteBuffer.wrap(bytes);
@@ -54,7 +71,10 @@ public final class DurableFiles {
       }
       out.force(true);
     }
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(folder);
+    move(draft, file);
+  }
+
+  private static Path folderOf(Path path) {
+    return requireNonNull(path.toAbsolutePath().getParent());
   }
 }
