@@ -24,7 +24,6 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
-        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>
@@ -32,6 +31,13 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <!-- Only compilers read the annotations, and Throng needs a POSIX system. -->
+      <excludes>
+        <exclude>com.google.errorprone:error_prone_annotations</exclude>
+        <exclude>com.google.guava:listenablefuture</exclude>
+        <exclude>com.google.j2objc:j2objc-annotations</exclude>
+        <exclude>io.netty:netty-tcnative-boringssl-static:jar:windows-x86_64:*</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>
