@@ -10,8 +10,11 @@ import java.util.function.Consumer;
 import throng.cluster.ClusterStatus.Member;
 import throng.model.ClockSource;
 import throng.model.Durations;
+import throng.model.Json;
 import throng.model.Node;
 import throng.model.Parameters;
+import throng.net.ParameterCheck;
+import throng.net.Settings;
 
 /** Starts nodes on this machine, and waits until they are ready or says why they are not. */
 final class Startup {
@@ -55,6 +58,7 @@ final class Startup {
   }
 
   void start(List<NodeProcess> nodes) throws IOException {
+    checkParameters(nodes);
     List<NodeProcess> started = cluster.folder().exclusively(() -> launch(nodes));
     try {
       if (!Polling.until(PATIENCE, () -> settled(nodes))) {
@@ -65,6 +69,17 @@ final class Startup {
     } catch (Died e) {
       NodeProcess.stop(started);
       throw e;
+    }
+  }
+
+  /** The operator could not reach such a node, and would wait for it in vain. */
+  private void checkParameters(List<NodeProcess> nodes) throws IOException {
+    byte[] operators = Json.write(cluster.parameters());
+    for (NodeProcess node : nodes) {
+      Topology.refuse(
+          ParameterCheck.difference(
+                  Settings.read(node.folder()).parameters(), operators, "in the operator's")
+              .map(difference -> node.name() + " can't start: " + difference));
     }
   }
 

@@ -2,6 +2,7 @@ package throng.net;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
@@ -35,16 +36,19 @@ final class CallServer {
   private final NettyLoop loop;
   private final Credentials credentials;
   private final Dispatcher dispatcher;
+  private final byte[] greeting;
   private final SslContext tls;
   private final Set<InboundLink> handshaking = new LinkedHashSet<>();
   private final Set<InboundLink> admitted = new HashSet<>();
   private final Multiset<Role> roles = EnumMultiset.create(Role.class);
   private long bufferedBytes;
 
-  CallServer(NettyLoop loop, Credentials credentials, Dispatcher dispatcher) throws SSLException {
+  CallServer(NettyLoop loop, Credentials credentials, Dispatcher dispatcher, byte[] greeting)
+      throws SSLException {
     this.loop = loop;
     this.credentials = credentials;
     this.dispatcher = dispatcher;
+    this.greeting = greeting;
     tls = Tls.forAnswering(credentials);
     loop.repeat(Peer.IDLE_MILLIS, this::prune);
   }
@@ -56,6 +60,10 @@ final class CallServer {
     InboundLink link = new InboundLink(loop, channel, tls, this, dispatcher, credentials.role());
     handshaking.add(link);
     link.attach();
+  }
+
+  ByteBuf greeting() {
+    return Frames.greeting(greeting);
   }
 
   boolean admit(InboundLink link, Identity caller) {

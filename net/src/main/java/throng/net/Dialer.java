@@ -27,16 +27,23 @@ final class Dialer implements Network {
   private final Credentials credentials;
   private final Map<String, String> routes;
   private final Dispatcher local;
+  private final ParameterCheck parameters;
   private final SslContext tls;
   private final Map<Address, Peer> peers = new HashMap<>();
   private boolean closed;
 
-  Dialer(NettyLoop loop, Credentials credentials, Map<String, String> routes, Dispatcher local)
+  Dialer(
+      NettyLoop loop,
+      Credentials credentials,
+      Map<String, String> routes,
+      Dispatcher local,
+      ParameterCheck parameters)
       throws SSLException {
     this.loop = loop;
     this.credentials = credentials;
     this.routes = routes;
     this.local = local;
+    this.parameters = parameters;
     tls = Tls.forCalling(credentials);
     loop.repeat(Peer.IDLE_MILLIS / 2, this::dropIdle);
   }
@@ -72,13 +79,23 @@ final class Dialer implements Network {
     return result;
   }
 
+  /** Opens a link only to hear the node's greeting, and runs {@code done} however that ends. */
+  void greet(Node node, Runnable done) {
+    OutboundLink link = dial(node, new Peer(loop, this, node, 0));
+    link.onceGreetedOrClosed(
+        () -> {
+          link.close("greeted");
+          done.run();
+        });
+  }
+
   /** Starts an attempt at a link, which reports to its peer later. */
   OutboundLink dial(Node node, Peer peer) {
     HostAndPort listed = HostAndPort.fromParts(node.host(), node.port());
     String route = routes.get(listed.toString());
     HostAndPort target = route == null ? listed : HostAndPort.fromString(route);
     Channel channel = new NioSocketChannel();
-    OutboundLink link = new OutboundLink(loop, channel, tls, peer, credentials.role());
+    OutboundLink link = new OutboundLink(loop, channel, tls, peer, credentials.role(), parameters);
     loop.thread().register(channel);
     Loop.Timer deadline = loop.timeout(Link.HANDSHAKE_MILLIS, link::closeUnlessOpen);
     channel.closeFuture().addListener(ended -> deadline.cancel());

@@ -20,7 +20,13 @@ public final class Endpoint implements AutoCloseable {
         new NettyLoop(
             settings.clockOffsetMillis(),
             bug -> LoggerFactory.getLogger(Endpoint.class).error("a task failed", bug));
-    dialer = new Dialer(loop, credentials, settings.routes(), new Dispatcher(loop::bug));
+    dialer =
+        new Dialer(
+            loop,
+            credentials,
+            settings.routes(),
+            new Dispatcher(loop::bug),
+            ParameterCheck.ofClient(settings.parameters()));
   }
 
   /** Reads a folder's settings and credentials. Nothing is dialled until it is called. */

@@ -73,6 +73,11 @@ public final class Frames {
     return encode(kind, 0, 0, out -> {});
   }
 
+  /** A server's first frame, which states its parameters. */
+  static ByteBuf greeting(byte[] parameters) {
+    return encode(ALIVE, 0, 0, out -> out.writeBytes(parameters));
+  }
+
   static ByteBuf failure(int id, CallException failure) {
     String message = Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE, "...");
     return encode(

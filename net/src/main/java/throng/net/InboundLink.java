@@ -49,7 +49,7 @@ final class InboundLink extends Link {
       return 0;
     }
     caller = peer;
-    say(Frames.signal(Frames.ALIVE));
+    say(server.greeting());
     return dispatcher.serves(peer.role()) ? Frames.maxBody(peer.role(), self) : STRANGER_BODY;
   }
 

@@ -1,6 +1,7 @@
 package throng.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import throng.model.Role;
@@ -12,12 +13,25 @@ import throng.model.Role;
 final class OutboundLink extends Link {
   private final Peer peer;
   private final Role self;
+  private final ParameterCheck parameters;
+  private Runnable waiter = () -> {};
   private boolean open;
 
-  OutboundLink(NettyLoop loop, Channel channel, SslContext tls, Peer peer, Role self) {
+  OutboundLink(
+      NettyLoop loop,
+      Channel channel,
+      SslContext tls,
+      Peer peer,
+      Role self,
+      ParameterCheck parameters) {
     super(loop, channel, tls);
     this.peer = peer;
     this.self = self;
+    this.parameters = parameters;
+  }
+
+  void onceGreetedOrClosed(Runnable task) {
+    waiter = task;
   }
 
   void closeUnlessOpen() {
@@ -48,8 +62,9 @@ final class OutboundLink extends Link {
   void onFrame(byte kind, int code, int id, ByteBuf body) {
     if (kind == Frames.ALIVE) {
       if (!open) {
-        open = true;
-        peer.opened(this);
+        parameters
+            .refusal(peer.identity(), ByteBufUtil.getBytes(body))
+            .ifPresentOrElse(this::close, this::open);
       }
     } else if (open && kind == Frames.REPLY) {
       peer.replied(id, body);
@@ -66,5 +81,18 @@ final class OutboundLink extends Link {
   @Override
   void onClosed(String reason) {
     peer.closed(this, reason);
+    wake();
+  }
+
+  private void open() {
+    open = true;
+    peer.opened(this);
+    wake();
+  }
+
+  private void wake() {
+    Runnable task = waiter;
+    waiter = () -> {};
+    task.run();
   }
 }

@@ -12,11 +12,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -28,6 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.model.Catalog;
 import throng.model.Node;
+import throng.model.Role;
 import throng.net.http.HttpServer;
 import throng.net.http.Routes;
 
@@ -39,6 +40,11 @@ public final class Server implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final Duration STOP_TIME = Duration.ofSeconds(10);
 
+  /** How many storage servers a new disk's parameters are compared with, and for how long. */
+  private static final int SERVERS_TO_ASK = 4;
+
+  private static final Duration TIME_TO_ASK = Duration.ofSeconds(3);
+
   /** Starts a role's logic. */
   public interface Factory {
     /** Runs on the loop, before the ports open. It may block, but not wait for the loop. */
@@ -49,6 +55,7 @@ public final class Server implements AutoCloseable {
   private final Credentials credentials;
   private final Node self;
   private final Path data;
+  private final ParameterCheck parameters;
   private final FileChannel lock;
   private final NettyLoop loop;
   private final Dispatcher dispatcher;
@@ -67,11 +74,12 @@ public final class Server implements AutoCloseable {
     credentials.setRevoked(settings.catalog().revoked());
     catalogVersion = settings.catalog().version();
     data = folder.resolve(DATA);
+    parameters = ParameterCheck.ofNode(settings.parameters(), data, this::refused);
     lock = lock(data);
     loop = new NettyLoop(settings.clockOffsetMillis(), this::broken);
     dispatcher = new Dispatcher(loop::bug);
-    dialer = new Dialer(loop, credentials, settings.routes(), dispatcher);
-    calls = new CallServer(loop, credentials, dispatcher);
+    dialer = new Dialer(loop, credentials, settings.routes(), dispatcher, parameters);
+    calls = new CallServer(loop, credentials, dispatcher, parameters.greeting());
   }
 
   /**
@@ -136,6 +144,7 @@ public final class Server implements AutoCloseable {
 
   private void open(Factory factory) throws IOException {
     try {
+      confirmParameters();
       InetAddress host =
           InetAddress.getByName(settings.listen().isEmpty() ? self.host() : settings.listen());
       HttpServer http =
@@ -160,6 +169,29 @@ public final class Server implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** Every role may reach storage. If none is up, links are still checked as they open. */
+  private void confirmParameters() throws IOException {
+    if (parameters.isSettled()) {
+      return;
+    }
+    List<Node> servers =
+        settings.catalog().nodes(Role.STORAGE).stream()
+            .filter(server -> !server.equals(self))
+            .limit(SERVERS_TO_ASK)
+            .toList();
+    CountDownLatch asked = new CountDownLatch(servers.size());
+    loop.execute(() -> servers.forEach(server -> dialer.greet(server, asked::countDown)));
+    Uninterruptibles.awaitUninterruptibly(asked, TIME_TO_ASK);
+    if (failure.isDone()) {
+      throw new IOException(failure.join().getMessage());
+    }
+  }
+
+  private void refused(String why) {
+    LOG.error("{} stops, since {}", self.name(), why);
+    failure.complete(new IllegalArgumentException(why));
   }
 
   private Service startService(Factory factory, boolean loopback) throws IOException {
@@ -237,9 +269,7 @@ public final class Server implements AutoCloseable {
   }
 
   private static FileChannel lock(Path data) throws IOException {
-    if (!Files.isDirectory(data)) {
-      Files.createDirectories(data);
-    }
+    DurableFiles.createFolders(data);
     FileChannel file =
         FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
