@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import throng.checker.evidence.OldHours;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.Spell;
 import throng.checker.fault.Copies;
@@ -17,6 +18,7 @@ import throng.cluster.Operator;
 import throng.cluster.Partner;
 import throng.model.ClockSource;
 import throng.model.Parameters;
+import throng.model.Placement;
 import throng.net.Credentials;
 
 /**
@@ -56,7 +58,8 @@ final class Audit implements Closeable {
     SSLContext tls = Credentials.load(Folders.operator(dir)).sslContext();
     Path feed = Folders.feed(dir);
     Trial.Access access = new Trial.Access(operator, feed, feed, url -> new Partner(url, key, tls));
-    try (Trial trial = new Trial(plan, access, folder, clock, findings)) {
+    try (Trial trial =
+        new Trial(plan, access, OldHours.none(parameters()), folder, clock, findings)) {
       long firstEpoch = trial.start();
       progress.accept("under load; faults may begin");
       clock.sleep(plan.duration().toMillis());
@@ -65,14 +68,14 @@ final class Audit implements Closeable {
       awaitCopies(firstEpoch, parameters().epochs().at(healed) + 1);
       trial.stop();
       List<Spell> excused = safetyOnly ? List.of(Spell.ALWAYS) : List.of();
-      trial.check(excused, excused);
+      trial.check(excused, excused, List.of());
     }
     return Outcome.of(plan, folder, findings);
   }
 
   private void awaitCopies(long from, long to) {
     long deadline = clock.now() + TIME_FOR_COPIES_MILLIS;
-    while (Copies.lacking(operator, from, to) > 0) {
+    while (Copies.of(operator, from, to).fewerThan(Placement.COPIES) > 0) {
       if (clock.now() > deadline) {
         findings.add(Promise.AVAILABLE, "some blocks never got back to three copies");
         return;

@@ -45,7 +45,12 @@ public final class ChaosCommand implements Callable<Integer> {
 
   private static final Size SMALL =
       new Size(
-          30_000, 3, 4, Duration.ofSeconds(2), Duration.ofSeconds(45), EnumSet.allOf(Kind.class));
+          30_000,
+          3,
+          4,
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(45),
+          EnumSet.range(Kind.KILL, Kind.REPLACE));
   private static final Size FULL =
       new Size(
           4_000_000,
@@ -85,6 +90,9 @@ public final class ChaosCommand implements Callable<Integer> {
       paramLabel = "KIND",
       description = "Only these of: ${COMPLETION-CANDIDATES}.")
   private @Nullable Set<Kind> faults;
+
+  @Option(names = "--once-each", description = "One round of each kind, however long that takes.")
+  private boolean onceEach;
 
   @Option(names = "--within-budget", description = "Harm at most one proxy and one storage server.")
   private boolean withinBudget;
@@ -166,15 +174,26 @@ public final class ChaosCommand implements Callable<Integer> {
             .withBasePort(basePort);
     Severity severity =
         fullSize ? Severity.WORST_MOMENT : withinBudget ? Severity.WITHIN_BUDGET : Severity.ANY;
+    Set<Kind> kinds = Objects.requireNonNullElse(faults, size.faults);
+    if (onceEach && (withinBudget || duration != null)) {
+      throw new IllegalArgumentException(
+          "--once-each goes with neither --within-budget nor --duration");
+    }
     Schedule schedule =
-        new Schedule(seed, Objects.requireNonNullElse(faults, size.faults), severity);
-    return new ChaosRun(plan(size, parameters), newFolder(), this::say).run(spec, schedule);
+        onceEach ? Schedule.onceEach(seed, kinds) : new Schedule(seed, kinds, severity);
+    return new ChaosRun(plan(size, parameters), schedule, newFolder(), this::say).run(spec);
   }
 
   private Outcome withoutFaults(Size size, Path cluster) throws IOException {
     for (String option :
         List.of(
-            "--faults", "--within-budget", "--proxies", "--storage", "--epoch", "--base-port")) {
+            "--faults",
+            "--once-each",
+            "--within-budget",
+            "--proxies",
+            "--storage",
+            "--epoch",
+            "--base-port")) {
       if (command.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new IllegalArgumentException(option + " is for a new cluster, not with --dir");
       }

@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import throng.checker.evidence.Log;
 import throng.checker.evidence.Message;
+import throng.checker.evidence.OldHours;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.Spell;
 import throng.checker.evidence.Stalls;
+import throng.checker.fault.Histories;
 import throng.checker.fault.Nemesis;
 import throng.checker.fault.Rig;
 import throng.checker.fault.Schedule;
@@ -29,6 +31,7 @@ import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.Partner;
 import throng.model.Place;
+import throng.model.Placement;
 import throng.model.Role;
 
 /** One seed: a new cluster on this machine, under load and faults, checked for every promise. */
@@ -36,12 +39,19 @@ public final class ChaosRun {
   /** Roughly, from a run's start to its first fault. */
   private static final Duration START_UP = Duration.ofSeconds(15);
 
+  /** Likewise, what the old hours add to that. */
+  private static final Duration WRITING_OLD_HOURS = Duration.ofSeconds(20);
+
+  /** Over a day, so that one question takes the path of long windows. */
+  private static final int OLD_HOURS = 48;
+
   private static final Duration LATEST_HOUR = Duration.ofSeconds(40);
   private static final long NOTABLE_STALL_MILLIS = 2_000;
 
   private final Plan plan;
   private final Path folder;
   private final Consumer<String> progress;
+  private final Schedule schedule;
   private final RunClock clock;
   private final Findings findings = new Findings();
 
@@ -50,31 +60,39 @@ public final class ChaosRun {
    *
    * @param progress is told of each fault
    */
-  public ChaosRun(Plan plan, Path folder, Consumer<String> progress) {
+  public ChaosRun(Plan plan, Schedule schedule, Path folder, Consumer<String> progress) {
     this.plan = plan;
+    this.schedule = schedule;
     this.folder = folder;
     this.progress = progress;
     Duration half = plan.duration().dividedBy(2);
-    clock =
-        RunClock.strikingIn(START_UP.plus(half.compareTo(LATEST_HOUR) < 0 ? half : LATEST_HOUR));
+    Duration startUp = schedule.needsOldHours() ? START_UP.plus(WRITING_OLD_HOURS) : START_UP;
+    clock = RunClock.strikingIn(startUp.plus(half.compareTo(LATEST_HOUR) < 0 ? half : LATEST_HOUR));
   }
 
   /** Throws only if the cluster can't be started. */
-  public Outcome run(ClusterSpec spec, Schedule schedule) throws IOException {
+  public Outcome run(ClusterSpec spec) throws IOException {
+    // An hour lies between, so that no relative window reaches them.
+    long end = Math.floorDiv(clock.now(), Placement.SPAN_MILLIS) - 1;
+    OldHours old =
+        schedule.needsOldHours()
+            ? new OldHours(spec.parameters(), end - OLD_HOURS, end, plan.seed())
+            : OldHours.none(spec.parameters());
     Map<String, String> places =
         City.HALVERN.places().stream().collect(toMap(Place::name, Place::shape));
     try (Log<Message> traffic = new Log<>(folder.resolve("storage.jsonl"), Message.class);
         Log<String> faults = new Log<>(folder.resolve("faults.jsonl"), String.class);
-        Rig rig = new Rig(folder, spec.withPlaces(places), clock, traffic::add)) {
+        Rig rig = new Rig(folder, spec.withPlaces(places), clock, old, schedule, traffic::add)) {
       Consumer<String> notes =
           note -> {
             progress.accept(note);
             faults.add(clock.onMachine(clock.now()) + " (" + clock.now() + ") " + note);
           };
+      new Histories(rig).write(schedule);
       rig.cluster().start(waiting -> {});
       TrafficCheck received =
           new TrafficCheck(spec.parameters(), rig.cluster().nodes(Role.STORAGE).size(), findings);
-      try (Trial trial = new Trial(plan, access(rig), folder, clock, findings)) {
+      try (Trial trial = new Trial(plan, access(rig), old, folder, clock, findings)) {
         Nemesis nemesis = new Nemesis(rig, schedule, findings, notes);
         List<Spell> excused = strain(trial, nemesis, notes);
         check(trial, rig, traffic, received, excused, nemesis);
@@ -103,7 +121,8 @@ public final class ChaosRun {
     long firstEpoch = trial.start();
     try (Stalls watch =
         new Stalls(folder.resolve("stalls"), (what, millis) -> noteStall(what, millis, notes))) {
-      List<Spell> excused = nemesis.run(firstEpoch, clock.now() + plan.duration().toMillis());
+      List<Spell> excused =
+          nemesis.run(firstEpoch, trial::newestAnswered, clock.now() + plan.duration().toMillis());
       trial.stop();
       return excused;
     }
@@ -134,7 +153,7 @@ public final class ChaosRun {
     }
     rig.killAll();
     leaks.searchFiles(rig.cluster().folder().path());
-    Map<Long, Long> acknowledged = trial.check(excused, nemesis.cutOff());
+    Map<Long, Long> acknowledged = trial.check(excused, nemesis.cutOff(), nemesis.inTurn());
 
     traffic.replay(
         message -> {

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Lane;
 import throng.checker.evidence.Log;
+import throng.checker.evidence.OldHours;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.Spell;
@@ -67,6 +68,7 @@ final class Trial implements Closeable {
   private static final long POLL_MILLIS = 100;
 
   private final Plan plan;
+  private final OldHours oldHours;
   private final Operator operator;
   private final Parameters parameters;
   private final Epochs epochs;
@@ -85,9 +87,10 @@ final class Trial implements Closeable {
   /** Where a cluster's users find it. */
   record Access(Operator operator, Path feed, Path unrulyFeed, Function<URI, Partner> partners) {}
 
-  Trial(Plan plan, Access access, Path folder, RunClock clock, Findings findings)
+  Trial(Plan plan, Access access, OldHours oldHours, Path folder, RunClock clock, Findings findings)
       throws IOException {
     this.plan = plan;
+    this.oldHours = oldHours;
     this.clock = clock;
     this.findings = findings;
     operator = access.operator();
@@ -144,8 +147,13 @@ final class Trial implements Closeable {
       clock.sleep(POLL_MILLIS);
     }
     askingSinceMillis = clock.now();
-    asker.start(firstEpoch);
+    asker.start(oldHours, firstEpoch);
     return firstEpoch;
+  }
+
+  /** The newest epoch in which the first feed had a report counted, or refused as sparse. */
+  long newestAnswered() {
+    return feeds.get(0).newestAnswered();
   }
 
   /** Ends the load, asks the closed questions a last time, and reads all that storage holds. */
@@ -179,12 +187,15 @@ final class Trial implements Closeable {
    *
    * @param excused when the faults were beyond the budget
    * @param cutOff when they may have kept the feeds from the proxies
+   * @param lossless when not one report may be lost
    * @return when each epoch's first report was acknowledged
    */
-  Map<Long, Long> check(List<Spell> excused, List<Spell> cutOff) throws IOException {
+  Map<Long, Long> check(List<Spell> excused, List<Spell> cutOff, List<Spell> lossless)
+      throws IOException {
     List<Exchange> asked = new ArrayList<>();
     exchanges.replay(asked::add);
     History history = new History(parameters);
+    oldHours.epochs().forEach(history::add);
     stored.values().forEach(history::add);
     new ReportCheck(parameters, reports, findings).check(stored);
     new CountCheck(history, catalog.places(), reports, findings).check(asked);
@@ -192,7 +203,8 @@ final class Trial implements Closeable {
     new CoverageCheck(parameters, reports, excused, cutOff, findings).check(stored.values());
     List<Spell> unpromised = new ArrayList<>(excused);
     unpromised.add(new Spell(Long.MIN_VALUE, epochs.startMillis(firstEpoch + WARM_UP_EPOCHS) - 1));
-    ServiceCheck service = new ServiceCheck(epochs, plan.freshWithin(), unpromised, findings);
+    ServiceCheck service =
+        new ServiceCheck(epochs, plan.freshWithin(), unpromised, lossless, findings);
     Map<Long, Long> acknowledged = service.checkVerdicts(reports, plan.phones(), stored);
     service.checkAnswers(asked, askingSinceMillis);
     return acknowledged;

@@ -66,7 +66,11 @@ class PromisesIT {
     Plan plan = new Plan(SEED, Scenario.RUSH, PHONES, Duration.ofSeconds(45), PROMISED);
 
     Map<String, Long> figures =
-        run(plan, Parameters.DEFAULT_MAX_CELL, EnumSet.allOf(Kind.class), Severity.ANY);
+        run(
+            plan,
+            Parameters.DEFAULT_MAX_CELL,
+            EnumSet.range(Kind.KILL, Kind.REPLACE),
+            Severity.ANY);
 
     assertThat(figures).containsKeys("slowest_recovery_ms", "closed_answers_repeated");
   }
@@ -85,8 +89,8 @@ class PromisesIT {
             Parameters.DEFAULT_RETENTION_MILLIS,
             ClockSource.WALL);
     Outcome outcome =
-        new ChaosRun(plan, folder, System.err::println)
-            .run(ClusterSpec.of(parameters), new Schedule(plan.seed(), faults, severity));
+        new ChaosRun(plan, new Schedule(plan.seed(), faults, severity), folder, System.err::println)
+            .run(ClusterSpec.of(parameters));
     assertThat(outcome.examples()).as("broken promises; the record is in %s", folder).isEmpty();
     return outcome.figures();
   }

@@ -143,6 +143,7 @@ public final class NodeJvm {
     builder.command().addAll(0, List.of("/bin/sh", "-c", script, "throng"));
     // By default glibc keeps up to eight arenas a core, each with its own freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    builder.environment().putAll(launch.environment());
     return builder;
   }
 

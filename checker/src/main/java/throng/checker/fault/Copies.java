@@ -1,57 +1,111 @@
 package throng.checker.fault;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import throng.checker.evidence.OldHours;
 import throng.cluster.Operator;
-import throng.model.Catalog;
+import throng.model.Block;
 import throng.model.Node;
 import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
+import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.Held;
 import throng.protocol.Reading;
 import throng.protocol.Slice;
 
-/** Counts the copies of blocks by reading them from every storage server. */
+/** Counts and compares the copies of blocks, by reading them from every storage server. */
 public final class Copies {
-  private Copies() {}
+  private record Part(long epoch, int partition) {}
 
-  /** How many blocks of the epochs {@code [from, to)} are on fewer than three servers. */
-  public static long lacking(Operator operator, long from, long to) {
-    Catalog catalog = operator.knownCatalog();
-    Placement placement = new Placement(catalog, operator.parameters().epochs());
-    Multiset<List<Long>> copies = HashMultiset.create();
-    for (Node server : catalog.nodes(Role.STORAGE)) {
-      List<Slice> unread = Slice.covering(placement, Partitions.ALL, from, to);
-      while (!unread.isEmpty()) {
-        unread = readSome(operator, server, unread, copies);
+  private final Operator operator;
+  private final Placement placement;
+  private final List<Slice> slices = new ArrayList<>();
+  private final Multiset<Part> copies = HashMultiset.create();
+  private final SetMultimap<Part, Block> versions = HashMultimap.create();
+
+  private Copies(Operator operator) {
+    this.operator = operator;
+    placement = new Placement(operator.knownCatalog(), operator.parameters().epochs());
+  }
+
+  /** Those of the epochs {@code [from, to)}. */
+  public static Copies of(Operator operator, long from, long to) {
+    Copies copies = new Copies(operator);
+    copies.want(from, to);
+    return copies.read();
+  }
+
+  /** Those of the old hours, which must also be what was published. */
+  static Copies of(Operator operator, OldHours hours) {
+    Copies copies = new Copies(operator);
+    for (StoredEpoch stored : hours.epochs()) {
+      copies.want(stored.summary().epoch(), stored.summary().epoch() + 1);
+      stored.blocks().forEach(copies::note);
+    }
+    return copies.read();
+  }
+
+  /** How many of the blocks are on fewer than so many servers. */
+  public long fewerThan(int servers) {
+    return slices.stream().mapToLong(slice -> slice.epochs().cardinality()).sum()
+        - copies.entrySet().stream().filter(part -> part.getCount() >= servers).count();
+  }
+
+  /** What is still to be repaired. */
+  Optional<String> flaw() {
+    long differing = versions.asMap().values().stream().filter(all -> all.size() > 1).count();
+    if (differing > 0) {
+      return Optional.of(differing + " blocks have a copy that differs");
+    }
+    long lacking = fewerThan(Placement.COPIES);
+    return lacking > 0 ? Optional.of(lacking + " blocks are short of copies") : Optional.empty();
+  }
+
+  private void want(long from, long to) {
+    slices.addAll(Slice.covering(placement, Partitions.ALL, from, to));
+  }
+
+  private void note(Block block) {
+    versions.put(new Part(block.epoch(), block.partition()), block);
+  }
+
+  private Copies read() {
+    for (Node server : operator.knownCatalog().nodes(Role.STORAGE)) {
+      for (List<Slice> batch : Lists.partition(slices, Reading.MAX_SLICES)) {
+        List<Slice> unread = batch;
+        while (!unread.isEmpty()) {
+          unread = readSome(server, unread);
+        }
       }
     }
-    long whole = copies.entrySet().stream().filter(e -> e.getCount() >= Placement.COPIES).count();
-    return Math.max(0, to - from) * Partitions.COUNT - whole;
+    return this;
   }
 
   /** Returns what is still to be asked for, since a server stops after a few megabytes. */
-  private static List<Slice> readSome(
-      Operator operator, Node server, List<Slice> slices, Multiset<List<Long>> copies) {
+  private List<Slice> readSome(Node server, List<Slice> wanted) {
     List<Held<List<byte[]>>> answers;
     try {
-      answers = operator.call(server, Reading.BLOCKS, slices);
+      answers = operator.call(server, Reading.BLOCKS, wanted);
     } catch (IOException holdsNothingNow) {
       return List.of();
     }
     List<Slice> unread = new ArrayList<>();
-    for (int i = 0; i < slices.size(); i++) {
+    for (int i = 0; i < wanted.size(); i++) {
       Slice held = answers.get(i).slice();
-      held.epochs().stream()
-          .forEach(
-              epoch -> copies.add(List.of((long) held.partition(), held.span(), (long) epoch)));
-      unread.add(slices.get(i).without(held.epochs()));
+      long first = placement.firstEpoch(held.span());
+      held.epochs().stream().forEach(at -> copies.add(new Part(first + at, held.partition())));
+      answers.get(i).value().forEach(bytes -> note(Block.decode(bytes)));
+      unread.add(wanted.get(i).without(held.epochs()));
     }
-    boolean progress = !unread.equals(slices);
+    boolean progress = !unread.equals(wanted);
     unread.removeIf(Slice::isEmpty);
     return progress ? unread : List.of();
   }

@@ -28,7 +28,7 @@ final class DiskDamage extends ProcessFaults.Kill {
   /**
    * Damage of a kind that {@link Kind#losesData}.
    *
-   * @param backup the node's old disk, if there is one
+   * @param backup the node's old or forked disk, if there is one
    */
   DiskDamage(
       NodeProcess node, Kind kind, Path backup, RandomGenerator random, Consumer<String> notes) {
@@ -53,7 +53,7 @@ final class DiskDamage extends ProcessFaults.Kill {
       tear(files.stream().max(Comparator.comparing(f -> f.toFile().lastModified())).orElseThrow());
     } else {
       wipe(node.data());
-      if (kind == Kind.OLD_DISK && Files.exists(backup)) {
+      if ((kind == Kind.OLD_DISK || kind == Kind.FORKED_DISK) && Files.exists(backup)) {
         copy(backup, node.data());
       }
     }

@@ -1,6 +1,7 @@
 package throng.checker.fault;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /** One thing that goes wrong, from its preparation to its repair. The steps come in this order. */
 interface Fault {
@@ -18,4 +19,9 @@ interface Fault {
 
   /** Does what an operator would, when a node is found down during the recovery. */
   default void nurse() throws IOException {}
+
+  /** What this fault has left that the cluster has still to mend, beside what any round demands. */
+  default Optional<String> obstacle() {
+    return Optional.empty();
+  }
 }

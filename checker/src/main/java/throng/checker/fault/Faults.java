@@ -70,6 +70,17 @@ final class Faults {
       plan.accept(blow.kind() + " every proxy");
       return lostLedger(blow.kind());
     }
+    if (blow.victim() == Victim.MOST_PROXIES) {
+      return clockJump();
+    }
+    if (blow.victim() == Victim.SERVERS) {
+      plan.accept(blow.kind() + " every storage server");
+      return ofEveryServer(blow.kind());
+    }
+    if (blow.kind().inTurn()) {
+      plan.accept(blow.kind().toString());
+      return blow.kind() == Kind.KILLS_IN_TURN ? killsInTurn() : removalsInTurn();
+    }
     if (blow.victim() == Victim.TWO_PROXIES) {
       return ofTwoProxies(blow.kind());
     }
@@ -91,6 +102,9 @@ final class Faults {
           FullDisk.permitted(rig.scratch("mount-probe"))
               ? List.of(new FullDisk(rig, node, notes))
               : skip("this user may not mount a file system");
+      case FOREIGN_FILES, FORKED_DISK -> otherHistory(node, blow.kind());
+      case NO_DESCRIPTORS -> List.of(new RunningFaults.NoDescriptors(List.of(node), notes));
+      case DELETED_FOLDER -> List.of(new RunningFaults.DeletedFolder(rig, node, notes));
       case REPLACE -> replacement(node);
       default -> List.of(ofLinks(blow.kind(), node.name()));
     };
@@ -147,6 +161,60 @@ final class Faults {
       return skip("the old disks are of other members");
     }
     return all.stream().map(node -> damage(node, kind)).toList();
+  }
+
+  private List<Fault> clockJump() {
+    List<Node> jumping = new ArrayList<>(proxies);
+    for (int spared = random.nextInt((proxies.size() + 1) / 2); spared > 0; spared--) {
+      jumping.remove(random.nextInt(jumping.size()));
+    }
+    plan.accept(Kind.CLOCK_JUMP + " " + Lists.transform(jumping, Node::name));
+    return rig.clocksCanJump()
+        ? List.of(new ClockJump(rig, jumping))
+        : skip("faketime is not installed");
+  }
+
+  private List<Fault> ofEveryServer(Kind kind) {
+    if (kind == Kind.NO_DESCRIPTORS) {
+      return List.of(new RunningFaults.NoDescriptors(rig.cluster().nodes(Role.STORAGE), notes));
+    }
+    List<Long> losable = rig.oldHours().losable();
+    if (losable.isEmpty()) {
+      return skip("no hour is left to lose");
+    }
+    long hour = losable.get(random.nextInt(losable.size()));
+    boolean withManifests = random.nextBoolean();
+    plan.accept(HourlyCounts.start(hour) + (withManifests ? ", with its manifests" : ""));
+    return List.of(new LostHour(rig, hour, withManifests, notes));
+  }
+
+  private List<Fault> killsInTurn() {
+    List<Node> rest = new ArrayList<>(proxies);
+    NodeProcess first = rig.cluster().node(rest.remove(random.nextInt(rest.size())).name());
+    NodeProcess second = rig.cluster().node(rest.get(random.nextInt(rest.size())).name());
+    return List.of(new FaultsInTurn.Kills(rig, first, second, random.nextBoolean(), notes));
+  }
+
+  private List<Fault> removalsInTurn() {
+    List<Node> reserves = List.copyOf(rig.reserves());
+    rig.reserves().clear();
+    return reserves.isEmpty()
+        ? skip("it has struck already")
+        : List.of(
+            new FaultsInTurn.Removals(rig, reserves, random.nextInt(Partitions.COUNT), notes));
+  }
+
+  private List<Fault> otherHistory(NodeProcess server, Kind kind) {
+    Path disks = kind == Kind.FORKED_DISK ? Histories.forked(rig) : Histories.foreign(rig);
+    Path disk = disks.resolve(server.name());
+    if (!Files.exists(disk)) {
+      return skip("it was added during the run");
+    }
+    String names = ForeignFiles.CHOICES.get(random.nextInt(ForeignFiles.CHOICES.size()));
+    return List.of(
+        kind == Kind.FORKED_DISK
+            ? new DiskDamage(server, kind, disk, random, notes)
+            : new ForeignFiles(server, disk, names, notes));
   }
 
   private Fault damage(NodeProcess node, Kind kind) {

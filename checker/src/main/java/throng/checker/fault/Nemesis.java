@@ -7,22 +7,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.Spell;
 import throng.checker.promise.Findings;
 import throng.checker.promise.Promise;
 import throng.cluster.ClusterStatus;
+import throng.cluster.Failures;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.model.Epochs;
 import throng.model.Role;
 
 /**
- * Carries out a {@link Schedule}. After each round it heals everything and demands progress: every
- * node ready, a new epoch countable, and every block on three servers again.
+ * Carries out a {@link Schedule}. After each round it heals everything and demands progress: a
+ * healthy cluster, new reports answered and countable, and every block on three servers again.
  */
 public final class Nemesis {
-  private static final long TIME_TO_RECOVER_MILLIS = 120_000;
   private static final long POLL_MILLIS = 250;
 
   private final Rig rig;
@@ -35,14 +36,18 @@ public final class Nemesis {
   private final List<Spell> beyondBudget = new ArrayList<>();
   private final List<Spell> ledgerLost = new ArrayList<>();
   private final List<Spell> cutOff = new ArrayList<>();
+  private final List<Spell> inTurn = new ArrayList<>();
+  private final HourlyCounts oldCounts;
 
-  public Nemesis(Rig rig, Schedule schedule, Findings findings, Consumer<String> notes) {
+  public Nemesis(Rig rig, Schedule schedule, Findings findings, Consumer<String> notes)
+      throws IOException {
     this.rig = rig;
     this.schedule = schedule;
     this.findings = findings;
     this.notes = notes;
     cluster = rig.cluster();
     clock = rig.clock();
+    oldCounts = new HourlyCounts(rig, rig.oldHours());
     epochs = cluster.parameters().epochs();
   }
 
@@ -50,33 +55,46 @@ public final class Nemesis {
    * Runs rounds until a time, or until the cluster fails to recover.
    *
    * @param firstEpoch the first whose copies are counted
+   * @param answered gives the newest epoch in which the main feed had a report counted or sparse
    * @return the spells in which the faults were beyond the budget
    */
-  public List<Spell> run(long firstEpoch, long untilMillis) throws IOException {
+  public List<Spell> run(long firstEpoch, LongSupplier answered, long untilMillis)
+      throws IOException {
     if (schedule.uses(Kind.OLD_DISK)) {
       backUp();
     }
     boolean recovered = true;
-    while (recovered && clock.now() < untilMillis) {
+    while (recovered && schedule.hasNext(clock.now() < untilMillis)) {
       Round round = schedule.next();
       if (round.blows().isEmpty()) {
         clock.sleep(POLL_MILLIS);
         continue;
       }
       long started = clock.now();
-      List<Fault> faults = inflict(round, untilMillis);
-      recovered = awaitRecovery(faults, firstEpoch);
-      if (!round.withinBudget()) {
-        beyondBudget.add(new Spell(started, clock.now() + epochs.lengthMillis()));
+      try {
+        awaitRecovery(inflict(round, untilMillis), firstEpoch, answered);
+      } catch (IOException e) {
+        Promise promise = e instanceof Broken broken ? broken.promise() : Promise.AVAILABLE;
+        findings.add(promise, "%s", Failures.describe(e));
+        recovered = false;
+      }
+      if (round.inTurn()) {
+        inTurn.add(new Spell(started, clock.now()));
       }
       if (round.mayCutOffFeeds()) {
         cutOff.add(new Spell(started, clock.now()));
       }
-
-      // A proxy that has just started holds nothing of the open epochs.
-      clock.sleep(epochs.lengthMillis());
+      if (!round.withinBudget()) {
+        beyondBudget.add(new Spell(started, clock.now() + epochs.lengthMillis()));
+        clock.sleep(epochs.lengthMillis());
+      }
     }
     return beyondBudget;
+  }
+
+  /** The rounds so far whose faults followed each other as soon as all was well. */
+  public List<Spell> inTurn() {
+    return List.copyOf(inTurn);
   }
 
   /** The times so far when every proxy was dead, and lost its disk. */
@@ -115,7 +133,7 @@ public final class Nemesis {
     }
     each(faults, Fault::prepare);
     int servers = cluster.nodes(Role.STORAGE).size();
-    rig.aim().strikeAt(round.step(), servers, random, () -> each(faults, Fault::strike));
+    rig.aim().strikeAt(round.step(), servers, random, () -> strike(faults));
     long struck = clock.now();
     long hold = Math.min(round.holdMillis(), Math.max(epochs.lengthMillis(), untilMillis - struck));
     notes.accept(
@@ -135,55 +153,68 @@ public final class Nemesis {
     return faults;
   }
 
-  private boolean awaitRecovery(List<Fault> faults, long firstEpoch) throws IOException {
+  private void awaitRecovery(List<Fault> faults, long firstEpoch, LongSupplier answered)
+      throws IOException {
     long healed = clock.now();
-    String waitingFor = "";
-    while (clock.now() - healed < TIME_TO_RECOVER_MILLIS) {
-      for (NodeProcess node : cluster.nodes()) {
-        if (!node.running()) {
-          each(faults, Fault::nurse);
-        }
-        if (!node.running()) {
-          findings.add(Promise.AVAILABLE, "%s ended by itself; see %s", node.name(), node.log());
-          return false;
-        }
-      }
-      Optional<String> obstacle = obstacle(epochs.at(healed), firstEpoch);
-      if (obstacle.isEmpty()) {
-        findings.highest("slowest_recovery_ms", clock.now() - healed);
-        notes.accept("recovered in %.1f s".formatted((clock.now() - healed) / 1000.0));
-        return true;
-      }
-      waitingFor = obstacle.get();
-      clock.sleep(POLL_MILLIS);
-    }
-    findings.add(Promise.AVAILABLE, "the cluster did not recover: %s", waitingFor);
-    return false;
+    Await.clear(
+        () -> {
+          nurse(faults);
+          return obstacle(faults, firstEpoch, epochs.at(healed), answered.getAsLong())
+              .map(what -> "the cluster has not recovered: " + what);
+        });
+    findings.highest("slowest_recovery_ms", clock.now() - healed);
+    notes.accept("recovered in %.1f s".formatted((clock.now() - healed) / 1000.0));
   }
 
-  private Optional<String> obstacle(long healedEpoch, long firstEpoch) throws IOException {
-    ClusterStatus status = cluster.status();
-    for (ClusterStatus.Member member : status.nodes()) {
-      if (!member.ready()) {
-        return Optional.of(member.describe());
+  private void nurse(List<Fault> faults) throws IOException {
+    for (NodeProcess node : cluster.nodes()) {
+      if (!node.running()) {
+        each(faults, Fault::nurse);
+      }
+      if (!node.running()) {
+        throw new IOException(node.name() + " ended by itself; see " + node.log());
       }
     }
-    if (!status.ready() || status.newest() < healedEpoch) {
-      return Optional.of("the newest epoch is still " + status.newest());
+  }
+
+  private Optional<String> obstacle(List<Fault> faults, long firstEpoch, long healed, long answered)
+      throws IOException {
+    ClusterStatus status = cluster.status();
+    long newest = status.newest();
+    if (epochs.endMillis(Math.max(firstEpoch, newest)) > clock.now()) {
+      throw new Broken(
+          Promise.P4, "the gateways count " + epochs.start(newest) + ", which has not ended");
     }
-    long lacking = Copies.lacking(cluster.operator(), firstEpoch, status.newest() + 1);
-    return lacking > 0 ? Optional.of(lacking + " blocks are short of copies") : Optional.empty();
+    Optional<String> found =
+        Await.unhealthy(status)
+            .or(() -> unless(newest >= healed, "the newest epoch is still " + newest))
+            .or(() -> unless(answered >= healed, "no report was counted after epoch " + answered))
+            .or(() -> faults.stream().flatMap(fault -> fault.obstacle().stream()).findFirst());
+    if (found.isEmpty()) {
+      found = oldCounts.failure();
+    }
+    return found
+        .or(() -> Copies.of(cluster.operator(), firstEpoch, newest + 1).flaw())
+        .or(() -> Copies.of(cluster.operator(), rig.oldHours()).flaw());
+  }
+
+  private static Optional<String> unless(boolean fine, String obstacle) {
+    return fine ? Optional.empty() : Optional.of(obstacle);
   }
 
   private interface Phase {
     void of(Fault fault) throws IOException;
   }
 
-  private static void each(List<Fault> faults, Phase phase) {
+  private static void each(List<Fault> faults, Phase phase) throws IOException {
+    for (Fault fault : faults) {
+      phase.of(fault);
+    }
+  }
+
+  private static void strike(List<Fault> faults) {
     try {
-      for (Fault fault : faults) {
-        phase.of(fault);
-      }
+      each(faults, Fault::strike);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

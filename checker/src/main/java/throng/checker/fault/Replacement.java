@@ -8,7 +8,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
-import throng.cluster.LocalCluster;
 import throng.cluster.Membership;
 import throng.cluster.NodeProcess;
 import throng.model.Node;
@@ -34,18 +33,10 @@ record Replacement(Rig rig, Node spare, NodeProcess leaving) implements Fault {
   }
 
   private Node replace() throws IOException {
-    LocalCluster cluster = rig.cluster();
-    Membership membership = new Membership(cluster.operator());
-    Node added =
-        membership.add(
-            cluster.folder(),
-            new Membership.Newcomer(
-                spare.role(), spare.name(), spare.host(), spare.port(), "", ""));
-    rig.wire(cluster.node(spare.name()));
-    cluster.startNode(spare.name(), progress -> {});
-    membership.remove(leaving.name(), false, progress -> {});
+    rig.add(spare);
+    new Membership(rig.cluster().operator()).remove(leaving.name(), false, progress -> {});
     leaving.kill();
-    return added;
+    return spare;
   }
 
   @Override

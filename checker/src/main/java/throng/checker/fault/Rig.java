@@ -13,20 +13,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import throng.checker.evidence.Message;
+import throng.checker.evidence.OldHours;
 import throng.checker.evidence.RunClock;
 import throng.checker.link.Links;
 import throng.checker.link.Tap;
 import throng.cluster.ClusterSpec;
 import throng.cluster.LocalCluster;
+import throng.cluster.Membership;
 import throng.cluster.NodeProcess;
 import throng.model.Node;
+import throng.model.Placement;
 import throng.model.Role;
 import throng.net.Ports;
 import throng.net.Settings;
 
 /**
  * A new cluster on this machine, in which every link of a node or a feed goes through a relay. The
- * nodes are the shipped ones: only their settings' {@code routes} and clock offset differ.
+ * nodes are the shipped ones: only their settings' {@code routes} and clocks differ.
  */
 public final class Rig implements Closeable {
   static final String FEED = "feed";
@@ -34,10 +37,13 @@ public final class Rig implements Closeable {
 
   private final Path folder;
   private final RunClock clock;
+  private final OldHours oldHours;
+  private final boolean clocksCanJump;
   private final LocalCluster cluster;
   private final Links links = new Links();
   private final Aim aim;
   private final List<Node> spares = new ArrayList<>();
+  private final List<Node> reserves = new ArrayList<>();
   private final List<Node> everyNode = new ArrayList<>();
   private final Map<String, String> taps = new HashMap<>();
 
@@ -49,21 +55,28 @@ public final class Rig implements Closeable {
    *
    * @param recorder gets each frame that a storage server receives, and its replies to proxies
    */
-  public Rig(Path folder, ClusterSpec spec, RunClock clock, Consumer<Message> recorder)
+  public Rig(
+      Path folder,
+      ClusterSpec spec,
+      RunClock clock,
+      OldHours oldHours,
+      Schedule schedule,
+      Consumer<Message> recorder)
       throws IOException {
     this.folder = folder;
     this.clock = clock;
+    this.oldHours = oldHours;
     cluster = LocalCluster.create(folder.resolve("cluster"), spec);
     cluster.tether();
     aim = new Aim(spec.parameters(), clock);
     cluster.nodes().forEach(process -> everyNode.add(process.node()));
     // Routes are read at start, so those to nodes that may be added later are laid now.
-    for (Role role : List.of(Role.PROXY, Role.STORAGE)) {
-      int port = Ports.reserve(Node.PORTS).first();
-      Node spare = new Node(role + "-new", role, everyNode.get(0).host(), port, "", false, false);
-      spares.add(spare);
-      everyNode.add(spare);
+    spares.add(spare(Role.PROXY, "new"));
+    spares.add(spare(Role.STORAGE, "new"));
+    for (int i = 1; schedule.uses(Kind.REMOVALS_IN_TURN) && i <= Placement.COPIES; i++) {
+      reserves.add(spare(Role.STORAGE, "reserve-" + i));
     }
+    clocksCanJump = schedule.uses(Kind.CLOCK_JUMP) && ClockJump.install(this);
     Tap tap =
         new Tap(
             links,
@@ -90,6 +103,14 @@ public final class Rig implements Closeable {
     wire(cluster.feedFolder(), FEED, true);
     wire(unrulyFeedFolder(), UNRULY_FEED, true);
     Runtime.getRuntime().addShutdownHook(onInterrupt);
+  }
+
+  private Node spare(Role role, String suffix) throws IOException {
+    int port = Ports.reserve(Node.PORTS).first();
+    Node spare =
+        new Node(role + "-" + suffix, role, everyNode.get(0).host(), port, "", false, false);
+    everyNode.add(spare);
+    return spare;
   }
 
   public LocalCluster cluster() {
@@ -129,6 +150,14 @@ public final class Rig implements Closeable {
     return clock;
   }
 
+  OldHours oldHours() {
+    return oldHours;
+  }
+
+  boolean clocksCanJump() {
+    return clocksCanJump;
+  }
+
   Links links() {
     return links;
   }
@@ -140,6 +169,22 @@ public final class Rig implements Closeable {
   /** The nodes that can still be added. */
   List<Node> spares() {
     return spares;
+  }
+
+  /** The storage servers that can still be added for {@link Kind#REMOVALS_IN_TURN}. */
+  List<Node> reserves() {
+    return reserves;
+  }
+
+  /** Adds a spare to the cluster, and returns when it is ready. */
+  void add(Node spare) throws IOException {
+    new Membership(cluster.operator())
+        .add(
+            cluster.folder(),
+            new Membership.Newcomer(
+                spare.role(), spare.name(), spare.host(), spare.port(), "", ""));
+    wire(cluster.node(spare.name()));
+    cluster.startNode(spare.name(), progress -> {});
   }
 
   /** The names of all nodes, present or not, that have one of some roles. */
@@ -157,7 +202,7 @@ public final class Rig implements Closeable {
     return names;
   }
 
-  void wire(NodeProcess process) throws IOException {
+  private void wire(NodeProcess process) throws IOException {
     wire(process.folder(), process.name(), process.node().role() == Role.PROXY);
   }
 
@@ -179,7 +224,7 @@ public final class Rig implements Closeable {
     with(Settings.read(home), routes, clock.offsetMillis()).write(home);
   }
 
-  private static Settings with(Settings old, Map<String, String> routes, long offsetMillis) {
+  static Settings with(Settings old, Map<String, String> routes, long offsetMillis) {
     return new Settings(
         old.name(), old.parameters(), old.catalog(), old.listen(), routes, offsetMillis);
   }

@@ -15,8 +15,12 @@ record Round(Step step, long holdMillis, List<Blow> blows, long seed) {
   boolean withinBudget() {
     return count(Victim.LEADER, Victim.FOLLOWER) <= 1
         && count(Victim.STORAGE, Victim.OTHER_STORAGE) <= 1
-        && count(Victim.GATEWAY, Victim.MAIN_FEED) == 0
+        && count(Victim.GATEWAY, Victim.MAIN_FEED, Victim.MOST_PROXIES, Victim.SERVERS) == 0
         && count(Victim.TWO_PROXIES, Victim.PROXIES, Victim.EVERYONE) == 0;
+  }
+
+  boolean inTurn() {
+    return blows.stream().anyMatch(blow -> blow.kind.inTurn());
   }
 
   boolean losesLedger() {

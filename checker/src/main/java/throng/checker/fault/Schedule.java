@@ -1,17 +1,23 @@
 package throng.checker.fault;
 
+import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import throng.checker.fault.Round.Blow;
 
 /**
- * The rounds of a run, drawn from its seed alone. No round destroys the data of two storage
- * servers, or of several proxies short of all, since the cluster then needs an operator.
+ * The rounds of a run, drawn from its seed alone. No round but {@link Kind#LOST_HOUR} destroys the
+ * data of two storage servers, or of several proxies short of all, since the cluster then needs an
+ * operator.
  */
 public final class Schedule {
   /** How much a round may harm. */
@@ -25,6 +31,7 @@ public final class Schedule {
   }
 
   private static final long SHORTEST_HOLD_MILLIS = 1_000;
+  private static final long ONCE_HOLD_MILLIS = 2_000;
   private static final long USUAL_HOLD_MILLIS = 7_000;
   private static final long LONGEST_HOLD_MILLIS = 90_000;
   private static final int LONG_HOLD_ONE_IN = 12;
@@ -34,27 +41,85 @@ public final class Schedule {
 
   private static final int INTAKE_ROUND_ONE_IN = 5;
 
+  private static final int LONE_ROUND_ONE_IN = 5;
+
+  /** The blows that have a round to themselves. */
+  private static final List<Blow> LONE =
+      List.of(
+          new Blow(Kind.NO_DESCRIPTORS, Victim.SERVERS),
+          new Blow(Kind.CLOCK_JUMP, Victim.MOST_PROXIES),
+          new Blow(Kind.LOST_HOUR, Victim.SERVERS),
+          new Blow(Kind.KILLS_IN_TURN, Victim.FOLLOWER),
+          new Blow(Kind.REMOVALS_IN_TURN, Victim.STORAGE));
+
   private final SplittableRandom random;
 
   /** Draws the rounds at the intake, which come between the others and change none of them. */
   private final SplittableRandom intake;
 
+  /** Likewise, for the {@link #LONE} rounds. */
+  private final SplittableRandom lone;
+
   private final Set<Kind> kinds;
   private final Severity severity;
+  private final List<Blow> loneBlows;
+
+  /** The blows still to come, if each kind strikes just once. */
+  private @Nullable Queue<Blow> remaining;
 
   /** A schedule of the faults in {@code kinds}, which is not empty. */
   public Schedule(long seed, Set<Kind> kinds, Severity severity) {
     SplittableRandom root = new SplittableRandom(seed);
     this.random = root.split();
     this.intake = root.split();
+    this.lone = root.split();
     this.kinds = Set.copyOf(kinds);
     this.severity = severity;
+    loneBlows =
+        LONE.stream()
+            .filter(blow -> kinds.contains(blow.kind()))
+            .filter(this::fitsSeverity)
+            .toList();
     boolean replaces = severity == Severity.WITHIN_BUDGET && kinds.contains(Kind.REPLACE);
     if (severity != Severity.ANY
         && !replaces
-        && Collections.disjoint(kinds, Victim.LEADER.kinds())) {
+        && loneBlows.isEmpty()
+        && Collections.disjoint(kinds, Sets.union(Victim.LEADER.kinds(), Victim.STORAGE.kinds()))) {
       throw new IllegalArgumentException("this run can't have any of the faults " + kinds);
     }
+  }
+
+  /** One short round for each of {@code kinds}, in their usual order, however long that takes. */
+  public static Schedule onceEach(long seed, Set<Kind> kinds) {
+    Schedule schedule = new Schedule(seed, kinds, Severity.ANY);
+    schedule.remaining = new ArrayDeque<>(kinds.stream().sorted().map(Schedule::typical).toList());
+    return schedule;
+  }
+
+  private static Blow typical(Kind kind) {
+    Victim victim =
+        Stream.of(Victim.STORAGE, Victim.LEADER, Victim.EVERYONE)
+            .filter(each -> each.kinds().contains(kind))
+            .findFirst()
+            .orElse(Victim.STORAGE);
+    return LONE.stream()
+        .filter(blow -> blow.kind() == kind)
+        .findFirst()
+        .orElse(new Blow(kind, victim));
+  }
+
+  private boolean fitsSeverity(Blow blow) {
+    return severity == Severity.ANY || (severity == Severity.WITHIN_BUDGET && blow.kind().inTurn());
+  }
+
+  /** Whether the run starts with some old hours in storage. */
+  public boolean needsOldHours() {
+    return kinds.stream().anyMatch(Kind::needsOldHours);
+  }
+
+  /** Whether another round follows. */
+  boolean hasNext(boolean timeLeft) {
+    return remaining == null ? timeLeft : !remaining.isEmpty();
   }
 
   boolean uses(Kind kind) {
@@ -63,6 +128,14 @@ public final class Schedule {
 
   /** The next round. It has no blows if those that it drew are not allowed. */
   Round next() {
+    if (remaining != null) {
+      return new Round(Step.TAKE, ONCE_HOLD_MILLIS, List.of(remaining.remove()), lone.nextLong());
+    }
+    if (!loneBlows.isEmpty() && lone.nextInt(LONE_ROUND_ONE_IN) == 0) {
+      Blow blow = loneBlows.get(lone.nextInt(loneBlows.size()));
+      long hold = lone.nextLong(SHORTEST_HOLD_MILLIS, USUAL_HOLD_MILLIS);
+      return new Round(Step.TAKE, hold, List.of(blow), lone.nextLong());
+    }
     if (severity == Severity.ANY && intake.nextInt(INTAKE_ROUND_ONE_IN) == 0) {
       return nextAtIntake();
     }

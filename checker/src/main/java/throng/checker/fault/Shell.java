@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import throng.cluster.Jvm;
 import throng.cluster.NodeProcess;
 
 /** Runs the system's commands, for what Java can't do itself. */
@@ -20,12 +21,30 @@ final class Shell {
     }
   }
 
-  /** Throws with the command's output if it fails. */
-  static void run(String... command) throws IOException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+  /** Runs one of the operator's commands on the run's cluster, as {@link #run} does. */
+  static String throng(Rig rig, String... words) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(words));
+    arguments.addAll(List.of("--dir", rig.cluster().folder().path().toString()));
+    try {
+      // The command's module depends on this one.
+      Class<?> main = Class.forName("throng.cli.Throng");
+      return run(Jvm.command(List.of("-XX:TieredStopAtLevel=1"), main, arguments));
+    } catch (ClassNotFoundException e) {
+      throw new IOException("the throng command is not on the class path", e);
+    }
+  }
+
+  /** Returns the command's output, or throws with it if the command fails. */
+  static String run(String... command) throws IOException {
+    return run(new ProcessBuilder(command));
+  }
+
+  private static String run(ProcessBuilder command) throws IOException {
+    Process process = command.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     if (process.onExit().join().exitValue() != 0) {
-      throw new IOException(String.join(" ", command) + " failed: " + output);
+      throw new IOException(String.join(" ", command.command()) + " failed: " + output);
     }
+    return output;
   }
 }

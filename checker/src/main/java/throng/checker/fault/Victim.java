@@ -4,12 +4,13 @@ import static throng.checker.fault.Kind.CLOCK;
 import static throng.checker.fault.Kind.CUT_FROM_PROXIES;
 import static throng.checker.fault.Kind.CUT_FROM_STORAGE;
 import static throng.checker.fault.Kind.DEAFEN;
+import static throng.checker.fault.Kind.DELETED_FOLDER;
 import static throng.checker.fault.Kind.FLAP;
 import static throng.checker.fault.Kind.ISOLATE;
 import static throng.checker.fault.Kind.KILL;
 import static throng.checker.fault.Kind.MUTE;
+import static throng.checker.fault.Kind.NO_DESCRIPTORS;
 import static throng.checker.fault.Kind.PAUSE;
-import static throng.checker.fault.Kind.REPLACE;
 import static throng.checker.fault.Kind.RESTART;
 import static throng.checker.fault.Kind.SPLIT;
 
@@ -34,20 +35,44 @@ enum Victim {
   TWO_PROXIES,
   /** All the proxies, and so the whole ledger. */
   PROXIES,
+  /** Over half of the proxies, or all. */
+  MOST_PROXIES,
+  /** All the storage servers. */
+  SERVERS,
   EVERYONE;
 
-  /** What can happen to it, besides being replaced. */
+  /** What can happen to it, besides being replaced and faults in turn. */
   Set<Kind> kinds() {
     return switch (this) {
-      case LEADER, FOLLOWER -> EnumSet.complementOf(EnumSet.of(SPLIT, REPLACE));
+      case LEADER, FOLLOWER -> ofAnyNode(Set.of(), Set.of());
       case STORAGE, OTHER_STORAGE ->
-          EnumSet.complementOf(EnumSet.of(SPLIT, REPLACE, CUT_FROM_STORAGE));
-      case GATEWAY -> EnumSet.of(KILL, PAUSE, RESTART, DEAFEN, CUT_FROM_STORAGE, CLOCK);
+          ofAnyNode(Set.of(Kind.FOREIGN_FILES, Kind.FORKED_DISK), Set.of(CUT_FROM_STORAGE));
+      case GATEWAY ->
+          EnumSet.of(
+              KILL,
+              PAUSE,
+              RESTART,
+              DEAFEN,
+              CUT_FROM_STORAGE,
+              CLOCK,
+              NO_DESCRIPTORS,
+              DELETED_FOLDER);
+      case MOST_PROXIES -> EnumSet.of(Kind.CLOCK_JUMP);
+      case SERVERS -> EnumSet.of(NO_DESCRIPTORS, Kind.LOST_HOUR);
       case FEED, MAIN_FEED -> EnumSet.of(MUTE, DEAFEN, FLAP, ISOLATE);
       case TWO_PROXIES -> EnumSet.of(KILL, SPLIT);
       case PROXIES -> EnumSet.of(Kind.EMPTY_DISK, Kind.OLD_DISK);
       case EVERYONE -> EnumSet.of(KILL, PAUSE, SPLIT, CUT_FROM_PROXIES);
     };
+  }
+
+  private static Set<Kind> ofAnyNode(Set<Kind> more, Set<Kind> fewer) {
+    Set<Kind> kinds = EnumSet.range(KILL, CLOCK);
+    kinds.remove(SPLIT);
+    kinds.addAll(Set.of(NO_DESCRIPTORS, DELETED_FOLDER));
+    kinds.addAll(more);
+    kinds.removeAll(fewer);
+    return kinds;
   }
 
   @Override

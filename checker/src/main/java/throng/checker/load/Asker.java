@@ -27,6 +27,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Log;
+import throng.checker.evidence.OldHours;
 import throng.checker.evidence.Route;
 import throng.checker.evidence.RunClock;
 import throng.checker.scan.Window;
@@ -81,11 +82,16 @@ public final class Asker {
     gateways.keySet().forEach(gateway -> newest.put(gateway, Epochs.NONE));
   }
 
-  /** Starts asking, about the epochs from this one on. */
-  public void start(long firstEpoch) {
+  /** Starts asking, about the old hours and the epochs from this one on. */
+  public void start(OldHours old, long firstEpoch) {
     repeat(PROBE_MILLIS, () -> askAll(questions.probe()));
     repeat(QUESTION_MILLIS, () -> askAnything(firstEpoch));
     repeat(OTHER_ROUTE_MILLIS, () -> askOtherwise(firstEpoch));
+    if (!old.isEmpty()) {
+      repeat(
+          QUESTION_MILLIS,
+          () -> ask(anyGateway(), Route.COUNT, questions.old(old)).thenAccept(this::remember));
+    }
     asking = true;
   }
 

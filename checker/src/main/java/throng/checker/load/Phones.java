@@ -43,6 +43,7 @@ public final class Phones {
   private final Epochs epochs;
   private volatile LongConsumer onAcknowledged = epoch -> {};
   private volatile long newestAcknowledged = Epochs.NONE;
+  private volatile long newestAnswered = Epochs.NONE;
   private volatile long lastEpoch = Long.MAX_VALUE;
   private CompletableFuture<Void> sending = CompletableFuture.completedFuture(null);
 
@@ -75,6 +76,11 @@ public final class Phones {
           }
         };
     sending = CompletableFuture.runAsync(life, task -> THREADS.newThread(task).start());
+  }
+
+  /** The newest epoch in which a report was counted, or was refused only for being sparse. */
+  public long newestAnswered() {
+    return newestAnswered;
   }
 
   /** Sends nothing after this epoch, and then disconnects. */
@@ -134,6 +140,9 @@ public final class Phones {
       findings.add(Promise.P3, "epoch %d: phone %d got a verdict too many", epoch, phone);
     } else {
       sheet.answer(phone, verdict, clock.now());
+      if ((verdict == Verdict.COUNTED || verdict == Verdict.SPARSE) && epoch > newestAnswered) {
+        newestAnswered = epoch;
+      }
       if (verdict == Verdict.COUNTED && epoch > newestAcknowledged) {
         newestAcknowledged = epoch;
         onAcknowledged.accept(epoch);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import throng.checker.evidence.OldHours;
 import throng.city.Fix;
 import throng.city.Simulation;
 import throng.model.Bounds;
@@ -25,6 +26,9 @@ public final class Questions {
 
   private static final int AREAS_OF_EACH_KIND = 3;
   private static final int MAX_FUTURE_EPOCHS = 90;
+
+  /** Gateways answer up to eight from their own copies, and leave more to storage. */
+  private static final int MAX_OLD_HOURS = 16;
 
   private final SplittableRandom random;
   private final Simulation simulation;
@@ -112,6 +116,20 @@ public final class Questions {
       case 6 -> places.isEmpty() ? question : wholeSlots(first, newest);
       default -> stepped(question.put("from", time(from, 0)).put("to", time(to, 0)));
     };
+  }
+
+  /** A question about the old hours: one epoch, or some hours by the hour. */
+  JsonNode old(OldHours hours) {
+    long hour = random.nextLong(hours.firstAsked(), hours.endHour());
+    ObjectNode question = anySubject();
+    if (random.nextBoolean()) {
+      return question.put("from", time(hours.firstEpoch(hour) + random.nextInt(3), 0));
+    }
+    long end = Math.min(hours.endHour(), hour + 1 + random.nextInt(MAX_OLD_HOURS));
+    return question
+        .put("from", time(hours.firstEpoch(hour), 0))
+        .put("to", time(hours.firstEpoch(end), 0))
+        .put("step", "1h");
   }
 
   private ObjectNode anySubject() {

@@ -30,6 +30,7 @@ public final class ServiceCheck {
   private final Epochs epochs;
   private final Duration freshWithin;
   private final List<Spell> excused;
+  private final List<Spell> lossless;
   private final Findings findings;
   private final NavigableMap<Long, Long> acknowledgedMillis = new TreeMap<>();
   private final NavigableMap<Long, Long> sentMillis = new TreeMap<>();
@@ -38,11 +39,18 @@ public final class ServiceCheck {
    * A check that has seen nothing yet.
    *
    * @param freshWithin the longest from sending a report to counting it
+   * @param lossless when every report is due, however many others the run has
    */
-  public ServiceCheck(Epochs epochs, Duration freshWithin, List<Spell> excused, Findings findings) {
+  public ServiceCheck(
+      Epochs epochs,
+      Duration freshWithin,
+      List<Spell> excused,
+      List<Spell> lossless,
+      Findings findings) {
     this.epochs = epochs;
     this.freshWithin = freshWithin;
     this.excused = excused;
+    this.lossless = lossless;
     this.findings = findings;
   }
 
@@ -94,7 +102,19 @@ public final class ServiceCheck {
           due,
           shortEpochs);
     }
+    shortEpochs.forEach(this::checkLossAllowed);
     return acknowledgedMillis;
+  }
+
+  private void checkLossAllowed(long epoch, Multiset<Verdict> verdicts) {
+    if (lossless.stream()
+        .anyMatch(spell -> spell.overlaps(epochs.startMillis(epoch), epochs.endMillis(epoch)))) {
+      findings.add(
+          Promise.AVAILABLE,
+          "epoch %d lost reports to faults that waited until all was well: %s",
+          epoch,
+          verdicts);
+    }
   }
 
   private Multiset<Verdict> read(long epoch, ReportSheet sheet) {

@@ -191,7 +191,7 @@ public final class TrafficCheck implements Consumer<Message> {
 
   private void readManifest(byte[] bytes, long millis) {
     Manifest manifest = Manifest.decode(bytes);
-    exactly(bytes, manifest.encode());
+    exactly(bytes, encodeAnew(manifest));
     long epoch = manifest.epoch();
     manifestMillis.putIfAbsent(epoch, millis);
     Manifest before = manifests.putIfAbsent(epoch, manifest);
@@ -200,6 +200,13 @@ public final class TrafficCheck implements Consumer<Message> {
     }
     if (before != null) {
       findings.add(Promise.P6, "epoch %d: storage received two different manifests", epoch);
+    }
+    if (millis < (epoch + 1) * epochMillis) {
+      findings.add(
+          Promise.P4,
+          "epoch %d was published %d ms before its end",
+          epoch,
+          (epoch + 1) * epochMillis - millis);
     }
     if (manifest.expiredBefore() > epoch + 1 - epochsKept) {
       findings.add(Promise.P1, "epoch %d: its manifest expires what is still to be kept", epoch);
@@ -219,6 +226,21 @@ public final class TrafficCheck implements Consumer<Message> {
         findings.add(Promise.P5, "epoch %d: a place's counts are exact: %s", epoch, place);
       }
     }
+  }
+
+  /** From its fields alone, so that bytes which no field explains are left out. */
+  private static byte[] encodeAnew(Manifest read) {
+    return new Manifest(
+            read.epoch(),
+            read.previous(),
+            read.previousDigest(),
+            read.blocks(),
+            read.rest(),
+            read.wholeShards(),
+            read.shards(),
+            read.expiredBefore(),
+            read.places())
+        .encode();
   }
 
   private Box tileAt(int x, int y) {

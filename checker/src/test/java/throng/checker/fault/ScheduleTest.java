@@ -2,6 +2,7 @@ package throng.checker.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,9 +41,32 @@ class ScheduleTest {
       List<Victim> robbed =
           round.blows().stream().filter(blow -> blow.kind().losesData()).map(Blow::victim).toList();
 
-      assertThat(robbed).isSubsetOf(Victim.LEADER, Victim.FOLLOWER, Victim.PROXIES, Victim.STORAGE);
+      // A gateway holds only copies.
+      assertThat(robbed)
+          .isSubsetOf(
+              Victim.LEADER, Victim.FOLLOWER, Victim.PROXIES, Victim.STORAGE, Victim.GATEWAY);
       assertThat(robbed.containsAll(List.of(Victim.LEADER, Victim.FOLLOWER))).isFalse();
     }
+  }
+
+  @Test
+  void onceEachHasOneRoundOfEveryKindWhateverTheTime() {
+    Schedule schedule = Schedule.onceEach(1, EnumSet.allOf(Kind.class));
+    List<Kind> struck = new ArrayList<>();
+
+    while (schedule.hasNext(false)) {
+      schedule.next().blows().forEach(blow -> struck.add(blow.kind()));
+    }
+
+    assertThat(struck).containsExactly(Kind.values());
+  }
+
+  @Test
+  void faultsInTurnAreWithinTheBudget() {
+    assertThat(rounds(1, Severity.WITHIN_BUDGET).stream().flatMap(round -> round.blows().stream()))
+        .extracting(Blow::kind)
+        .contains(Kind.KILLS_IN_TURN, Kind.REMOVALS_IN_TURN)
+        .doesNotContain(Kind.CLOCK_JUMP, Kind.LOST_HOUR);
   }
 
   private static List<Round> rounds(long seed, Severity severity) {

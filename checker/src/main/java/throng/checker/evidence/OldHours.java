@@ -1,0 +1,131 @@
+package throng.checker.evidence;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import throng.model.CloakedObjects;
+import throng.model.Grid;
+import throng.model.Parameters;
+import throng.model.Partitions;
+import throng.model.Placement;
+import throng.protocol.BlockReader.StoredEpoch;
+import throng.protocol.Summary;
+
+/**
+ * A made-up history from before a run, and so the truth about those hours whatever storage says.
+ * Each hour has two epochs of random objects, which gives a server all the files of an hour.
+ */
+public final class OldHours {
+  /** The oldest hours. A fork shares them, and the partner never asks about them. */
+  private static final int SET_ASIDE = 8;
+
+  private static final int OBJECTS = 400;
+  private static final int MAX_GROUPS = 5;
+
+  private final Parameters parameters;
+  private final long firstHour;
+  private final long endHour;
+  private final long seed;
+  private final NavigableMap<Long, StoredEpoch> epochs = new ConcurrentSkipListMap<>();
+
+  /** The hours {@code [firstHour, endHour)}, counted from 1970. */
+  public OldHours(Parameters parameters, long firstHour, long endHour, long seed) {
+    this(parameters, firstHour, endHour, seed, 0);
+  }
+
+  private OldHours(Parameters parameters, long firstHour, long endHour, long seed, int branch) {
+    this.parameters = parameters;
+    this.firstHour = firstHour;
+    this.endHour = endHour;
+    this.seed = seed;
+    for (long hour = firstHour; hour < endHour; hour++) {
+      int variant = hour < firstAsked() ? 0 : branch;
+      SplittableRandom random = new SplittableRandom(List.of(seed, hour, variant).hashCode());
+      // In every other hour, each branch has an epoch where the other has a gap.
+      long second = firstEpoch(hour) + 1 + (endHour - hour + 1) % 2 * variant;
+      for (long epoch : List.of(firstEpoch(hour), second)) {
+        epochs.put(epoch, draw(epoch, random));
+      }
+    }
+  }
+
+  /** No history at all. */
+  public static OldHours none(Parameters parameters) {
+    return new OldHours(parameters, 0, 0, 0);
+  }
+
+  /** A history that starts as this one does and then differs, as one that a restore gave up. */
+  public OldHours fork() {
+    return new OldHours(parameters, firstHour, endHour, seed, 1);
+  }
+
+  /** Other objects in the same epochs, and in some more hours. */
+  public OldHours unrelated(int moreHours) {
+    return new OldHours(parameters, firstHour, endHour + moreHours, ~seed);
+  }
+
+  private StoredEpoch draw(long epoch, SplittableRandom random) {
+    Grid grid = parameters.grid();
+    int motions = parameters.motions().size();
+    NavigableMap<Integer, Integer> weights = new TreeMap<>();
+    for (int i = 0; i < OBJECTS; i++) {
+      int cell = grid.regionAt(0, random.nextInt(grid.columns()), random.nextInt(grid.rows()));
+      weights.put(
+          CloakedObjects.key(cell, random.nextInt(motions)),
+          parameters.k() * (1 + random.nextInt(MAX_GROUPS)));
+    }
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    weights.forEach(objects::add);
+    return new StoredEpoch(
+        new Summary(epoch, false, null, 1, 1, List.of()),
+        Partitions.split(grid, epoch, objects.build()));
+  }
+
+  public boolean isEmpty() {
+    return firstHour == endHour;
+  }
+
+  public long firstHour() {
+    return firstHour;
+  }
+
+  /** The first hour that the partner asks about. Those before it may be lost. */
+  public long firstAsked() {
+    return firstHour + SET_ASIDE;
+  }
+
+  public long endHour() {
+    return endHour;
+  }
+
+  public long firstEpoch(long hour) {
+    return parameters.epochs().at(hour * Placement.SPAN_MILLIS);
+  }
+
+  /** Every epoch that is not a gap, oldest first. */
+  public Collection<StoredEpoch> epochs() {
+    return epochs.values();
+  }
+
+  /** The epochs of one hour that are not gaps. */
+  public Collection<StoredEpoch> epochs(long hour) {
+    return epochs.subMap(firstEpoch(hour), firstEpoch(hour + 1)).values();
+  }
+
+  /** The hours that may still be lost. The very first is kept, so that a loss leaves a hole. */
+  public List<Long> losable() {
+    return LongStream.range(firstHour + 1, firstAsked())
+        .filter(hour -> !epochs(hour).isEmpty())
+        .boxed()
+        .toList();
+  }
+
+  /** Makes an hour a gap. */
+  public void lose(long hour) {
+    epochs(hour).clear();
+  }
+}

@@ -1,0 +1,200 @@
+package throng.checker.fault;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import throng.checker.evidence.OldHours;
+import throng.cluster.ClusterSpec;
+import throng.cluster.LocalCluster;
+import throng.cluster.NodeProcess;
+import throng.model.Block;
+import throng.model.Digest;
+import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.Node;
+import throng.model.Parameters;
+import throng.model.Placement;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.Endpoint;
+import throng.net.Settings;
+import throng.protocol.BlockReader.StoredEpoch;
+import throng.protocol.Publishing;
+
+/**
+ * Before a run, has real storage servers write its {@link OldHours}, and the disks of other
+ * histories that its faults will need.
+ */
+public final class Histories {
+  private static final long CALL_MILLIS = 60_000;
+
+  /** The other cluster reaches the hour that starts in mid-run, and still has that one in logs. */
+  private static final int FOREIGN_HOURS_MORE = 3;
+
+  /** A gateway copies the segments that it has been asked about twice. */
+  private static final int ASKINGS_TO_COPY = 3;
+
+  private final Rig rig;
+  private final LocalCluster cluster;
+  private final OldHours hours;
+
+  public Histories(Rig rig) {
+    this.rig = rig;
+    cluster = rig.cluster();
+    hours = rig.oldHours();
+  }
+
+  /** The disks that the servers had before a restore, by name. */
+  static Path forked(Rig rig) {
+    return rig.scratch("forked-disks");
+  }
+
+  /** The disks of another cluster's servers, by name. */
+  static Path foreign(Rig rig) {
+    return rig.scratch("foreign-disks");
+  }
+
+  /** Call it before the cluster starts. It may leave some nodes running. */
+  public void write(Schedule schedule) throws IOException {
+    if (hours.isEmpty()) {
+      return;
+    }
+    CompletableFuture<Void> other =
+        schedule.uses(Kind.FOREIGN_FILES)
+            ? CompletableFuture.runAsync(this::writeForeign, task -> new Thread(task).start())
+            : CompletableFuture.completedFuture(null);
+    try {
+      publish(cluster, hours);
+      if (schedule.uses(Kind.FORKED_DISK)) {
+        forkAndRestore();
+      }
+      other.join();
+    } catch (CompletionException e) {
+      throw new IOException("the old hours could not be written: " + e.getCause(), e);
+    }
+  }
+
+  private void writeForeign() {
+    ClusterSpec spec =
+        ClusterSpec.of(cluster.parameters()).withNodes(3, cluster.nodes(Role.STORAGE).size(), 1);
+    try (LocalCluster other = LocalCluster.create(rig.scratch("other-cluster"), spec)) {
+      other.tether();
+      publish(other, hours.unrelated(FOREIGN_HOURS_MORE));
+      takeDisks(other, foreign(rig));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Lets the gateways get to know a fork, and leaves them running while storage goes back. */
+  private void forkAndRestore() throws IOException {
+    Path kept = rig.scratch("restored-disks");
+    takeDisks(cluster, kept);
+    OldHours fork = hours.fork();
+    for (NodeProcess gateway : cluster.nodes(Role.GATEWAY)) {
+      gateway.start();
+    }
+    publish(cluster, fork);
+    HourlyCounts counts = new HourlyCounts(rig, fork);
+    Await.clear(counts::failure);
+    for (int i = 0; i < ASKINGS_TO_COPY; i++) {
+      counts.askEachHour();
+    }
+    takeDisks(cluster, forked(rig));
+    for (NodeProcess server : cluster.nodes(Role.STORAGE)) {
+      DiskDamage.copy(kept.resolve(server.name()), server.data());
+    }
+  }
+
+  private static void takeDisks(LocalCluster from, Path to) throws IOException {
+    for (NodeProcess server : from.nodes(Role.STORAGE)) {
+      server.kill();
+      DiskDamage.copy(server.data(), to.resolve(server.name()));
+      DiskDamage.wipe(server.data());
+    }
+  }
+
+  /** Starts the storage servers, and returns when they have compacted all but the last hour. */
+  private void publish(LocalCluster to, OldHours history) throws IOException {
+    List<NodeProcess> servers = to.nodes(Role.STORAGE);
+    for (NodeProcess server : servers) {
+      server.start();
+    }
+    Await.clear(
+        () ->
+            servers.stream()
+                .map(server -> to.operator().ask(server.node()))
+                .filter(member -> member.answer() == null)
+                .map(member -> member.describe())
+                .findFirst());
+    try (Endpoint proxy = Endpoint.open(unrouted(to.nodes(Role.PROXY).get(0), to))) {
+      Manifest previous = null;
+      for (StoredEpoch epoch : history.epochs()) {
+        Manifest manifest = sendBlocks(proxy, epoch, Optional.ofNullable(previous));
+        Signed signed = Signed.sign(manifest.encode(), proxy.credentials().signingKey());
+        servers.stream()
+            .map(s -> proxy.network().call(s.node(), Publishing.MANIFEST, signed, CALL_MILLIS))
+            .toList()
+            .forEach(CompletableFuture::join);
+        previous = manifest;
+      }
+    }
+    Await.clear(() -> uncompacted(servers, history));
+  }
+
+  /** A proxy's folder without its relays, since this is no part of the run's record. */
+  private Path unrouted(NodeProcess proxy, LocalCluster of) throws IOException {
+    Path copy = rig.scratch("publisher-of-" + of.folder().path().getFileName());
+    if (!Files.exists(copy)) {
+      DiskDamage.copy(proxy.folder(), copy);
+      Rig.with(Settings.read(copy), Map.of(), 0).write(copy);
+    }
+    return copy;
+  }
+
+  private static Manifest sendBlocks(Endpoint proxy, StoredEpoch stored, Optional<Manifest> last) {
+    Parameters parameters = proxy.settings().parameters();
+    Placement placement = new Placement(proxy.settings().catalog(), parameters.epochs());
+    long epoch = stored.summary().epoch();
+    List<Digest> digests = new ArrayList<>();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (Block block : stored.blocks()) {
+      byte[] bytes = block.encode(parameters.k());
+      digests.add(Digest.of(bytes));
+      Publishing.Blocks one = new Publishing.Blocks(List.of(bytes));
+      List<Node> ranked = placement.rank(block.partition(), placement.span(epoch));
+      for (Node home : ranked.subList(0, Placement.COPIES)) {
+        calls.add(proxy.network().call(home, Publishing.BLOCKS, one, CALL_MILLIS));
+      }
+    }
+    calls.forEach(CompletableFuture::join);
+    return new Manifest(
+        epoch,
+        last.map(Manifest::epoch).orElse(Epochs.NONE),
+        last.map(manifest -> Digest.of(manifest.encode())).orElse(Digest.NONE),
+        digests,
+        null,
+        1,
+        1,
+        epoch + 1 - parameters.retentionMillis() / parameters.epochMillis(),
+        List.of());
+  }
+
+  private static Optional<String> uncompacted(List<NodeProcess> servers, OldHours history) {
+    for (NodeProcess server : servers) {
+      for (long hour = history.firstHour(); hour < history.endHour() - 1; hour++) {
+        if (Files.exists(server.data().resolve(hour + ".block-log"))) {
+          return Optional.of(server.name() + " has not compacted hour " + hour);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}
