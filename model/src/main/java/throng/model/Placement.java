@@ -3,7 +3,9 @@ package throng.model;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +20,7 @@ public final class Placement {
   public static final int COPIES = 3;
   public static final long SPAN_MILLIS = 3_600_000;
 
+  private static final int NAMED_HOURS = 3;
   private static final HashFunction HASH = Hashing.farmHashFingerprint64();
 
   private final List<Node> servers;
@@ -36,6 +39,20 @@ public final class Placement {
 
   public long firstEpoch(long span) {
     return span * epochsPerSpan;
+  }
+
+  /** Names some spans for a person: the hour of the first few, in the order given. */
+  public static String hours(Collection<Long> spans) {
+    List<String> named =
+        spans.stream().limit(NAMED_HOURS).map(span -> start(span).toString()).toList();
+    int more = spans.size() - named.size();
+    return (spans.size() == 1 ? "the hour from " : "the hours from ")
+        + String.join(", ", named)
+        + (more > 0 ? " and " + more + " more" : "");
+  }
+
+  public static Instant start(long span) {
+    return Instant.ofEpochMilli(span * SPAN_MILLIS);
   }
 
   /**

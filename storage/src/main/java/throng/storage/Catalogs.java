@@ -80,9 +80,8 @@ final class Catalogs {
   }
 
   Scrubber.Check check() {
-    boolean expected = stored != null;
     return new Scrubber.Check(
-        () -> expected ? (long) read().content().length : 0,
+        () -> (long) read().content().length,
         failure -> {
           if (failure != null && offered != null) {
             damage.found(file, failure);

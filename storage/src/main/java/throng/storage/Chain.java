@@ -1,24 +1,34 @@
 package throng.storage;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.model.Catalog;
+import throng.model.Digest;
 import throng.model.Epochs;
+import throng.model.Gap;
 import throng.model.Placement;
 import throng.model.Signed;
 
 /**
  * The part of the chain of manifests that a server has. An epoch is <em>known</em> if its manifest
- * is here, or a manifest here says that it is a gap. Nothing is said of any other epoch.
+ * is here, or a manifest here says that it is a gap. Nothing is said of any other epoch. An epoch
+ * that an operator has declared a gap need not be known, and is not known on that account: a reader
+ * that has yet to hear of the declaration must get no answer, and not nobody.
  */
 final class Chain {
   private final Placement spans;
+  private final Supplier<Catalog> catalog;
   private final ManifestFiles files;
   private final RangeSet<Long> known = TreeRangeSet.create();
   private final List<LongConsumer> listeners = new ArrayList<>();
@@ -28,13 +38,18 @@ final class Chain {
    * Manifests that are missing.
    *
    * @param from the first epoch that is not known
-   * @param next the manifest after them, which vouches for the last of them
+   * @param last the epoch of the last of them
+   * @param digest what that must hash to, by the manifest or the declared gap after it
    */
-  record Hole(long from, Link next) {}
+  record Hole(long from, long last, Digest digest) {}
 
-  Chain(Folder folder, Disk disk, Placement spans, DamageLog damage) {
+  /** A manifest or a declared gap that begins at {@code epoch}, and names the manifest before. */
+  private record Successor(long epoch, long previous, Digest previousDigest) {}
+
+  Chain(Folder folder, Disk disk, Placement spans, DamageLog damage, Supplier<Catalog> catalog) {
     this.spans = spans;
-    files = new ManifestFiles(folder, disk, spans, damage, this::lose);
+    this.catalog = catalog;
+    files = new ManifestFiles(folder, disk, spans, damage, this::lose, this::regain);
   }
 
   void recover(List<Folder.Entry> entries) {
@@ -46,10 +61,7 @@ final class Chain {
       }
     }
     // Looking for holes learns the gaps before sealed spans.
-    Hole hole = holeBefore(newest());
-    while (hole != null) {
-      hole = holeBefore(hole.from);
-    }
+    holes();
   }
 
   ManifestFiles files() {
@@ -137,30 +149,56 @@ final class Chain {
             });
   }
 
-  /** The newest hole that ends at or before an epoch, and has not expired. */
+  /** The newest hole that ends at or before an epoch, and has not expired or been declared. */
   @Nullable Hole holeBefore(long epoch) {
     long floor = Math.max(Epochs.NONE + 1, spans.firstEpoch(firstKeptSpan()));
     long end = Math.min(epoch, newest());
     while (floor < end && !knows(floor, end)) {
-      Range<Long> hole =
-          known
-              .complement()
-              .subRangeSet(Range.closedOpen(floor, end))
-              .asDescendingSetOfRanges()
-              .iterator()
-              .next();
-      Link next = files.from(hole.upperEndpoint());
-      if (next == null) {
+      RangeSet<Long> unknown =
+          TreeRangeSet.create(known.complement().subRangeSet(Range.closedOpen(floor, end)));
+      unknown.removeAll(catalog.get().gapEpochs());
+      Range<Long> hole = Iterables.getFirst(unknown.asDescendingSetOfRanges(), null);
+      Successor next = hole == null ? null : successor(hole.upperEndpoint());
+      if (hole == null || next == null) {
         return null;
       }
-      if (known.encloses(next.decides())) {
-        return new Hole(hole.lowerEndpoint(), next);
+      if (next.previous + 1 >= hole.upperEndpoint()) {
+        return new Hole(hole.lowerEndpoint(), next.previous, next.previousDigest);
       }
-      // It was a gap before a sealed span, which that span's name does not tell of.
-      known.add(next.decides());
-      changed(spans.span(next.epoch()));
+      // It was a gap before a sealed span or a declared gap, whose name does not tell of it.
+      catalog.get().outsideGaps(next.previous + 1, hole.upperEndpoint()).forEach(known::add);
+      changed(spans.span(next.epoch));
     }
     return null;
+  }
+
+  /** Every hole, newest first, as the gap that it would be. */
+  List<Gap> holes() {
+    List<Gap> holes = new ArrayList<>();
+    for (Hole hole = holeBefore(newest()); hole != null; hole = holeBefore(hole.from)) {
+      Link before = files.before(hole.from);
+      holes.add(
+          new Gap(
+              hole.from,
+              hole.last + 1,
+              before == null ? Epochs.NONE : before.epoch(),
+              before == null ? Digest.NONE : before.digest()));
+    }
+    return holes;
+  }
+
+  private @Nullable Successor successor(long epoch) {
+    Stream<Successor> manifest =
+        Stream.ofNullable(files.from(epoch))
+            .map(Link::manifest)
+            .map(next -> new Successor(next.epoch(), next.previous(), next.previousDigest()));
+    Stream<Successor> gaps =
+        catalog.get().gaps().stream()
+            .filter(gap -> gap.from() >= epoch)
+            .map(gap -> new Successor(gap.from(), gap.previous(), gap.previousDigest()));
+    return Stream.concat(manifest, gaps)
+        .min(Comparator.comparingLong(Successor::epoch))
+        .orElse(null);
   }
 
   /** Seals a span if it is open and whole. */
@@ -194,6 +232,11 @@ final class Chain {
 
   private void lose(long span) {
     known.remove(epochsOf(span));
+    changed(span);
+  }
+
+  private void regain(long span) {
+    known.add(epochsOf(span));
     changed(span);
   }
 

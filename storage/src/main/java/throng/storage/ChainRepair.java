@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import throng.model.Digest;
+import throng.model.Placement;
 import throng.net.Loop;
 import throng.net.NodeContext;
 import throng.protocol.Peering;
@@ -41,8 +42,11 @@ final class ChainRepair {
   }
 
   Optional<String> problem() {
+    Placement spans = layout.get().replicas().placement();
+    String problem =
+        "lacks manifests of %s, and is asking the other servers; if that lasts, see 'throng gap list'";
     return Optional.ofNullable(chain.holeBefore(chain.newest()))
-        .map(hole -> "fetching manifests that it lacks");
+        .map(hole -> problem.formatted(Placement.hours(List.of(spans.span(hole.last())))));
   }
 
   /** Answers {@link Peering#MANIFESTS}. */
@@ -67,13 +71,13 @@ final class ChainRepair {
     running = hole != null;
     if (hole != null) {
       loop.when(
-          fill(hole), done -> fillBefore(hole.next().epoch()), failure -> fillBefore(hole.from()));
+          fill(hole), done -> fillBefore(hole.last() + 1), failure -> fillBefore(hole.from()));
     }
   }
 
   private CompletableFuture<?> fill(Chain.Hole hole) {
     Replicas replicas = layout.get().replicas();
-    long last = hole.next().manifest().previous();
+    long last = hole.last();
     Reading.Range range = new Reading.Range(hole.from(), last + 1);
     return replicas
         .any(
@@ -82,7 +86,7 @@ final class ChainRepair {
                 context
                     .network()
                     .call(peer, Peering.MANIFESTS, range, CALL_MILLIS)
-                    .thenApply(manifests -> vouchedFor(hole.next(), manifests)))
+                    .thenApply(manifests -> vouchedFor(hole, manifests)))
         .thenCompose(
             links ->
                 CompletableFuture.allOf(
@@ -91,18 +95,19 @@ final class ChainRepair {
         .thenCompose(done -> chain.seal(replicas.placement().span(last)));
   }
 
-  private static List<Link> vouchedFor(Link next, List<byte[]> newestFirst) {
+  private static List<Link> vouchedFor(Chain.Hole hole, List<byte[]> newestFirst) {
     List<Link> links = new ArrayList<>();
-    Link later = next;
+    Digest expected = hole.digest();
     for (byte[] content : newestFirst) {
-      if (!Digest.of(content).equals(later.manifest().previousDigest())) {
+      if (!Digest.of(content).equals(expected)) {
         break;
       }
-      later = Link.unsigned(content);
-      links.add(later);
+      Link link = Link.unsigned(content);
+      links.add(link);
+      expected = link.manifest().previousDigest();
     }
     if (links.isEmpty()) {
-      throw Refusals.unavailable("it lacks the manifest of epoch " + next.manifest().previous());
+      throw Refusals.unavailable("it lacks the manifest of epoch " + hole.last());
     }
     return links;
   }

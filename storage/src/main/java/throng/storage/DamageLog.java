@@ -2,6 +2,7 @@ package throng.storage;
 
 import com.google.common.base.Throwables;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -52,6 +53,13 @@ record DamageLog(Loop loop, Counter files) {
   static boolean isInconclusive(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
     return cause instanceof FileSystemException && !(cause instanceof NoSuchFileException);
+  }
+
+  /** Whether the file system failed, and so the file's bytes may be good all the same. */
+  static boolean mayPass(Throwable failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    return cause instanceof IOException
+        && !(cause instanceof NoSuchFileException || cause instanceof EOFException);
   }
 
   private static boolean isDamage(Throwable cause) {

@@ -57,6 +57,7 @@ final class Disk {
   private final Loop loop;
   private final Folder folder;
   private final Device device;
+  private final ForeignChanges foreign;
   private final Deque<Change> queue = new ArrayDeque<>();
 
   /** Logs whose names are known to be synced. Only the batch under way touches it. */
@@ -71,6 +72,23 @@ final class Disk {
     this.device = device;
     this.loop = loop;
     this.folder = folder;
+    foreign = new ForeignChanges(folder.root());
+  }
+
+  Folder folder() {
+    return folder;
+  }
+
+  /** Whether another program has been seen to add, remove or rename files. */
+  boolean hasForeignChanges() {
+    if (!busy) {
+      foreign.look();
+    }
+    return foreign.seen();
+  }
+
+  void forgetForeignChanges() {
+    foreign.forget();
   }
 
   /** Completes with the offset at which the bytes begin. */
@@ -187,6 +205,31 @@ final class Disk {
   }
 
   private long apply(List<Change> batch) throws IOException {
+    foreign.look();
+    long offset = 0;
+    try {
+      if (!Files.isDirectory(folder.root())) {
+        createFolder(folder.root(), device);
+      }
+      offset = change(batch);
+      return offset;
+    } finally {
+      // Only an append to a log that was there leaves the folder's names alone.
+      if (offset == 0) {
+        foreign.ownChange();
+      }
+    }
+  }
+
+  /** Makes a data folder if there is none, and syncs its name. */
+  static void createFolder(Path root, Device device) throws IOException {
+    Path parent = Files.createDirectories(root).toAbsolutePath().getParent();
+    if (parent != null) {
+      device.syncFolder(parent);
+    }
+  }
+
+  private long change(List<Change> batch) throws IOException {
     Change first = batch.get(0);
     long offset = 0;
     switch (first.kind) {

@@ -2,6 +2,7 @@ package throng.storage;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +35,11 @@ final class ManifestFiles {
   private final Placement spans;
   private final DamageLog damage;
   private final LongConsumer onLost;
+  private final LongConsumer onRegained;
+
+  /** Sealed spans whose files could not be read, and have not been replaced. */
+  private final NavigableSet<Long> setAside = new TreeSet<>();
+
   private final NavigableSet<Long> all = new TreeSet<>();
   private final NavigableMap<Long, NavigableMap<Long, Link>> open = new TreeMap<>();
   private final Cache<Long, NavigableMap<Long, Link>> cache =
@@ -45,13 +51,23 @@ final class ManifestFiles {
                   links.values().stream().mapToInt(Link::heapBytes).sum())
           .build();
 
-  /** Tells {@code onLost} of each sealed span that turns out to be damaged. */
-  ManifestFiles(Folder folder, Disk disk, Placement spans, DamageLog damage, LongConsumer onLost) {
+  /**
+   * Tells {@code onLost} of each sealed span that can't be read, and {@code onRegained} if later it
+   * can.
+   */
+  ManifestFiles(
+      Folder folder,
+      Disk disk,
+      Placement spans,
+      DamageLog damage,
+      LongConsumer onLost,
+      LongConsumer onRegained) {
     this.folder = folder;
     this.disk = disk;
     this.spans = spans;
     this.damage = damage;
     this.onLost = onLost;
+    this.onRegained = onRegained;
   }
 
   /** Notes the sealed spans, and returns what the logs hold, for the caller to {@link #add}. */
@@ -80,6 +96,18 @@ final class ManifestFiles {
   /** The spans that have any manifest here. */
   NavigableSet<Long> spans() {
     return Collections.unmodifiableNavigableSet(all);
+  }
+
+  /** The file that a span's manifests are in. */
+  StoredFile fileOf(long span) {
+    return new StoredFile(
+        isOpen(span) ? StoredFile.Kind.MANIFEST_LOG : StoredFile.Kind.MANIFESTS, span);
+  }
+
+  List<StoredFile> setAside() {
+    return setAside.descendingSet().stream()
+        .map(span -> new StoredFile(StoredFile.Kind.MANIFESTS, span))
+        .toList();
   }
 
   boolean isOpen(long span) {
@@ -155,6 +183,7 @@ final class ManifestFiles {
     return disk.replace(folder.manifests(span), Link.encodeSpan(of(span).values()))
         .thenRun(
             () -> {
+              setAside.remove(span);
               NavigableMap<Long, Link> links = open.remove(span);
               if (links != null) {
                 cache.put(span, links);
@@ -164,7 +193,8 @@ final class ManifestFiles {
   }
 
   void deleteBefore(long firstKept) {
-    for (long span : List.copyOf(all.headSet(firstKept))) {
+    for (long span : List.copyOf(Sets.union(all.headSet(firstKept), setAside.headSet(firstKept)))) {
+      setAside.remove(span);
       all.remove(span);
       open.remove(span);
       cache.invalidate(span);
@@ -173,28 +203,40 @@ final class ManifestFiles {
     }
   }
 
-  /** A lost log record is written again from memory; a sealed span must come from a peer. */
-  Scrubber.Check check(long span) {
-    Path log = folder.manifestLog(span);
-    if (isOpen(span)) {
-      List<Link> expected = List.copyOf(of(span).values());
-      Set<Long> found = new HashSet<>();
-      return new Scrubber.Check(
-          () -> Records.scan(log, (content, at) -> found.add(Link.fromRecord(content).epoch())),
-          failure -> {
-            List<Link> lost = expected.stream().filter(at -> !found.contains(at.epoch())).toList();
-            if (!lost.isEmpty() && isOpen(span)) {
-              damage.found(log, failure);
-              lost.forEach(link -> disk.append(log, link.toRecord()));
-            }
-          });
+  /** A lost record is written again from memory. */
+  Scrubber.Check checkLog(long span) {
+    if (!isOpen(span)) {
+      return Scrubber.Check.NOTHING;
     }
-    Callable<Collection<Link>> reader = reader(span);
+    Path log = folder.manifestLog(span);
+    List<Link> expected = List.copyOf(of(span).values());
+    Set<Long> found = new HashSet<>();
     return new Scrubber.Check(
-        () -> reader.call().stream().mapToLong(link -> link.signed().content().length).sum(),
+        () -> Records.scan(log, (content, at) -> found.add(Link.fromRecord(content).epoch())),
+        failure -> {
+          List<Link> lost = expected.stream().filter(at -> !found.contains(at.epoch())).toList();
+          if (!lost.isEmpty() && isOpen(span)) {
+            damage.found(log, failure);
+            lost.forEach(link -> disk.append(log, link.toRecord()));
+          }
+        });
+  }
+
+  /** A span that can't be read must come from a peer, unless its file reads well after all. */
+  Scrubber.Check checkSealed(long span) {
+    if (!isSealed(span) && !setAside.contains(span)) {
+      return Scrubber.Check.NOTHING;
+    }
+    return new Scrubber.Check(
+        () ->
+            Link.readSpan(folder.manifests(span)).stream()
+                .mapToLong(link -> link.signed().content().length)
+                .sum(),
         failure -> {
           if (failure != null && isSealed(span)) {
             lose(span, failure);
+          } else if (failure == null && setAside.contains(span)) {
+            regain(span);
           }
         });
   }
@@ -205,7 +247,17 @@ final class ManifestFiles {
       damage.found(folder.manifests(span), failure);
     }
     all.remove(span);
+    setAside.add(span);
     cache.invalidate(span);
     onLost.accept(span);
+  }
+
+  private void regain(long span) {
+    setAside.remove(span);
+    all.add(span);
+    if (open.remove(span) != null) {
+      disk.delete(folder.manifestLog(span));
+    }
+    onRegained.accept(span);
   }
 }

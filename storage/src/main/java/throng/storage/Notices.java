@@ -20,13 +20,17 @@ final class Notices {
 
   private final Path file;
   private final Disk disk;
+  private final DamageLog damage;
   private @Nullable Signed newest;
+  private boolean stored;
 
   Notices(Folder folder, Disk disk, DamageLog damage) {
     this.file = folder.notice();
     this.disk = disk;
+    this.damage = damage;
     try {
-      newest = FORMAT.read(Files.readAllBytes(file), Signed::read);
+      newest = read();
+      stored = true;
     } catch (NoSuchFileException e) {
       // None has been sent to this server.
     } catch (IOException | FormatException e) {
@@ -38,14 +42,38 @@ final class Notices {
     return newest;
   }
 
+  boolean hasFile() {
+    return stored;
+  }
+
   /** Completes once this notice, or a newer one, is on disk. */
   CompletableFuture<?> accept(Signed signed) {
     long epoch = Notice.decode(signed.content()).epoch();
     if (newest == null || epoch > Notice.decode(newest.content()).epoch()) {
       newest = signed;
     }
+    return write(newest);
+  }
+
+  /** A lost file is written again from memory. */
+  Scrubber.Check check() {
+    return new Scrubber.Check(
+        () -> (long) read().content().length,
+        failure -> {
+          if (failure != null && newest != null) {
+            damage.found(file, failure);
+            write(newest);
+          }
+        });
+  }
+
+  private Signed read() throws IOException {
+    return FORMAT.read(Files.readAllBytes(file), Signed::read);
+  }
+
+  private CompletableFuture<?> write(Signed notice) {
     Output out = new Output();
-    newest.write(out);
-    return disk.replace(file, FORMAT.wrap(out.toByteArray()));
+    notice.write(out);
+    return disk.replace(file, FORMAT.wrap(out.toByteArray())).thenRun(() -> stored = true);
   }
 }

@@ -1,16 +1,17 @@
 package throng.storage;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import throng.model.Partitions;
 import throng.net.Loop;
 
 /** Reads files back to find damage: all of them slowly in turn, and any one at once if asked. */
@@ -33,15 +34,14 @@ final class Scrubber {
 
   private record Outcome(long bytes, @Nullable Throwable failure) {}
 
-  private record Target(String kind, long span, int partition) {}
-
   private final Loop loop;
   private final Store store;
   private final Workers workers;
-  private final Deque<Supplier<Check>> pass = new ArrayDeque<>();
-  private final Map<Target, CompletableFuture<Long>> urgent = new HashMap<>();
-  private @Nullable String unopened;
-  private @Nullable String unopenedLastPass;
+  private final Deque<StoredFile> pass = new ArrayDeque<>();
+  private final Map<StoredFile, CompletableFuture<Long>> urgent = new HashMap<>();
+
+  /** The files whose last check met an error that may pass. */
+  private final Map<StoredFile, Throwable> unreadable = new LinkedHashMap<>();
 
   Scrubber(Loop loop, Store store) {
     this.loop = loop;
@@ -54,16 +54,26 @@ final class Scrubber {
   }
 
   Optional<String> problem() {
-    return Optional.ofNullable(unopened != null ? unopened : unopenedLastPass);
+    return unreadable.entrySet().stream()
+        .findFirst()
+        .map(
+            error ->
+                "can't open or read %s: %s"
+                    .formatted(error.getKey().path(store.disk().folder()), error.getValue()));
+  }
+
+  List<StoredFile> unreadable() {
+    return List.copyOf(unreadable.keySet());
+  }
+
+  /** Those of the {@link #unreadable} files that could not even be opened. */
+  List<StoredFile> unopened() {
+    return List.copyOf(Maps.filterValues(unreadable, DamageLog::isInconclusive).keySet());
   }
 
   /** Checks the file that holds a copy, ahead of its turn. */
   CompletableFuture<Long> checkCopy(long span, int partition) {
-    Target target =
-        store.shelf().segment(span, partition) == null
-            ? new Target("log", span, 0)
-            : new Target("segment", span, partition);
-    return checkOnce(target, () -> store.shelf().check(span, partition));
+    return check(store.shelf().fileOf(span, partition));
   }
 
   /** Checks the file of a copy that could not be read. */
@@ -76,61 +86,49 @@ final class Scrubber {
 
   /** Checks the file of manifests that could not be read. */
   void suspectManifests(long span) {
-    checkOnce(new Target("manifests", span, 0), () -> store.chain().files().check(span));
+    check(store.chain().files().fileOf(span));
   }
 
-  private CompletableFuture<Long> checkOnce(Target target, Supplier<Check> check) {
-    CompletableFuture<Long> checking = urgent.get(target);
+  /** Checks a file ahead of its turn. */
+  CompletableFuture<Long> check(StoredFile file) {
+    CompletableFuture<Long> checking = urgent.get(file);
     if (checking == null) {
-      checking = run(check.get());
-      urgent.put(target, checking);
-      loop.when(checking, bytes -> urgent.remove(target), refused -> urgent.remove(target));
+      checking = run(file);
+      urgent.put(file, checking);
+      loop.when(checking, bytes -> urgent.remove(file), refused -> urgent.remove(file));
     }
     return checking;
   }
 
   private void startPass() {
-    Shelf shelf = store.shelf();
-    pass.add(store.catalogs()::check);
-    for (long span : store.chain().files().spans().descendingSet()) {
-      pass.add(() -> store.chain().files().check(span));
-    }
-    for (long span : shelf.spans().descendingSet()) {
-      if (shelf.hasLog(span)) {
-        pass.add(() -> shelf.checkLog(span));
-      }
-      for (int each = 0; each < Partitions.COUNT; each++) {
-        int partition = each;
-        if (shelf.segment(span, partition) != null) {
-          pass.add(() -> shelf.check(span, partition));
-        }
-      }
-    }
+    pass.addAll(StoredFile.inUse(store));
     checkNext();
   }
 
   private void checkNext() {
     if (pass.isEmpty()) {
-      unopenedLastPass = unopened;
-      unopened = null;
       start();
-      return;
+    } else {
+      loop.when(run(pass.remove()), this::restAfter, refused -> restAfter(0));
     }
-    loop.when(run(pass.remove().get()), this::restAfter, refused -> restAfter(0));
   }
 
   private void restAfter(long bytes) {
     loop.schedule(Math.max(BETWEEN_FILES_MILLIS, bytes / BYTES_PER_MILLI), this::checkNext);
   }
 
-  private CompletableFuture<Long> run(Check check) {
+  private CompletableFuture<Long> run(StoredFile file) {
+    Check check = file.check(store);
     return workers
         .run(() -> attempt(check))
         .thenApply(
             outcome -> {
-              if (outcome.failure != null && DamageLog.isInconclusive(outcome.failure)) {
-                unopened = "can't open a file: " + outcome.failure;
-                throw Refusals.unavailable(unopened);
+              unreadable.remove(file);
+              if (outcome.failure != null && DamageLog.mayPass(outcome.failure)) {
+                unreadable.put(file, outcome.failure);
+                if (DamageLog.isInconclusive(outcome.failure)) {
+                  throw Refusals.unavailable("can't open a file: " + outcome.failure);
+                }
               }
               check.conclude.accept(outcome.failure);
               return outcome.bytes;

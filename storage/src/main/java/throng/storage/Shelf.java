@@ -2,6 +2,7 @@ package throng.storage;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
@@ -39,6 +40,9 @@ final class Shelf {
     final Map<Digest, Records.Location> records = new HashMap<>();
     final Map<Integer, LoggedCopy> copies = new HashMap<>();
     long version;
+
+    /** Whether the file may hold records that could not be read, and so are not listed. */
+    boolean damaged;
   }
 
   private final Folder folder;
@@ -73,11 +77,12 @@ final class Shelf {
       if (file.path().equals(folder.segment(file.span(), file.partition()))) {
         addSegment(file.span(), file.partition());
       } else if (file.path().equals(folder.blockLog(file.span()))) {
+        Log log = logs.computeIfAbsent(file.span(), span -> new Log());
         try {
-          Log log = logs.computeIfAbsent(file.span(), span -> new Log());
           Records.scan(file.path(), (content, at) -> log.records.put(Digest.of(content), at));
         } catch (IOException | FormatException e) {
           damage.found(file.path(), e);
+          log.damaged = true;
         }
       }
     }
@@ -95,6 +100,32 @@ final class Shelf {
     spans.addAll(segments.rowKeySet());
     spans.addAll(damaged.keySet());
     return spans;
+  }
+
+  /** The files that hold blocks, newest first. */
+  List<StoredFile> inUse() {
+    List<StoredFile> files = new ArrayList<>();
+    for (long span : spans().descendingSet()) {
+      Log log = logs.get(span);
+      if (log != null && !log.records.isEmpty()) {
+        files.add(logFile(span));
+      }
+      segments.row(span).keySet().forEach(partition -> files.add(segmentFile(span, partition)));
+    }
+    return files;
+  }
+
+  /** The files that could not be read, wholly or in part, and have not been replaced. */
+  List<StoredFile> setAside() {
+    List<StoredFile> files = new ArrayList<>();
+    Maps.filterValues(logs, log -> log.damaged).keySet().forEach(span -> files.add(logFile(span)));
+    damaged.forEach((span, partition) -> files.add(segmentFile(span, partition)));
+    return files;
+  }
+
+  /** The file that holds a copy. */
+  StoredFile fileOf(long span, int partition) {
+    return segment(span, partition) == null ? logFile(span) : segmentFile(span, partition);
   }
 
   /** All of some segment, if there is one. */
@@ -202,11 +233,13 @@ final class Shelf {
     damage.requireRepairable(segment == null ? folder.blockLog(span) : segment.file(), failure);
   }
 
-  /** Reads back the file that holds a copy. What is damaged is forgotten, and so gets repaired. */
-  Scrubber.Check check(long span, int partition) {
+  /** A damaged segment is set aside, and so gets repaired. If it reads well later, it is back. */
+  Scrubber.Check checkSegment(long span, int partition) {
     SegmentCopy segment = segment(span, partition);
     if (segment == null) {
-      return checkLog(span);
+      return hasDamagedSegment(span, partition)
+          ? recheckSegment(span, partition)
+          : Scrubber.Check.NOTHING;
     }
     return new Scrubber.Check(
         segment::verify,
@@ -220,6 +253,18 @@ final class Shelf {
         });
   }
 
+  private Scrubber.Check recheckSegment(long span, int partition) {
+    return new Scrubber.Check(
+        new SegmentCopy(indexes, folder, span, partition)::verify,
+        failure -> {
+          if (failure == null && hasDamagedSegment(span, partition)) {
+            addSegment(span, partition);
+            listeners.forEach(listener -> listener.accept(span));
+          }
+        });
+  }
+
+  /** Records that can't be read are forgotten, and so get repaired, until they can. */
   Scrubber.Check checkLog(long span) {
     Path file = folder.blockLog(span);
     Log log = logs.get(span);
@@ -228,16 +273,44 @@ final class Shelf {
     }
     Map<Digest, Records.Location> expected = new HashMap<>(log.records);
     Set<Records.Location> found = new HashSet<>();
+    Map<Digest, Records.Location> unlisted = new HashMap<>();
+    boolean damagedBefore = log.damaged;
     return new Scrubber.Check(
-        () -> Records.scan(file, (content, at) -> found.add(at)),
+        () ->
+            Records.scan(
+                file,
+                (content, at) -> {
+                  found.add(at);
+                  if (damagedBefore) {
+                    unlisted.put(Digest.of(content), at);
+                  }
+                }),
         failure -> {
+          if (!log.equals(logs.get(span))) {
+            return;
+          }
           expected.values().removeAll(found);
-          if (!expected.isEmpty() && log.equals(logs.get(span))) {
+          if (!expected.isEmpty()) {
             damage.found(file, failure);
             expected.forEach(log.records::remove);
+            log.damaged = true;
+            changed(span, log);
+          }
+          unlisted.keySet().removeAll(log.records.keySet());
+          // A record that is being appended has not been synced.
+          if (!unlisted.isEmpty() && !appending.contains(span)) {
+            log.records.putAll(unlisted);
             changed(span, log);
           }
         });
+  }
+
+  private static StoredFile logFile(long span) {
+    return new StoredFile(StoredFile.Kind.BLOCK_LOG, span);
+  }
+
+  private static StoredFile segmentFile(long span, int partition) {
+    return new StoredFile(StoredFile.Kind.SEGMENT, span, partition);
   }
 
   private void addSegment(long span, int partition) {

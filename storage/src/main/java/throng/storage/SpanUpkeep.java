@@ -1,13 +1,10 @@
 package throng.storage;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import throng.model.Node;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.net.NodeContext;
 import throng.protocol.Held;
@@ -33,12 +30,11 @@ final class SpanUpkeep {
   /**
    * How the span was left.
    *
-   * @param lacking blocks that the server should hold, and does not
    * @param needed whether it holds a block that is not known to be on three others
    * @param settled whether there is nothing to do until something changes
    * @param unfinished whether it waits for manifests
    */
-  record Outcome(int lacking, boolean needed, boolean settled, boolean unfinished) {}
+  record Outcome(boolean needed, boolean settled, boolean unfinished) {}
 
   private final Tools tools;
   private final Chain chain;
@@ -46,7 +42,7 @@ final class SpanUpkeep {
   private final Layout layout;
   private final BooleanSupplier layoutStands;
   private final long span;
-  private final List<List<Node>> keepers;
+  private final Share share;
 
   SpanUpkeep(Tools tools, Layout layout, BooleanSupplier layoutStands, long span) {
     this.tools = tools;
@@ -55,7 +51,7 @@ final class SpanUpkeep {
     this.layout = layout;
     this.layoutStands = layoutStands;
     this.span = span;
-    keepers = partitions().mapToObj(partition -> layout.keepers(partition, span)).toList();
+    share = new Share(shelf, layout, tools.context.self().name(), span);
   }
 
   /** Fetches only if {@code fetch}, since looking for a block that is nowhere asks everybody. */
@@ -64,7 +60,7 @@ final class SpanUpkeep {
     if (fetch) {
       steps = steps.thenCompose(done -> regardless(fetchLacking()));
     }
-    for (int partition : kept().toArray()) {
+    for (int partition : share.kept().toArray()) {
       steps = steps.thenCompose(done -> compact(partition));
     }
     return steps.thenCompose(done -> releaseSpares(draining));
@@ -74,8 +70,7 @@ final class SpanUpkeep {
     if (tools.store.disk().problem().isPresent()) {
       return CompletableFuture.completedFuture(null);
     }
-    List<Slice> slices = kept().mapToObj(this::lacking).toList();
-    return layout.replicas().gather(slices, PATIENCE, this::fetchFrom, held -> {});
+    return layout.replicas().gather(share.lacking(), PATIENCE, this::fetchFrom, held -> {});
   }
 
   /** Stores before it answers the walk, so that no more is fetched than the disk takes. */
@@ -126,12 +121,14 @@ final class SpanUpkeep {
 
   private CompletableFuture<Outcome> releaseSpares(boolean draining) {
     long logVersion = shelf.logVersion(span);
-    List<Slice> held = partitions().mapToObj(this::held).filter(slice -> !slice.isEmpty()).toList();
-    boolean finished = chain.isFinished(span);
+    List<Slice> held = share.held();
+    // A span with a declared gap may never be whole, and keeps its files until it expires.
+    boolean asItIs = share.hasDeclaredGap();
+    boolean finished = chain.isFinished(span) && !asItIs;
     List<Slice> released = new ArrayList<>();
     List<CompletableFuture<?>> asked = new ArrayList<>();
     for (Slice slice : held) {
-      if ((finished || draining) && !keeps(slice.partition())) {
+      if ((finished || draining) && !share.keeps(slice.partition())) {
         asked.add(regardless(vouchedFor(slice).thenRun(() -> released.add(slice))));
       }
     }
@@ -140,17 +137,15 @@ final class SpanUpkeep {
             answered -> {
               boolean unchanged =
                   layoutStands.getAsBoolean() && shelf.logVersion(span) == logVersion;
-              int lacking =
-                  kept().map(partition -> lacking(partition).epochs().cardinality()).sum();
+              int lacking = share.blocksLacking();
               if (unchanged && finished && chain.isFinished(span) && lacking == 0) {
                 drop(held, released);
               }
-              boolean done = finished ? !shelf.hasLog(span) : !chain.isWhole(span);
+              boolean done = finished ? !shelf.hasLog(span) : asItIs || !chain.isWhole(span);
               return new Outcome(
-                  lacking,
                   !unchanged || released.size() < held.size(),
                   unchanged && done && lacking == 0 && released.size() == asked.size(),
-                  !finished);
+                  !finished && !asItIs);
             });
   }
 
@@ -163,7 +158,7 @@ final class SpanUpkeep {
   }
 
   private CompletableFuture<?> vouchedFor(Slice slice) {
-    List<Node> others = keepers.get(slice.partition());
+    List<Node> others = share.keepers(slice.partition());
     if (others.size() < Placement.COPIES) {
       return CompletableFuture.failedFuture(Refusals.unavailable("too few servers are left"));
     }
@@ -172,40 +167,6 @@ final class SpanUpkeep {
         others.stream()
             .map(keeper -> tools.context.network().call(keeper, Peering.VOUCH, spare, CALL_MILLIS))
             .toArray(CompletableFuture<?>[]::new));
-  }
-
-  private Slice held(int partition) {
-    if (shelf.segment(span, partition) != null
-        || (shelf.hasDamagedSegment(span, partition) && !keeps(partition))) {
-      Placement spans = layout.replicas().placement();
-      return Slice.covering(
-              spans, 1 << partition, spans.firstEpoch(span), spans.firstEpoch(span + 1))
-          .get(0);
-    }
-    return new Slice(
-        partition, span, shelf.hasLog(span) ? shelf.logged(span, partition).held() : new BitSet());
-  }
-
-  private Slice lacking(int partition) {
-    return new Slice(
-        partition,
-        span,
-        shelf.segment(span, partition) != null
-            ? new BitSet()
-            : shelf.logged(span, partition).lacking());
-  }
-
-  private boolean keeps(int partition) {
-    String self = tools.context.self().name();
-    return keepers.get(partition).stream().anyMatch(keeper -> keeper.name().equals(self));
-  }
-
-  private IntStream kept() {
-    return partitions().filter(this::keeps);
-  }
-
-  private static IntStream partitions() {
-    return IntStream.range(0, Partitions.COUNT);
   }
 
   /** A step that fails leaves its work undone, which the outcome shows and the next round sees. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 record StorageMetrics(
     Gauge newest,
     Gauge blocksShort,
+    Gauge hoursPending,
     Gauge absent,
     Gauge diskFailed,
     Counter damagedFiles,
@@ -28,6 +29,7 @@ record StorageMetrics(
     return new StorageMetrics(
         gauge(registry, "newest_epoch_seconds", "Unix time at which the newest epoch began"),
         gauge(registry, "blocks_short", "Blocks that this server should hold and could not get"),
+        gauge(registry, "hours_pending", "Hours of its share that it has yet to check or refill"),
         gauge(registry, "absent_servers", "Servers whose share is being kept by others"),
         gauge(registry, "disk_failed", "1 while the disk can't be written"),
         counter(registry, "damaged_files_total", "Times that a file was found damaged"),

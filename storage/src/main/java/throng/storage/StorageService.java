@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import throng.index.Frame;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.Role;
 import throng.net.Credentials;
 import throng.net.Empty;
 import throng.net.NodeContext;
@@ -30,8 +31,8 @@ import throng.protocol.Summary;
 
 /**
  * A storage server. {@link Intake} puts what is published into the {@link Store}; {@link Reads},
- * {@link Sums} and {@link Watchers} answer from it; and {@link ChainRepair}, {@link Upkeep} and the
- * {@link Scrubber} keep it as the manifests say that it should be.
+ * {@link Sums} and {@link Watchers} answer from it; and {@link ChainRepair}, {@link Upkeep}, the
+ * {@link Scrubber} and the {@link FolderAudit} keep it as the manifests say that it should be.
  */
 public final class StorageService implements Service {
   private static final long ROUND_MILLIS = 2000;
@@ -42,6 +43,7 @@ public final class StorageService implements Service {
   private final Store store;
   private final Intake intake;
   private final Scrubber scrubber;
+  private final FolderAudit audit;
   private final CatchUp catchUp;
   private final RollCall roll;
   private final ChainRepair chainRepair;
@@ -60,6 +62,7 @@ public final class StorageService implements Service {
     layout = layoutOf(store.catalogs().current(), Set.of());
     intake = new Intake(context.loop(), frame, context.publisherKey(), store, metrics);
     scrubber = new Scrubber(context.loop(), store);
+    audit = new FolderAudit(context.loop(), store, scrubber);
     roll = new RollCall(context, store, intake, this::updateLayout);
     chainRepair = new ChainRepair(context, store.chain(), () -> layout);
     upkeep =
@@ -96,6 +99,7 @@ public final class StorageService implements Service {
                 catchUp.problem(),
                 intake.problem(),
                 scrubber.problem(),
+                audit.problem(),
                 chainRepair.problem(),
                 upkeep.problem())
             .flatMap(Optional::stream)
@@ -156,13 +160,22 @@ public final class StorageService implements Service {
     router.answer(Peering.NEWS, seen -> store.newsSince(seen, context.loop().wallMillis()));
     router.answer(Peering.CHECK_IN, roll::answer);
     router.answer(Peering.MANIFESTS, chainRepair::manifests);
+    new InventoryCalls(store, layout.replicas().placement(), upkeep, audit, this::doubts)
+        .serve(router);
+  }
+
+  /** The problems for which this server may hold more, or less, than it knows. */
+  private List<String> doubts() {
+    return Stream.of(catchUp.problem(), scrubber.problem(), audit.problem())
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private void startUpkeep() {
     context.onCatalog().accept(layout.catalog());
     store.catalogs().onCatalog(context.onCatalog());
     store.catalogs().onCatalog(catalog -> updateLayout());
-    upkeep.layoutChanged();
+    upkeep.layoutChanged(true);
     catchUp.start();
     roll.start();
     scrubber.start();
@@ -171,6 +184,7 @@ public final class StorageService implements Service {
 
   private void round() {
     store.disk().retry();
+    audit.round();
     // Until it has caught up, its catalog may be too old to say where anything belongs.
     if (catchUp.problem().isEmpty()) {
       chainRepair.run();
@@ -183,6 +197,7 @@ public final class StorageService implements Service {
     if (newest != Epochs.NONE) {
       metrics.newest().set(frame.epochs().startMillis(newest) / 1000.0);
     }
+    metrics.hoursPending().set(upkeep.spansPending());
     metrics.blocksShort().set(upkeep.blocksShort());
     metrics.absent().set(layout.absent().size());
     metrics.diskFailed().set(store.disk().problem().isPresent() ? 1 : 0);
@@ -198,8 +213,12 @@ public final class StorageService implements Service {
     // A server keeps its own share, whatever the others think of it.
     Set<String> absent = Set.copyOf(Sets.difference(roll.absent(), Set.of(context.self().name())));
     if (catalog.version() != layout.catalog().version() || !absent.equals(layout.absent())) {
+      boolean shareMayGrow =
+          !catalog.nodes(Role.STORAGE).equals(layout.catalog().nodes(Role.STORAGE))
+              || !layout.absent().containsAll(absent);
       layout = layoutOf(catalog, absent);
-      upkeep.layoutChanged();
+      upkeep.layoutChanged(shareMayGrow);
+      metrics.hoursPending().set(upkeep.spansPending());
     }
   }
 

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +18,19 @@ record Store(Disk disk, Catalogs catalogs, Notices notices, Chain chain, Shelf s
   /** Reads the catalog and the logs of unfinished spans, however long the history. */
   static Store open(NodeContext context, Device device, Frame frame, DamageLog damage)
       throws IOException {
-    Folder folder = new Folder(Files.createDirectories(context.data()));
-    Path parent = folder.root().toAbsolutePath().getParent();
-    if (parent != null) {
-      device.syncFolder(parent);
-    }
+    Folder folder = new Folder(context.data());
+    Disk.createFolder(folder.root(), device);
     // A crash may have left a renamed file unsynced, and what is found is about to be relied on.
     device.syncFolder(folder.root());
     Disk disk = new Disk(context.loop(), folder, device);
     Catalogs catalogs = new Catalogs(folder, disk, damage, context.settings().catalog());
     Chain chain =
-        new Chain(folder, disk, new Placement(catalogs.current(), frame.epochs()), damage);
+        new Chain(
+            folder,
+            disk,
+            new Placement(catalogs.current(), frame.epochs()),
+            damage,
+            catalogs::current);
     Shelf shelf = new Shelf(folder, disk, chain, new Indexes(frame), damage);
     List<Folder.Entry> files = folder.list();
     syncLogs(folder, files, device);

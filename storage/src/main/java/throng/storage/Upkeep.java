@@ -1,28 +1,34 @@
 package throng.storage;
 
-import java.util.HashMap;
+import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import throng.model.Node;
+import throng.model.Placement;
 import throng.net.Loop;
 
 /**
  * Decides which spans need a {@link SpanUpkeep}, and runs one at a time, with expiry in between. A
  * span is looked at when something in it or in the layout has changed, and again each round until
  * it has settled, so a long history costs nothing while all is well.
+ *
+ * <p>It also knows whether the server holds its share. Whatever could make a span short marks it as
+ * unchecked at once, and an unchecked span is a problem just as a short one is.
  */
 final class Upkeep {
   /** How long to leave it after a search for blocks has failed. */
   private static final long SEARCH_AGAIN_MILLIS = 10_000;
 
-  private record Shortage(int blocks, long searchAt) {}
+  /** So many unchecked spans are checked on the spot, when the server is asked how it is. */
+  private static final int CHECKED_WHEN_ASKED = 32;
 
   private final SpanUpkeep.Tools tools;
   private final Loop loop;
@@ -31,17 +37,20 @@ final class Upkeep {
   private final NavigableSet<Long> due = new TreeSet<>();
   private final Set<Long> nextRound = new HashSet<>();
   private final Set<Long> unfinished = new HashSet<>();
-  private final Map<Long, Shortage> shortages = new HashMap<>();
+
+  /** The blocks that each span lacked when it was last checked. */
+  private final NavigableMap<Long, Integer> shortages = new TreeMap<>();
+
+  /** Spans whose last search failed, and when to search again. */
+  private final NavigableMap<Long, Long> searchAt = new TreeMap<>();
 
   /** Spans in which this server may hold a block that is not on three others. */
   private final Set<Long> needed = new HashSet<>();
 
-  /**
-   * Spans that have not had their turn since the start, so may lack blocks unnoticed. It is null
-   * until the server has every manifest, and so knows which spans there are.
-   */
-  private @Nullable Set<Long> unchecked;
+  /** Spans that may have become short since they were last checked. */
+  private final NavigableSet<Long> unchecked = new TreeSet<>();
 
+  private boolean hadEveryManifest;
   private long expiredBefore = Long.MIN_VALUE;
   private boolean running;
   private boolean newestFirst;
@@ -57,6 +66,7 @@ final class Upkeep {
             span -> {
               // A manifest can finish the spans before it too.
               nextRound.add(span);
+              unchecked.add(span);
               nextRound.addAll(unfinished);
               unfinished.clear();
             });
@@ -65,26 +75,34 @@ final class Upkeep {
         .onChange(
             span -> {
               nextRound.add(span);
+              unchecked.add(span);
               needed.add(span);
             });
   }
 
-  /** Has every span looked at in the next round. */
-  void layoutChanged() {
+  /**
+   * Has every span looked at in the next round.
+   *
+   * @param shareMayGrow whether the server may have become a keeper of more
+   */
+  void layoutChanged(boolean shareMayGrow) {
     NavigableSet<Long> held = store.shelf().spans();
     needed.addAll(held);
     nextRound.addAll(held);
     nextRound.addAll(store.chain().files().spans());
-    shortages.replaceAll((span, shortage) -> new Shortage(shortage.blocks, Long.MIN_VALUE));
+    nextRound.addAll(shortages.keySet());
+    searchAt.clear();
+    if (shareMayGrow) {
+      unchecked.addAll(store.chain().files().spans());
+    }
   }
 
-  /** Once the server has caught up, lists the spans to check, unless it still lacks manifests. */
+  /** Searches that failed while the server lacked manifests need not wait to be tried again. */
   void takeStock() {
     Chain chain = store.chain();
-    if (unchecked == null && chain.holeBefore(chain.newest()) == null) {
-      unchecked = new HashSet<>(chain.files().spans());
-      // Searches that failed for want of manifests need not wait to be tried again.
-      layoutChanged();
+    if (!hadEveryManifest && chain.holeBefore(chain.newest()) == null) {
+      hadEveryManifest = true;
+      layoutChanged(false);
     }
   }
 
@@ -98,7 +116,22 @@ final class Upkeep {
   }
 
   int blocksShort() {
-    return shortages.values().stream().mapToInt(Shortage::blocks).sum();
+    return shortages.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  int spansUnchecked() {
+    checkSome();
+    return unchecked.size();
+  }
+
+  List<Long> spansShort() {
+    return List.copyOf(shortages.keySet());
+  }
+
+  /** How many spans are unchecked or short. */
+  int spansPending() {
+    checkSome();
+    return Sets.union(unchecked, shortages.keySet()).size();
   }
 
   boolean isDrained() {
@@ -106,14 +139,31 @@ final class Upkeep {
   }
 
   Optional<String> problem() {
-    if (!shortages.isEmpty()) {
-      return Optional.of("lacks " + blocksShort() + " blocks that it should hold");
+    int pending = spansPending();
+    if (!searchAt.isEmpty()) {
+      return Optional.of(
+          "lacks blocks of %s, and no other server has given them; see 'throng gap list'"
+              .formatted(Placement.hours(searchAt.keySet())));
     }
-    int left = (unchecked == null ? store.chain().files().spans() : unchecked).size();
-    return left == 0
+    return pending == 0
         ? Optional.empty()
         : Optional.of(
-            "checking and refilling its share of history, with " + left + " h to go through");
+            "checking and refilling its share of history, with " + pending + " h to go through");
+  }
+
+  /** So that a new epoch, or a change to a short history, is no problem unless blocks are short. */
+  private void checkSome() {
+    unchecked.descendingSet().stream().limit(CHECKED_WHEN_ASKED).toList().forEach(this::check);
+  }
+
+  /** Only the end of a span's turn ends its shortage. */
+  private void check(long span) {
+    unchecked.remove(span);
+    int lacking =
+        new Share(store.shelf(), layout.get(), tools.context().self().name(), span).blocksLacking();
+    if (lacking > 0) {
+      shortages.put(span, lacking);
+    }
   }
 
   private boolean isDraining() {
@@ -140,17 +190,13 @@ final class Upkeep {
       return;
     }
     Layout now = layout.get();
-    Shortage shortage = shortages.get(span);
-    long searchAt = shortage == null ? Long.MIN_VALUE : shortage.searchAt;
-    boolean search = loop.elapsedMillis() >= searchAt;
-    boolean informed = unchecked != null;
+    boolean search = loop.elapsedMillis() >= searchAt.getOrDefault(span, Long.MIN_VALUE);
+    BooleanSupplier layoutStands = () -> now.equals(layout.get());
     loop.when(
-        new SpanUpkeep(tools, now, () -> now.equals(layout.get()), span).run(search, isDraining()),
+        new SpanUpkeep(tools, now, layoutStands, span).run(search, isDraining()),
         outcome -> {
-          record(span, outcome, search ? loop.elapsedMillis() + SEARCH_AGAIN_MILLIS : searchAt);
-          if (informed) {
-            checked(span);
-          }
+          recheck(span, search && layoutStands.getAsBoolean());
+          record(span, outcome);
           next();
         },
         bug -> {
@@ -158,12 +204,18 @@ final class Upkeep {
         });
   }
 
-  private void record(long span, SpanUpkeep.Outcome outcome, long searchAt) {
-    if (outcome.lacking() > 0) {
-      shortages.put(span, new Shortage(outcome.lacking(), searchAt));
-    } else {
-      shortages.remove(span);
+  /** By the layout as it is now, which may have changed during the span's turn. */
+  private void recheck(long span, boolean searched) {
+    shortages.remove(span);
+    check(span);
+    if (!shortages.containsKey(span)) {
+      searchAt.remove(span);
+    } else if (searched) {
+      searchAt.put(span, loop.elapsedMillis() + SEARCH_AGAIN_MILLIS);
     }
+  }
+
+  private void record(long span, SpanUpkeep.Outcome outcome) {
     if (outcome.needed()) {
       needed.add(span);
     } else {
@@ -189,12 +241,7 @@ final class Upkeep {
     store.shelf().expire(span);
     shortages.remove(span);
     needed.remove(span);
-    checked(span);
-  }
-
-  private void checked(long span) {
-    if (unchecked != null) {
-      unchecked.remove(span);
-    }
+    searchAt.remove(span);
+    unchecked.remove(span);
   }
 }

@@ -251,6 +251,13 @@ final class Rig {
     }
   }
 
+  /** Runs until the first moment at which no server of the catalog has a problem. */
+  void awaitNoProblems() {
+    world.runUntil(
+        () -> servers().stream().allMatch(at -> at.service().status().problems().isEmpty()),
+        60_000);
+  }
+
   void checkNoProblems() {
     for (Machine<StorageService> server : servers()) {
       if (server.isUp()) {
