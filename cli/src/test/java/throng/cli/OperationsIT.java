@@ -185,7 +185,11 @@ class OperationsIT {
 
     throng.ok("reopen", "--after", Crowd.epoch(52), "--dir", DIR);
     Path again = Crowd.write(home, Crowd.rows(50, 53));
-    assertThat(throng.ok("feed", "--dir", DIR, again).out()).contains("late 120");
+    assertThat(throng.run("feed", "--dir", DIR, again))
+        .returns(1, Installed.Result::code)
+        .extracting(Installed.Result::out)
+        .asString()
+        .contains("late 120");
     assertThat(feedAndCount(100).at("/mean/count").asDouble()).isEqualTo(Crowd.SIZE);
   }
 
@@ -209,7 +213,11 @@ class OperationsIT {
     throng.ok("node", "add", "proxy", "--dir", DIR);
     throng.ok("node", "remove", "proxy-3", "--dir", DIR);
     Path again = Crowd.write(home, Crowd.rows(0, 3));
-    assertThat(throng.ok("feed", "--dir", DIR, again).out()).contains("late 120");
+    assertThat(throng.run("feed", "--dir", DIR, again))
+        .returns(1, Installed.Result::code)
+        .extracting(Installed.Result::out)
+        .asString()
+        .contains("late 120");
     assertThat(count(0)).isEqualTo(before);
     assertThat(feedAndCount(100).at("/mean/count").asDouble()).isEqualTo(Crowd.SIZE);
     assertThat(throng.ok("key", "list", "--dir", DIR).out()).contains("kept");

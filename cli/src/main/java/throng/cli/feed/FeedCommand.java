@@ -2,6 +2,7 @@ package throng.cli.feed;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,6 @@ import picocli.CommandLine.Parameters;
 import throng.cli.ClusterCommand;
 import throng.cli.Inputs;
 import throng.cli.Output;
-import throng.client.Verdict;
 import throng.cluster.Folders;
 import throng.model.Role;
 import throng.net.Credentials;
@@ -22,18 +22,26 @@ import throng.net.Settings;
 @Command(
     name = "feed",
     description = "Send reports from a CSV, wait for every verdict, and print their totals.",
-    footer = "%nThe CSV's header names the columns: phone,time,lat,lon,speed,heading.")
+    footer = {
+      "%nThe CSV's header names the fields: phone,time,lat,lon and, if they are known,",
+      "speed,heading,accuracy. The exit code is 2 if no row could be read, and 1 if",
+      "faults or lateness cost over 1%% of the rows."
+    })
 public final class FeedCommand extends ClusterCommand {
-  @Parameters(paramLabel = "FILE", description = "The CSV, or - for standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The CSV, which may be gzipped, or - for standard input.")
   private Path file;
 
   @Option(names = "--verdicts", paramLabel = "OUT", description = "Write each row's verdict here.")
   private @Nullable Path verdicts;
 
+  @Mixin private FeedOptions options;
   @Mixin private Output output;
 
   @Override
   protected void run() throws IOException, InterruptedException {
+    options.check();
     Path folder = Folders.feed(dir());
     Role role = Credentials.load(folder).role();
     if (role != Role.FEED) {
@@ -47,20 +55,26 @@ public final class FeedCommand extends ClusterCommand {
         && Files.isSameFile(file, verdicts)) {
       throw new IllegalArgumentException("--verdicts would overwrite the input");
     }
-    Totals totals;
+    Totals totals = new Totals();
     try (InputStream in = standardInput ? System.in : Inputs.open(file)) {
-      Feeder feeder = new Feeder(in, standardInput || !Files.isRegularFile(file), Output::note);
+      Feeder feeder =
+          new Feeder(
+              in, standardInput || !Files.isRegularFile(file), options, totals, Output::note);
       try (VerdictFile out =
           verdicts == null
               ? null
               : new VerdictFile(
                   Files.newBufferedWriter(verdicts), Settings.read(folder).parameters().epochs())) {
-        totals = feeder.run(folder, out);
+        feeder.run(folder, out);
       }
+    } catch (IOException | UncheckedIOException e) {
+      // What was sent before the failure stays counted, so the user needs its totals.
+      if (totals.rows() > 0) {
+        output.print(totals.json(), totals.text());
+      }
+      throw e;
     }
     output.print(totals.json(), totals.text());
-    if (totals.rows() > 0 && totals.of(Verdict.UNAVAILABLE) == totals.rows()) {
-      throw new IOException("the cluster took no report; see 'throng status'");
-    }
+    totals.check();
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -23,10 +22,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import throng.cli.feed.ReportCsv.Parsed;
+import throng.cli.feed.ReportCsv.Fields;
+import throng.cli.feed.RowParser.Parsed;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.input.ReportField;
 import throng.cluster.Failures;
 import throng.cluster.Progress;
 import throng.model.ClockSource;
@@ -48,34 +49,50 @@ final class Feeder {
   /** A stream that only trickles counts as paused once this much time went to waiting for it. */
   private static final Duration TRICKLE = Duration.ofSeconds(10);
 
-  private final Totals totals = new Totals();
-  private final Batches<CsvRecord> records = new Batches<>(this::parse);
+  private final FeedOptions options;
+  private final Totals totals;
+  private final Batches<Fields> records = new Batches<>(this::parse);
   private final BlockingQueue<Future<List<Parsed>>> parsed = new ArrayBlockingQueue<>(MAX_BATCHES);
   private final ExecutorService parsers =
       Executors.newFixedThreadPool(PARSERS, new ThreadFactoryBuilder().setDaemon(true).build());
   private final CompletableFuture<Feed> connected = new CompletableFuture<>();
   private final ReportCsv csv;
+  private final RowParser parser;
   private final boolean stream;
   private final Consumer<String> notes;
   private @Nullable VerdictFile verdicts;
+  private boolean replayed;
 
   /**
    * Reads the header, so that the wrong file is refused before anything else is touched.
    *
    * @param stream whether the input may pause, unlike a file
    */
-  Feeder(InputStream in, boolean stream, Consumer<String> notes) throws IOException {
-    this.csv = new ReportCsv(records.watch(in));
+  Feeder(InputStream in, boolean stream, FeedOptions options, Totals totals, Consumer<String> notes)
+      throws IOException {
+    this.parser = new RowParser(options.zone());
+    this.csv = new ReportCsv(records.watch(Gzip.unpack(in)), options.choices());
+    this.options = options;
+    this.totals = totals;
     this.stream = stream;
     this.notes = notes;
+    if (csv.has(ReportField.SPEED) != csv.has(ReportField.HEADING)) {
+      notes.accept("only one of speed and heading has a column, so every phone counts as still");
+    }
+    if (options.maxError != null && !csv.has(ReportField.ACCURACY)) {
+      notes.accept("no column holds the accuracy, so --max-error refuses nothing");
+    }
   }
 
   /** Sends every row, and returns when each has its verdict. */
-  Totals run(Path folder, @Nullable VerdictFile file) throws IOException, InterruptedException {
+  void run(Path folder, @Nullable VerdictFile file) throws IOException, InterruptedException {
     verdicts = file;
     Future<?> writing = file == null ? null : inBackground("write-verdicts", () -> write(file));
     Future<?> splitting;
     try (Feed feed = Feed.connect(folder, this::answered)) {
+      if (options.maxError != null) {
+        feed.setMaxError(options.maxError);
+      }
       connected.complete(feed);
       splitting = inBackground("split-rows", this::split);
       send(feed, writing);
@@ -87,7 +104,9 @@ final class Feeder {
       }
     }
     await(splitting);
-    return totals;
+    if (totals.of(Verdict.FUTURE) > 0 && replayed && options.to == null) {
+      notes.accept("if the rows refused as future have true times, feed them again with --to");
+    }
   }
 
   private static void write(VerdictFile file) throws IOException {
@@ -98,27 +117,32 @@ final class Feeder {
     }
   }
 
-  private void split() {
+  private void split() throws IOException {
     try {
       csv.split(records::add);
+    } catch (UncheckedIOException e) {
+      throw new IOException("the input is cut short or damaged: " + Failures.describe(e), e);
     } finally {
+      totals.unused(csv.unused());
       records.handOver();
       Uninterruptibles.putUninterruptibly(parsed, END);
     }
   }
 
-  private void parse(List<CsvRecord> rows) {
+  private void parse(List<Fields> rows) {
     Uninterruptibles.putUninterruptibly(
-        parsed, connected.thenApplyAsync(feed -> csv.parse(rows, feed::phone), parsers));
+        parsed, connected.thenApplyAsync(feed -> parser.parse(rows, feed::phone), parsers));
   }
 
   @SuppressWarnings("ReferenceEquality") // END is a marker.
   private void send(Feed feed, @Nullable Future<?> writing)
       throws IOException, InterruptedException {
     Sending sending = new Sending(feed);
+    replayed = feed.parameters().clock() == ClockSource.FEED;
+    Replay.Known known = new Replay.Known(options.from != null, options.to != null);
     Replay replay =
-        feed.parameters().clock() == ClockSource.FEED
-            ? new Replay(feed.parameters(), feed.clockEpoch(), Replay.WINDOW_ROWS, sending)
+        replayed
+            ? new Replay(feed.parameters(), feed.clockEpoch(), Replay.WINDOW_ROWS, known, sending)
             : null;
     Numbering numbering = new Numbering(feed, replay == null ? sending::send : replay::add);
     Consumer<String> progress = Progress.throttled(notes);
@@ -166,6 +190,9 @@ final class Feeder {
     private final Feed feed;
     private final Consumer<Row> next;
     private final Epochs epochs;
+    private final long fromMillis =
+        options.from == null ? Long.MIN_VALUE : options.from.toEpochMilli();
+    private final long toMillis = options.to == null ? Long.MAX_VALUE : options.to.toEpochMilli();
     private long rows;
 
     Numbering(Feed feed, Consumer<Row> next) {
@@ -175,9 +202,9 @@ final class Feeder {
     }
 
     void add(Parsed row) {
-      if (row instanceof ReportCsv.Valid valid) {
+      if (row instanceof RowParser.Valid valid) {
         valid(valid.report(), valid.phoneId());
-      } else if (row instanceof ReportCsv.Invalid invalid) {
+      } else if (row instanceof RowParser.Invalid invalid) {
         invalid(invalid.phone(), invalid.line(), invalid.cause());
       }
     }
@@ -185,16 +212,29 @@ final class Feeder {
     private void valid(Report report, long phone) {
       long row = announce(report.phone());
       long epoch = epochs.at(report.timeMillis());
-      if (feed.serves(report.lat(), report.lon())) {
-        next.accept(
-            new Row(
-                row, phone, epoch, report.lat(), report.lon(), report.speed(), report.heading()));
+      Verdict refusal = refusal(row, report);
+      if (refusal != null) {
+        refuse(row, epoch, refusal);
         return;
       }
-      if (totals.of(Verdict.OUTSIDE) == 0 && feed.serves(report.lon(), report.lat())) {
-        notes.accept("row " + row + " is outside the service area; are lat and lon swapped?");
+      totals.noteMotion(report);
+      next.accept(
+          new Row(row, phone, epoch, report.lat(), report.lon(), report.speed(), report.heading()));
+    }
+
+    private @Nullable Verdict refusal(long row, Report report) {
+      if (!feed.serves(report.lat(), report.lon())) {
+        if (totals.of(Verdict.OUTSIDE) == 0 && feed.serves(report.lon(), report.lat())) {
+          notes.accept("row " + row + " is outside the service area; are lat and lon swapped?");
+        }
+        return Verdict.OUTSIDE;
+      } else if (!feed.accurateEnough(report.accuracy())) {
+        return Verdict.INACCURATE;
+      } else if (report.timeMillis() < fromMillis) {
+        totals.noteBeforeStart();
+        return Verdict.LATE;
       }
-      refuse(row, epoch, Verdict.OUTSIDE);
+      return report.timeMillis() < toMillis ? null : Verdict.FUTURE;
     }
 
     private void invalid(String phone, long line, String cause) {

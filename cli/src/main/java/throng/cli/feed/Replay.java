@@ -40,22 +40,28 @@ final class Replay {
     void refuse(Row row, Verdict verdict);
   }
 
+  /** Which ends of the recording the user has named. No row is a stray towards such an end. */
+  record Known(boolean start, boolean end) {}
+
   /** Epochs with no hole between them, with their rows, and whether any has k phones. */
   private record Run(long first, long last, long rows, boolean crowded) {}
 
   private final Parameters parameters;
   private final int capacity;
+  private final Known known;
   private final Target target;
   private final NavigableMap<Long, Bucket> waiting = new TreeMap<>();
   private long clock;
   private boolean advanced;
   private int held;
   private long sent;
+  private long lastRowSent;
   private int rowsAtClock;
   private int freshAtClock;
 
   /** Takes the cluster's current epoch, or {@link Epochs#NONE}, and the most rows to hold. */
-  Replay(Parameters parameters, long clock, int capacity, Target target) {
+  Replay(Parameters parameters, long clock, int capacity, Known known, Target target) {
+    this.known = known;
     this.parameters = parameters;
     this.clock = clock;
     this.capacity = capacity;
@@ -100,12 +106,26 @@ final class Replay {
   void finish() {
     long end = endOfBulk();
     if (end != Epochs.NONE) {
-      releaseThrough(withoutFastPhone(end));
+      releaseThrough(known.end ? end : withoutFastPhone(end));
     }
-    // With no clock to be ahead of, all that can be said of a stray is that it is alone.
-    Verdict verdict = clock == Epochs.NONE ? Verdict.SPARSE : Verdict.FUTURE;
+    refuseTheRest();
+  }
+
+  /**
+   * Time does not follow the rows that are left. Those that go on from the recording in order, but
+   * are too few to count, are sparse. So are all, if there is no clock for them to be ahead of.
+   */
+  private void refuseTheRest() {
+    boolean goesOn = held > 1;
+    long reached = clock;
     while (!waiting.isEmpty()) {
-      take(waiting.firstKey(), row -> target.refuse(row, verdict));
+      Bucket bucket = waiting.firstEntry().getValue();
+      goesOn &=
+          bucket.firstNumber() > lastRowSent
+              && bucket.epoch - reached <= epochsIn(parameters.retentionMillis());
+      boolean sparse = clock == Epochs.NONE || (goesOn && !bucket.hasPhones(parameters.k()));
+      reached = bucket.epoch;
+      take(bucket.epoch, row -> target.refuse(row, sparse ? Verdict.SPARSE : Verdict.FUTURE));
     }
   }
 
@@ -116,7 +136,9 @@ final class Replay {
       Run run = runs.get(i);
       long before = i > 0 ? runs.get(i - 1).last() : clock;
       boolean joinsClock = i == 0 && run.first() - clock <= epochsIn(HOLE_MILLIS);
-      if (joinsClock || !stray(run, before == Epochs.NONE ? 0 : run.first() - before)) {
+      if (known.end
+          || joinsClock
+          || !stray(run, before == Epochs.NONE ? 0 : run.first() - before)) {
         return run.last();
       }
     }
@@ -149,7 +171,7 @@ final class Replay {
   }
 
   private void releaseThrough(long last) {
-    if (clock == Epochs.NONE) {
+    if (clock == Epochs.NONE && !known.start) {
       refuseEarlyStrays(last);
     }
     while (!waiting.isEmpty() && waiting.firstKey() <= last) {
@@ -161,12 +183,16 @@ final class Replay {
     }
   }
 
-  /** A cluster's history must not begin in 1970 for the sake of one row. */
+  /**
+   * A cluster's history must not begin in 1970 for the sake of one row. Nearer rows are replayed,
+   * since going back to them costs no other row.
+   */
   private void refuseEarlyStrays(long last) {
     List<Run> runs = runs();
     for (int i = 0; runs.get(i).last() < last; i++) {
       Run run = runs.get(i);
-      if (!stray(run, runs.get(i + 1).first() - run.last())) {
+      long distance = runs.get(i + 1).first() - run.last();
+      if (distance <= epochsIn(parameters.retentionMillis()) || !stray(run, distance)) {
         return;
       }
       while (waiting.firstKey() <= run.last()) {
@@ -225,6 +251,7 @@ final class Replay {
 
   private void send(Row row) {
     sent++;
+    lastRowSent = Math.max(lastRowSent, row.number());
     target.send(row);
   }
 }

@@ -1,20 +1,68 @@
 package throng.cli.feed;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.input.ReportLayout;
 import throng.model.Json;
 
-/** How many rows got each verdict. Any thread may use it. */
+/** How many rows got each verdict, and what of the input was not used. Any thread may use it. */
 final class Totals {
   private static final List<Verdict> REFUSALS =
       Arrays.stream(Verdict.values()).filter(Verdict::refused).toList();
 
+  private static final List<Verdict> LOSSES =
+      List.of(Verdict.LATE, Verdict.OVERLOADED, Verdict.UNAVAILABLE, Verdict.UNKNOWN);
+  private static final int MAX_LOST_PERCENT = 1;
+
   private final AtomicLongArray counts = new AtomicLongArray(Verdict.values().length);
+  private final AtomicLong impossibleSpeeds = new AtomicLong();
+  private final AtomicLong impossibleHeadings = new AtomicLong();
+  private final AtomicLong beforeStart = new AtomicLong();
+  private volatile List<String> unused = List.of();
+
+  void noteMotion(Report report) {
+    if (Report.impossibleSpeed(report.speed())) {
+      impossibleSpeeds.incrementAndGet();
+    }
+    if (Report.impossibleHeading(report.heading())) {
+      impossibleHeadings.incrementAndGet();
+    }
+  }
+
+  /** Notes a row that is late by the user's choice, and so no loss. */
+  void noteBeforeStart() {
+    beforeStart.incrementAndGet();
+  }
+
+  void unused(List<String> columns) {
+    unused = columns;
+  }
+
+  /** Throws if the run must not pass for a success. */
+  void check() throws IOException {
+    if (rows() == of(Verdict.INVALID)) {
+      throw new IllegalArgumentException(
+          rows() == 0 ? "the input has no rows" : "no row could be read");
+    }
+    if (rows() == of(Verdict.UNAVAILABLE)) {
+      throw new IOException("the cluster took no report; see 'throng status'");
+    }
+    long lost = sum(LOSSES::contains) - beforeStart.get();
+    if (100 * lost > MAX_LOST_PERCENT * (rows() - beforeStart.get())) {
+      throw new IOException(
+          "faults or lateness cost %s of %s rows, which is over %s%%"
+              .formatted(lost, rows() - beforeStart.get(), MAX_LOST_PERCENT));
+    }
+  }
 
   @SuppressWarnings("EnumOrdinal")
   long add(Verdict verdict) {
@@ -45,6 +93,10 @@ final class Totals {
             .put("unknown", of(Verdict.UNKNOWN));
     ObjectNode reasons = json.putObject("reasons");
     REFUSALS.forEach(verdict -> reasons.put(verdict.reason(), of(verdict)));
+    json.putObject("impossible")
+        .put("speed", impossibleSpeeds.get())
+        .put("heading", impossibleHeadings.get());
+    unused.forEach(json.putArray("unused")::add);
     return json;
   }
 
@@ -59,13 +111,31 @@ final class Totals {
         counted    %s
         duplicate  %s
         refused    %s%s
-        unknown    %s"""
+        unknown    %s%s"""
         .formatted(
             rows(),
             of(Verdict.COUNTED),
             of(Verdict.DUPLICATE),
             sum(Verdict::refused),
             reasons.isEmpty() ? "" : " (" + reasons + ")",
-            of(Verdict.UNKNOWN));
+            of(Verdict.UNKNOWN),
+            remarks());
+  }
+
+  private String remarks() {
+    StringBuilder text = new StringBuilder();
+    if (impossibleSpeeds.get() > 0) {
+      text.append(
+          "\nstill      %s with an impossible speed, over %s m/s"
+              .formatted(impossibleSpeeds, Report.MAX_SPEED));
+    }
+    if (impossibleHeadings.get() > 0) {
+      text.append("\nstill      " + impossibleHeadings + " with an impossible heading");
+    }
+    if (!unused.isEmpty()) {
+      text.append(
+          "\nunused     " + String.join(", ", Lists.transform(unused, ReportLayout::quoted)));
+    }
+    return text.toString();
   }
 }

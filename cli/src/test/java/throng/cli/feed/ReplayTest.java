@@ -36,8 +36,12 @@ class ReplayTest {
     long taken;
 
     Cluster(long clock, int capacity) {
+      this(clock, capacity, new Replay.Known(false, false));
+    }
+
+    Cluster(long clock, int capacity, Replay.Known known) {
       this.clock = clock;
-      replay = new Replay(PARAMETERS, clock, capacity, this);
+      replay = new Replay(PARAMETERS, clock, capacity, known, this);
     }
 
     Cluster add(List<Long> epochs) {
@@ -204,6 +208,38 @@ class ReplayTest {
     Cluster cluster = new Cluster(NOW, ROOMY).replay(rows);
     assertThat(cluster.refused).isEmpty();
     assertThat(cluster.clock).isEqualTo(NOW + 6 * HOUR + 19);
+  }
+
+  @Test
+  void noRowOfASortedFileOfThinDaysIsLateOrFuture() {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      List<Long> rows = new ArrayList<>();
+      long day = NOW;
+      for (int days = 2 + random.nextInt(5); days > 0; days--) {
+        day += (1 + random.nextInt(20)) * DAY;
+        rows.addAll(recording(day, 2 + random.nextInt(60), 1));
+      }
+      Cluster cluster = new Cluster(seed % 2 == 0 ? Epochs.NONE : NOW, ROOMY).replay(rows);
+      assertThat(cluster.refused.values()).as("seed %d", seed).allMatch(Verdict.SPARSE::equals);
+    }
+  }
+
+  @Test
+  void aSmallCrowdDaysBeforeTheBulkIsReplayed() {
+    List<Long> rows = recording(NOW, 1, PARAMETERS.k());
+    rows.addAll(recording(NOW + 3 * DAY, 10, 100));
+    assertThat(new Cluster(Epochs.NONE, ROOMY).replay(rows).refused).isEmpty();
+  }
+
+  @Test
+  void noRowIsAStrayTowardsAnEndThatTheUserNamed() {
+    List<Long> rows = recording(NOW, 10, 100);
+    rows.addAll(List.of(NOW - 330 * DAY, NOW + 330 * DAY));
+    assertThat(new Cluster(Epochs.NONE, ROOMY, new Replay.Known(true, false)).replay(rows).refused)
+        .isEqualTo(Map.of(1002L, Verdict.FUTURE));
+    assertThat(new Cluster(Epochs.NONE, ROOMY, new Replay.Known(false, true)).replay(rows).refused)
+        .isEqualTo(Map.of(1001L, Verdict.LATE));
   }
 
   @Test

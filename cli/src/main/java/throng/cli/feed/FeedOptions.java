@@ -1,0 +1,101 @@
+package throng.cli.feed;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import throng.client.input.ReportField;
+import throng.client.input.ReportLayout.Choices;
+import throng.client.input.SpeedUnit;
+
+/** How {@code feed} reads its input, and which rows it takes. */
+final class FeedOptions {
+  @Option(
+      names = "--column",
+      paramLabel = "FIELD=NAME",
+      description = "The column that holds a field, as in speed=vel. With no NAME, none does.")
+  private List<String> columns = new ArrayList<>();
+
+  @Option(
+      names = "--speed-unit",
+      paramLabel = "UNIT",
+      description = "mps, kmh, mph or knots. Default: the one in the column's name, or mps.")
+  private @Nullable String speedUnit;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The time zone of times without an offset, such as Europe/Rome.")
+  private @Nullable String zone;
+
+  @Option(
+      names = "--max-error",
+      paramLabel = "METRES",
+      description = "The worst accuracy to take. Default: twice the cluster's --min-cell.")
+  @Nullable Double maxError;
+
+  @Option(
+      names = "--from",
+      paramLabel = "T",
+      description = "The recording's start. Earlier rows are refused, and no other is too early.")
+  @Nullable Instant from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "T",
+      description = "Its end. Rows from then on are refused, and no other is too far ahead.")
+  @Nullable Instant to;
+
+  void check() {
+    if (from != null && to != null && !from.isBefore(to)) {
+      throw new IllegalArgumentException("--to must be after --from");
+    }
+    if (maxError != null && (maxError.isNaN() || maxError <= 0)) {
+      throw new IllegalArgumentException("--max-error must be more than 0 metres");
+    }
+  }
+
+  Choices choices() {
+    Map<ReportField, String> names = new EnumMap<>(ReportField.class);
+    for (String column : columns) {
+      String[] parts = column.split("=", 2);
+      ReportField field =
+          Arrays.stream(ReportField.values())
+              .filter(each -> parts.length == 2 && each.name().equalsIgnoreCase(parts[0].strip()))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "--column '%s' is not FIELD=NAME, with a FIELD from %s"
+                              .formatted(column, List.of(ReportField.values()))));
+      if (names.put(field, parts[1].strip()) != null) {
+        throw new IllegalArgumentException("--column names " + field + " twice");
+      }
+    }
+    return new Choices(names, speedUnit == null ? null : unit(speedUnit));
+  }
+
+  private static SpeedUnit unit(String name) {
+    return SpeedUnit.named(name)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--speed-unit '%s' is none of %s"
+                        .formatted(name, List.of(SpeedUnit.values()))));
+  }
+
+  @Nullable ZoneId zone() {
+    try {
+      return zone == null ? null : ZoneId.of(zone);
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(
+          "--zone '" + zone + "' is not a time zone such as Europe/Rome or UTC", e);
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package throng.cli.feed;
+
+import com.fasterxml.jackson.core.io.NumberInput;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import throng.cli.feed.ReportCsv.Fields;
+import throng.client.Feed;
+import throng.client.PhoneNames;
+import throng.client.Report;
+import throng.client.input.ReportField;
+import throng.client.input.ReportLayout;
+import throng.model.Times;
+
+/** Makes reports of a CSV's rows, on any thread. A bad row is told apart, and costs no other. */
+final class RowParser {
+  private static final int MAX_KNOWN_TIMES = 1 << 16;
+
+  /** What a row says. */
+  sealed interface Parsed {}
+
+  record Valid(Report report, long phoneId) implements Parsed {}
+
+  record Invalid(String phone, long line, String cause) implements Parsed {}
+
+  private static final class BadRow extends Exception {
+    private static final long serialVersionUID = 1;
+
+    BadRow(String cause) {
+      super(cause, null, false, false);
+    }
+
+    BadRow(Fields row, ReportField field, String cause) {
+      this(
+          text(row, field).isBlank()
+              ? field + " is missing"
+              : field + " " + ReportLayout.quoted(text(row, field)) + " " + cause);
+    }
+  }
+
+  private final @Nullable ZoneId zone;
+
+  /** Parsing a time costs more than the rest of a row, and rows share their whole seconds. */
+  private final Map<String, Long> knownTimes = new ConcurrentHashMap<>();
+
+  /** Takes the zone of times that have no offset. */
+  RowParser(@Nullable ZoneId zone) {
+    this.zone = zone;
+  }
+
+  /**
+   * Times are cut to whole seconds, which can't change their epoch.
+   *
+   * @param phoneId as {@link Feed#phone}
+   */
+  List<Parsed> parse(List<Fields> rows, ToLongFunction<String> phoneId) {
+    return rows.stream().map(row -> parse(row, phoneId)).toList();
+  }
+
+  private Parsed parse(Fields row, ToLongFunction<String> phoneId) {
+    String phone = text(row, ReportField.PHONE);
+    try {
+      if (row.problem() != null) {
+        throw new BadRow(row.problem());
+      }
+      long id = phoneId.applyAsLong(phone);
+      if (id == Feed.NO_PHONE) {
+        throw new BadRow(row, ReportField.PHONE, PhoneNames.problem(phone).orElse("is not usable"));
+      }
+      return new Valid(
+          new Report(
+              phone,
+              time(row),
+              coordinate(row, ReportField.LAT, 90),
+              coordinate(row, ReportField.LON, 180),
+              measure(row, ReportField.SPEED),
+              measure(row, ReportField.HEADING),
+              measure(row, ReportField.ACCURACY)),
+          id);
+    } catch (BadRow e) {
+      return new Invalid(
+          phone.startsWith("\0") ? "" : phone, row.line(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String text(Fields row, ReportField field) {
+    return row.header().text(row.record(), field);
+  }
+
+  private long time(Fields row) throws BadRow {
+    String text = text(row, ReportField.TIME).strip();
+    Optional<Instant> unix = Times.unix(text);
+    if (unix.isPresent()) {
+      return unix.get().toEpochMilli();
+    }
+    String whole = withoutFraction(text);
+    Long known = knownTimes.get(whole);
+    if (known != null) {
+      return known;
+    }
+    if (knownTimes.size() >= MAX_KNOWN_TIMES) {
+      knownTimes.clear();
+    }
+    try {
+      long millis = Times.parse(whole, zone).toEpochMilli();
+      knownTimes.put(whole, millis);
+      return millis;
+    } catch (Times.NoOffsetException e) {
+      throw new BadRow(row, ReportField.TIME, e.getMessage() + ", or give --zone");
+    } catch (DateTimeException e) {
+      throw new BadRow(row, ReportField.TIME, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String withoutFraction(String time) {
+    int point = "2027-01-05T17:00:00".length();
+    if (time.length() <= point || (time.charAt(point) != '.' && time.charAt(point) != ',')) {
+      return time;
+    }
+    int end = point + 1;
+    while (end < time.length() && Character.isDigit(time.charAt(end))) {
+      end++;
+    }
+    return time.substring(0, point).concat(time.substring(end));
+  }
+
+  private static double coordinate(Fields row, ReportField field, int limit) throws BadRow {
+    double degrees = number(row, field);
+    if (Double.isNaN(degrees)) {
+      throw new BadRow(field + " is missing");
+    }
+    if (Math.abs(degrees) > limit) {
+      throw new BadRow(row, field, "is not from -%d to %d".formatted(limit, limit));
+    }
+    return degrees;
+  }
+
+  /** An optional value. Unlike a coordinate it may reach a thousand, and be written 2,200. */
+  private static double measure(Fields row, ReportField field) throws BadRow {
+    String text = text(row, field).strip();
+    if (text.isEmpty()) {
+      return Double.NaN;
+    }
+    char mark =
+        text.length() > ",000".length() ? text.charAt(text.length() - ",000".length()) : ' ';
+    if ((mark == ',' || mark == '.')
+        && text(row, ReportField.LAT).indexOf(mark == ',' ? '.' : ',') >= 0) {
+      throw new BadRow(row, field, "may have a thousands separator; write it without one");
+    }
+    return row.header().layout.convert(field, number(row, field));
+  }
+
+  /** NaN for no value. A comma is a decimal one. */
+  private static double number(Fields row, ReportField field) throws BadRow {
+    String text = text(row, field).strip().replace(',', '.').replace('−', '-');
+    char last = text.isEmpty() ? ' ' : text.charAt(text.length() - 1);
+    // The parser would also take NaN, Infinity, and suffixes as in 3d.
+    if (Character.isDigit(last) || last == '.') {
+      try {
+        double number = NumberInput.parseDouble(text, true);
+        if (Double.isFinite(number)) {
+          return number;
+        }
+      } catch (NumberFormatException e) {
+        // Refused below, like any other text.
+      }
+    } else if (PhoneNames.isNoValue(text)) {
+      return Double.NaN;
+    }
+    throw new BadRow(row, field, "is not a number");
+  }
+}

@@ -1,0 +1,149 @@
+package throng.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import throng.cli.Installed.Result;
+
+/** Files as other systems export them, and commands in odd surroundings, on one real cluster. */
+class RealInputsIT {
+  private static final String DIR = "c";
+
+  @TempDir static Path home;
+  private static Installed throng;
+  private static int unfed;
+
+  @BeforeAll
+  static void up() throws Exception {
+    throng = new Installed(home);
+    Path places = Files.writeString(home.resolve("places.json"), Crowd.SQUARE);
+    throng.ok("up", "--dir", DIR, "--clock", "feed", "--places", places);
+    throng.ok("feed", "--dir", DIR, Crowd.write(home, Crowd.rows(0, ++unfed)));
+  }
+
+  @AfterAll
+  static void down() throws Exception {
+    throng.ok("down", "--dir", DIR);
+  }
+
+  /** A crowd's rows, each of them a phone's number followed by {@code rest}. */
+  private static List<String> crowd(int first, String rest) {
+    return IntStream.range(first, first + Crowd.SIZE).mapToObj(i -> i + rest).toList();
+  }
+
+  private static Path gzip(List<String> lines) throws Exception {
+    Path file = Files.createTempFile(home, "reports", ".csv.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write(String.join("\n", lines).getBytes(UTF_8));
+    }
+    return file;
+  }
+
+  @Test
+  void anExportIsStoredAsItWasMeantAndTheSummaryNamesWhatWasNotUsed() throws Exception {
+    Instant time = Crowd.epoch(unfed++);
+    String at = "," + time.atZone(ZoneId.of("Europe/Rome")).toLocalDateTime();
+    List<String> lines = new ArrayList<>(List.of("phone,time,lat,lon,vel,course,accuracy,valid"));
+    lines.addAll(crowd(100, at + ",45.1004,10.2004,18,-90,250,true"));
+    lines.addAll(crowd(100, ".0" + at + ",45.1004,10.2004,18,-90,250,true"));
+    lines.addAll(crowd(200, at + ",45.0004,10.0004,3600,511,,true"));
+    lines.addAll(crowd(300, at + ",45.1004,10.2004,0,0,2200,false"));
+    Path file = gzip(lines);
+
+    assertThat(throng.refused("feed", "--dir", DIR, file)).contains("'vel'", "--column speed=");
+    assertThat(throng.refused("feed", "--dir", DIR, file, "--column=speed=vel"))
+        .contains("--zone", "no row could be read");
+    Result fed =
+        throng.ok(
+            "feed",
+            "--dir",
+            DIR,
+            file,
+            "--column=speed=vel",
+            "--speed-unit=kmh",
+            "--zone=Europe/Rome",
+            "--max-error=300");
+
+    assertThat(fed.out())
+        .contains("counted    80", "duplicate  40", "(inaccurate 40)", "unused     'valid'")
+        .contains("40 with an impossible speed", "40 with an impossible heading");
+    Map<String, Integer> weightByVector =
+        throng
+            .ok("dump", "--dir", DIR, "--from", time)
+            .out()
+            .lines()
+            .skip(1)
+            .map(line -> line.split(",", -1))
+            .collect(
+                Collectors.toMap(
+                    row -> row[5] + "," + row[6], row -> Integer.valueOf(row[7]), Integer::sum));
+    assertThat(weightByVector).isEqualTo(Map.of("-5,0", 40, "0,0", 40));
+    JsonNode count =
+        throng.ok("count", "--dir", DIR, Crowd.CIRCLE, "--from", time, "--json").json();
+    assertThat(count.findValue("coverage").asDouble()).isOne();
+  }
+
+  @Test
+  void lateRowsFailTheRunUnlessFromLeavesThemOut() throws Exception {
+    Path file = Crowd.write(home, Crowd.rows(unfed - 1, ++unfed));
+    Result late = throng.run("feed", "--dir", DIR, file);
+    assertThat(late.code()).isOne();
+    assertThat(late.err()).contains("lateness cost 40 of 80 rows");
+
+    Path longer = Crowd.write(home, Crowd.rows(unfed - 1, unfed + 2));
+    Result part =
+        throng.ok(
+            "feed",
+            "--dir",
+            DIR,
+            longer,
+            "--from",
+            Crowd.epoch(unfed),
+            "--to",
+            Crowd.epoch(++unfed));
+    assertThat(part.out()).contains("counted    40", "late 40, future 40");
+  }
+
+  @Test
+  void anAccentSurvivesALocaleThatIsNotInstalled() throws Exception {
+    // Through a script, so that this JVM's own locale has no say in the argument's bytes.
+    Files.writeString(home.resolve("ask"), "./throng count --dir c --place 'Café Square'");
+    ProcessBuilder ask = throng.command().command("sh", "ask").redirectErrorStream(true);
+    ask.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+    ask.environment().put("LANG", "xx_XX.UTF-8");
+    Process count = ask.start();
+    String said = new String(count.getInputStream().readAllBytes(), UTF_8);
+    assertThat(count.waitFor()).as(said).isZero();
+  }
+
+  @Test
+  void aFullDiskFailsACommandWithTheCause() throws Exception {
+    File full = new File("/dev/full");
+    assumeTrue(full.exists());
+    for (String command : List.of("--help", "status --json --dir c", "dump --dir c")) {
+      Process process =
+          throng.command((Object[]) command.split(" ", -1)).redirectOutput(full).start();
+      assertThat(new String(process.getErrorStream().readAllBytes(), UTF_8))
+          .contains("No space left");
+      assertThat(process.waitFor()).as(command).isOne();
+    }
+  }
+}
