@@ -137,7 +137,9 @@ final class NodeCommands {
 
   @Command(name = "remove", description = "Drain a node if it runs, and take it out for good.")
   static final class Remove extends OfNode {
-    @Option(names = "--force", description = "Remove a dead node while others are down too.")
+    @Option(
+        names = "--force",
+        description = "Remove it while others are down, or lack what it may hold.")
     private boolean force;
 
     @Override
@@ -152,6 +154,10 @@ final class NodeCommands {
         }
       }
       System.out.println(name + " is removed, and its certificate revoked");
+      try (Operator operator = Operator.open(dir())) {
+        new Membership(operator).awaitCopies(Output::note);
+        operator.status().troubles().forEach(trouble -> Output.note("not healthy yet: " + trouble));
+      }
     }
   }
 

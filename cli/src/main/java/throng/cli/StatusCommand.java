@@ -77,7 +77,6 @@ final class StatusCommand extends ClusterCommand {
     /** The verdict comes last, where it is seen however many nodes there are. */
     String text() {
       Table table = new Table("NODE", "STATE", "PID", "ADDRESS", "RACK", "NEWEST");
-      List<String> troubles = new ArrayList<>();
       for (Member member : status.nodes()) {
         table.add(
             member.name(),
@@ -86,15 +85,13 @@ final class StatusCommand extends ClusterCommand {
             Addresses.of(member.node()),
             member.node().rack().isEmpty() ? "-" : member.node().rack(),
             newest(member).orElse("-"));
-        if (!member.well()) {
-          troubles.add("  " + member.describe());
-        }
       }
       if (status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.DOWN)) {
         return table + "\n\nThe cluster is down. 'throng up' starts it.";
       }
-      troubles.add(0, headline());
-      return table + "\n\n" + String.join("\n", troubles);
+      List<String> verdict = new ArrayList<>(List.of(headline()));
+      verdict.addAll(status.troubles());
+      return table + "\n\n" + String.join("\n  ", verdict);
     }
 
     private String headline() {

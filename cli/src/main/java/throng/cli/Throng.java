@@ -49,6 +49,7 @@ import throng.model.Durations;
       PlaceCommands.class,
       KeyCommands.class,
       NodeCommands.class,
+      GapCommands.class,
       CertCommands.class,
       ReopenCommand.class,
       ClockCommands.class,

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -48,6 +49,11 @@ public record ClusterStatus(List<Member> nodes) {
 
     static Member silent(Node node, String why) {
       return new Member(node, State.SILENT, null, List.of(why));
+    }
+
+    Member withProblem(String problem) {
+      return new Member(
+          node, state, answer, Stream.concat(problems.stream(), Stream.of(problem)).toList());
     }
 
     public String name() {
@@ -111,9 +117,14 @@ public record ClusterStatus(List<Member> nodes) {
     return obstacles;
   }
 
-  /** Whether nothing at all needs an operator. */
+  /** Whether nothing at all needs an operator, and so the next fault is safe. */
   public boolean healthy() {
     return ready() && nodes.stream().allMatch(Member::well);
+  }
+
+  /** A line for each node that keeps the cluster from being {@link #healthy}. */
+  public List<String> troubles() {
+    return nodes.stream().filter(member -> !member.well()).map(Member::describe).toList();
   }
 
   public Optional<Member> leader() {

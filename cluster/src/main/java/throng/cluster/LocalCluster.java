@@ -125,10 +125,12 @@ public final class LocalCluster implements Closeable {
 
   /**
    * After a start, waits a short while for what a user would take for granted: that emptied nodes
-   * have refilled and, on the wall clock, that there is a recent epoch to count.
+   * have refilled and, on the wall clock, that there is a recent epoch to count. Whatever then
+   * keeps the cluster from being healthy is told to {@code progress}.
    */
   public void awaitCalm(Consumer<String> progress) throws IOException {
     new Startup(this, progress).awaitCalm();
+    status().troubles().forEach(trouble -> progress.accept("not healthy yet: " + trouble));
   }
 
   /** As {@link Membership#remove}; then stops the node, and moves its folder to removed/. */

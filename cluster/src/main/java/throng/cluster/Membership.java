@@ -171,7 +171,8 @@ public final class Membership {
    * Drains a node if it answers, takes it out of the catalog and revokes its certificate. The
    * caller stops it.
    *
-   * @param force remove a dead node even while others of its role are silent too
+   * @param force remove a dead node even while others of its role are silent too, and a storage
+   *     server even while others lack what it may hold
    */
   public void remove(String name, boolean force, Consumer<String> progress) throws IOException {
     Catalog before = operator.catalog();
@@ -189,6 +190,9 @@ public final class Membership {
         }
       }
     }
+    if (node.role() == Role.STORAGE && !force) {
+      requireOthersWhole(name, progress);
+    }
     Catalog catalog =
         operator.change(
             current -> {
@@ -201,6 +205,21 @@ public final class Membership {
               return draft;
             });
     operator.awaitSpread(catalog, Topology.NODE_ROLES);
+  }
+
+  private void requireOthersWhole(String leaving, Consumer<String> progress) throws IOException {
+    for (Member other : Refill.await(operator, operator.catalog(), progress)) {
+      if (!other.name().equals(leaving)) {
+        throw new IllegalArgumentException(
+            "%s may hold what no other node has, since %s\nUse --force if it is gone for good"
+                .formatted(leaving, other.describe()));
+      }
+    }
+  }
+
+  /** Returns once the storage servers that answer hold their shares, or have stopped getting on. */
+  public void awaitCopies(Consumer<String> progress) throws IOException {
+    Refill.await(operator, operator.catalog(), progress);
   }
 
   private static void checkSize(Catalog catalog, Node leaving) {

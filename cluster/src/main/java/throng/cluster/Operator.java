@@ -112,7 +112,7 @@ public final class Operator implements Closeable {
         // A proxy gives the catalog only once its ledger is up. Its status says what it waits for.
       }
     }
-    return new ClusterStatus(members);
+    return new ClusterStatus(StorageLag.noted(this, members));
   }
 
   public Member ask(Node node) {

@@ -68,6 +68,18 @@ class OperatorTest {
   }
 
   @Test
+  void aStorageServerWithAnOldCatalogIsNotTakenAtItsWord() throws IOException {
+    Catalog old = catalog;
+    catalog = CatalogDraft.after(old).build();
+    run("proxy-1", "storage-1");
+    run("storage-2", () -> old);
+
+    assertThat(cluster.operator().status().troubles())
+        .anyMatch(trouble -> trouble.startsWith("storage-2 is ready: it has yet to get the newest"))
+        .noneMatch(trouble -> trouble.startsWith("storage-1"));
+  }
+
+  @Test
   void statusNamesACertificateThatIsAboutToExpire() throws IOException {
     long ahead = Duration.ofDays(2 * 365 - 29).toMillis();
     cluster

@@ -84,16 +84,21 @@ final class Monitoring {
     }
     // The node's own callbacks read its state, so they run on the loop.
     MetricSnapshots own = context.metrics().scrape();
-    boolean ready = service.status().ready();
-    return context.loop().offload(() -> render(own, ready));
+    NodeStatus status = status();
+    return context.loop().offload(() -> render(own, status));
   }
 
-  private Response render(MetricSnapshots own, boolean ready) throws IOException {
+  private Response render(MetricSnapshots own, NodeStatus status) throws IOException {
     PrometheusRegistry readiness = new PrometheusRegistry();
     GaugeWithCallback.builder()
         .name("throng_ready")
         .help("1 if this node does its job now.")
-        .callback(gauge -> gauge.call(ready ? 1 : 0))
+        .callback(gauge -> gauge.call(status.ready() ? 1 : 0))
+        .register(readiness);
+    GaugeWithCallback.builder()
+        .name("throng_problems")
+        .help("How many problems this node reports to 'throng status'.")
+        .callback(gauge -> gauge.call(status.problems().size()))
         .register(readiness);
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     ByteArrayOutputStream out = new ByteArrayOutputStream();

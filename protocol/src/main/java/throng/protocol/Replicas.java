@@ -78,7 +78,7 @@ public final class Replicas {
       List<Slice> slices, Patience patience, Source<R> source, Consumer<Held<R>> sink) {
     turn = (turn + 1) % Placement.COPIES;
     return new Walk<>(loop, this, patience, source, sink)
-        .start(slices, slice -> order(slice, LIKELY_HOLDERS));
+        .start(slices, slice -> order(slice, LIKELY_HOLDERS), /* token= */ false);
   }
 
   /** The first answer to a call that any server can take. The call must end by itself. */
@@ -91,7 +91,7 @@ public final class Replicas {
         (server, slices) ->
             call.apply(server).thenApply(value -> List.of(new Held<>(token, value)));
     return new Walk<>(loop, this, patience, source, held -> answer.add(held.value()))
-        .start(List.of(token), slice -> order(slice, Integer.MAX_VALUE))
+        .start(List.of(token), slice -> order(slice, Integer.MAX_VALUE), /* token= */ true)
         .thenApply(done -> answer.get(0));
   }
 

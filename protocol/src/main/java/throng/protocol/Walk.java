@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.model.Node;
+import throng.model.Placement;
 import throng.net.CallException;
 import throng.net.Loop;
 
@@ -53,6 +54,7 @@ final class Walk<R> {
   private final Consumer<Held<R>> sink;
   private final Map<Node, Lane> lanes = new LinkedHashMap<>();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private final List<Search> named = new ArrayList<>();
   private int unfinished;
   private int lost;
   private String cause = "";
@@ -70,11 +72,17 @@ final class Walk<R> {
     this.sink = sink;
   }
 
-  CompletableFuture<Void> start(List<Slice> slices, Function<Slice, List<Node>> order) {
+  /** A failure names the hours that it is for, unless the slices are a mere token. */
+  CompletableFuture<Void> start(
+      List<Slice> slices, Function<Slice, List<Node>> order, boolean token) {
     for (Slice slice : slices) {
       if (!slice.isEmpty()) {
         unfinished++;
-        widen(new Search(slice, order.apply(slice)));
+        Search search = new Search(slice, order.apply(slice));
+        if (!token) {
+          named.add(search);
+        }
+        widen(search);
       }
     }
     Loop.Timer deadline =
@@ -223,6 +231,14 @@ final class Walk<R> {
   }
 
   private void fail(String why) {
-    result.completeExceptionally(new CallException(CallException.Code.UNAVAILABLE, why + cause));
+    List<Long> spans =
+        named.stream()
+            .filter(search -> !search.missing.isEmpty())
+            .map(search -> search.missing.span())
+            .distinct()
+            .toList();
+    String hours = spans.isEmpty() ? "" : " for " + Placement.hours(spans);
+    result.completeExceptionally(
+        new CallException(CallException.Code.UNAVAILABLE, why + hours + cause));
   }
 }
