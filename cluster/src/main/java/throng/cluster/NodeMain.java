@@ -16,6 +16,7 @@ public final class NodeMain {
   /** The system property with the pid of a process that this node must not outlive. */
   static final String TETHER = "throng.tether";
 
+  private static final Duration TETHER_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration LOG_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private NodeMain() {}
@@ -74,7 +75,10 @@ public final class NodeMain {
   }
 
   private static void exitAfter(long pid) {
-    ProcessHandle.of(pid).ifPresent(process -> process.onExit().join());
+    // Out of file descriptors, the JDK takes any process for dead. A look at /proc needs none.
+    while (Files.exists(Path.of("/proc/" + pid)) || ProcessHandle.of(pid).isPresent()) {
+      Uninterruptibles.sleepUninterruptibly(TETHER_CHECK_INTERVAL);
+    }
     System.exit(0);
   }
 
