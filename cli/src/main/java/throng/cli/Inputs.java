@@ -1,23 +1,24 @@
 package throng.cli;
 
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.CharMatcher;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import throng.index.GeoJson;
 import throng.model.Json;
+import throng.model.JsonInput;
 
 /** Opens the files that users name. */
 public final class Inputs {
   private static final int MAX_DOCUMENT_BYTES = 16 << 20;
+  private static final JsonInput JSON = JsonInput.upTo(MAX_DOCUMENT_BYTES / 2).allowingNaN();
 
   private Inputs() {}
 
@@ -44,37 +45,44 @@ public final class Inputs {
     }
   }
 
+  /** The GeoJSON in a file. Several values, in an array or one a line, make one collection. */
   static JsonNode json(Path file) throws IOException {
+    byte[] bytes = document(file);
+    List<JsonNode> values;
     try {
-      JsonNode json = Json.MAPPER.readTree(document(file));
-      if (json.isMissingNode()) {
-        throw new IllegalArgumentException(file + " is empty");
-      }
-      return json;
-    } catch (JsonProcessingException e) {
-      JsonLocation at = e.getLocation();
-      String where = at == null ? "" : ", line " + at.getLineNr() + ", column " + at.getColumnNr();
-      // Some messages end with advice on how to configure the parser.
-      String cause = e.getOriginalMessage().replaceFirst(": (enable|maybe) .*", "");
-      throw new IllegalArgumentException(file + where + ": not JSON: " + cause, e);
+      values = JSON.readAll(bytes);
+    } catch (JsonInput.Malformed e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+    if (values.isEmpty()) {
+      throw new IllegalArgumentException(file + " is empty");
+    }
+    JsonNode json =
+        values.size() == 1 ? values.get(0) : Json.MAPPER.createArrayNode().addAll(values);
+    return json.isArray()
+        ? Json.MAPPER.createObjectNode().put("type", "FeatureCollection").set("features", json)
+        : json;
   }
 
   /** The named features of a GeoJSON file, as well-known text by name. */
   static Map<String, String> places(Path file) throws IOException {
     JsonNode json = json(file);
     Map<String, String> shapes = new LinkedHashMap<>();
+    List<String> skipped = new ArrayList<>();
     try {
-      for (GeoJson.Named place : GeoJson.places(json)) {
-        // A no-break space in a name could not be typed in a question.
-        String name = CharMatcher.whitespace().trimAndCollapseFrom(place.name(), ' ');
-        if (shapes.put(name, place.shape().toText()) != null) {
-          throw new IllegalArgumentException("two places are named '" + name + "'");
+      for (GeoJson.Named place : GeoJson.places(json, skipped::add)) {
+        if (shapes.put(place.name(), place.shape().toText()) != null) {
+          throw new IllegalArgumentException("two places are named '" + place.name() + "'");
         }
       }
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+    if (shapes.isEmpty() && !skipped.isEmpty()) {
+      throw new IllegalArgumentException(file + ": no Feature has a geometry");
+    }
+    skipped.forEach(
+        feature -> System.err.printf("%s: skipped %s, which has no geometry%n", file, feature));
     return shapes;
   }
 }

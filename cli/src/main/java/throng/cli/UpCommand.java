@@ -157,7 +157,11 @@ final class UpCommand extends ClusterCommand {
     if (places != null) {
       Map<String, String> shapes =
           catalog.places().stream()
-              .collect(Collectors.toMap(Place::name, Place::shape, (earlier, later) -> later));
+              .collect(
+                  Collectors.toMap(
+                      place -> Place.normalName(place.name()),
+                      Place::shape,
+                      (earlier, later) -> later));
       if (!shapes.entrySet().containsAll(Inputs.places(places).entrySet())) {
         contradictions.add("--places: the cluster lacks some of these; use 'throng place add'");
       }

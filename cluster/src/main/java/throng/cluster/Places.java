@@ -27,7 +27,8 @@ public final class Places {
               shapes.forEach(
                   (name, shape) -> {
                     int id = 1 + draft.places().stream().mapToInt(Place::id).max().orElse(0);
-                    draft.places().add(new Place(id, name, shape, slot, Place.FOREVER));
+                    String spelled = Place.spelling(name, current.catalog().places());
+                    draft.places().add(new Place(id, spelled, shape, slot, Place.FOREVER));
                   });
               return draft;
             });
@@ -47,7 +48,8 @@ public final class Places {
                 throw new IllegalArgumentException("'" + name + "' is already retired");
               }
               long until = Math.max(place.fromSlot(), current.firstFreeSlot());
-              Place retired = new Place(place.id(), name, place.shape(), place.fromSlot(), until);
+              Place retired =
+                  new Place(place.id(), place.name(), place.shape(), place.fromSlot(), until);
               draft.places().set(draft.places().indexOf(place), retired);
               return draft;
             });
@@ -56,8 +58,9 @@ public final class Places {
   }
 
   private static Place newest(Catalog catalog, String name) {
+    String spelled = Place.spelling(name, catalog.places());
     return catalog.places().stream()
-        .filter(place -> place.name().equals(name))
+        .filter(place -> place.name().equals(spelled))
         .reduce((earlier, later) -> later)
         .orElseThrow(() -> new IllegalArgumentException("there is no place named '" + name + "'"));
   }

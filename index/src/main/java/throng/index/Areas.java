@@ -46,6 +46,8 @@ final class Areas {
     if (!json.path("type").asText().equals("Circle")) {
       return polygons(reader.read(json, field), field);
     }
+    ShapeReader.checkCrs(json, field);
+    ShapeReader.checkMembers(json, field);
     Coordinate centre = reader.position(json.path("center"), field + ".center");
     JsonNode radius = json.path("radius");
     return circle(centre.x, centre.y, radius.isNumber() ? radius.asDouble() : Double.NaN, field);

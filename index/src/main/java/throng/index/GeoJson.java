@@ -4,19 +4,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygon;
+import throng.model.Place;
 
 /**
  * Areas as GeoJSON (RFC 7946), in longitude and latitude. Reading forgives what changes no meaning
- * (winding, heights, repeated vertices, unclosed rings), and otherwise throws an {@link
- * AreaException} with the path to the fault.
+ * (winding, heights, repeated vertices, unclosed rings, Features with no geometry), and otherwise
+ * throws an {@link AreaException} with the path to the fault.
  */
 public final class GeoJson {
+  private static final String NAME = "name";
+
   /** A Feature that has a {@code name} property. */
   public record Named(String name, Geometry shape) {}
 
@@ -27,28 +33,82 @@ public final class GeoJson {
     return new ShapeReader(new Envelope()).read(json, field);
   }
 
-  /** The named places in a Feature or a FeatureCollection. */
-  public static List<Named> places(JsonNode json) {
-    ShapeReader.checkCrs(json, "places");
-    if (json.path("type").asText().equals("Feature")) {
-      return List.of(place(json, "feature"));
-    }
-    if (!json.path("features").isArray()) {
-      throw AreaException.invalid("places", "must be a GeoJSON Feature or FeatureCollection");
-    }
+  /**
+   * The named places in a Feature or a FeatureCollection, which may hold other collections.
+   *
+   * @param skipped is told the path of each Feature whose geometry is null
+   */
+  public static List<Named> places(JsonNode json, Consumer<String> skipped) {
     List<Named> places = new ArrayList<>();
-    for (JsonNode feature : json.path("features")) {
-      places.add(place(feature, "features[" + places.size() + "]"));
-    }
+    addPlaces(json, "", places, skipped);
     return places;
   }
 
-  private static Named place(JsonNode feature, String field) {
-    JsonNode name = feature.path("properties").path("name");
-    if (!name.isTextual() || name.asText().isBlank()) {
-      throw AreaException.invalid(field + ".properties.name", "must be the place's name, as text");
+  private static void addPlaces(
+      JsonNode json, String path, List<Named> places, Consumer<String> skipped) {
+    String field = path.isEmpty() ? "places" : path;
+    ShapeReader.checkCrs(json, field);
+    JsonNode features = json.path("features");
+    if (features.isArray()) {
+      ShapeReader.checkMembers(json, field);
+      String prefix = path.isEmpty() ? "" : path + ".";
+      for (int i = 0; i < features.size(); i++) {
+        addPlaces(features.get(i), prefix + "features[" + i + "]", places, skipped);
+      }
+    } else if (!json.path("type").asText().equals("Feature") && !json.has("properties")) {
+      throw AreaException.invalid(field, "must be a GeoJSON Feature or FeatureCollection");
+    } else if (json.path("geometry").isNull()) {
+      skipped.accept(field);
+    } else {
+      String feature = path.isEmpty() ? "feature" : path;
+      places.add(new Named(name(json.path("properties"), feature), shape(json, feature)));
     }
-    return new Named(name.asText().strip(), shape(feature, field));
+  }
+
+  /** KML calls it {@code Name} and a shapefile {@code NAME}; {@code name} comes before those. */
+  private static String name(JsonNode properties, String feature) {
+    List<String> all = ImmutableList.copyOf(properties.fieldNames());
+    List<String> given =
+        all.stream()
+            .filter(
+                key -> key.strip().equalsIgnoreCase(NAME) && !text(properties.get(key)).isEmpty())
+            .toList();
+    String field = feature + ".properties." + NAME;
+    if (given.isEmpty()) {
+      throw AreaException.invalid(
+          field,
+          "must be the place's name, as text"
+              + (all.isEmpty() || properties.has(NAME)
+                  ? ""
+                  : "; the properties are " + String.join(", ", all)));
+    }
+    if (given.contains(NAME)) {
+      return text(properties.get(NAME));
+    }
+    if (given.stream().map(key -> text(properties.get(key))).distinct().count() > 1) {
+      throw AreaException.invalid(
+          field, "could be " + String.join(" or ", given) + ", which differ");
+    }
+    return text(properties.get(given.get(0)));
+  }
+
+  private static String text(JsonNode name) {
+    return name.isTextual() || name.isIntegralNumber() ? Place.normalName(name.asText()) : "";
+  }
+
+  /**
+   * The start of an edge of a ring that seems meant to cross 180 degrees of longitude. Drawn as it
+   * is written, it would go the long way round and turn the shape inside out. An edge from -180 to
+   * 180 is the side of a box around the world.
+   */
+  public static Optional<Coordinate> wrappingEdge(List<Coordinate> ring) {
+    for (int i = 1; i < ring.size(); i++) {
+      double degrees = Math.abs(ring.get(i).x - ring.get(i - 1).x);
+      if (degrees > 180 && degrees < 360) {
+        return Optional.of(ring.get(i - 1));
+      }
+    }
+    return Optional.empty();
   }
 
   /** A Polygon or MultiPolygon, wound as the RFC asks. */

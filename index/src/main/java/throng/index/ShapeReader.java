@@ -1,8 +1,12 @@
 package throng.index;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.locationtech.jts.geom.Coordinate;
@@ -20,6 +24,18 @@ final class ShapeReader {
 
   private static final Pattern WGS84 =
       Pattern.compile("(?i)(.*\\W)?(CRS:?84h?|WGS ?84|EPSG\\W.*\\b(4326|4979))");
+  private static final List<String> COMMON_MEMBERS = List.of("type", "bbox", "crs");
+  private static final Map<String, List<String>> MEMBERS =
+      Map.of(
+          "FeatureCollection", List.of("features"),
+          "Feature", List.of("geometry"),
+          "GeometryCollection", List.of("geometries"),
+          "MultiPolygon", List.of("coordinates"),
+          "Polygon", List.of("coordinates"),
+          "Circle", List.of("center", "radius"));
+  private static final List<String> SHAPE_MEMBERS =
+      MEMBERS.values().stream().flatMap(List::stream).toList();
+  private static final int MAX_QUOTED = 60;
   private static final int CLOSED_TRIANGLE = 4;
   private static final int BEYOND_ANY_DEGREES = 360;
 
@@ -74,15 +90,42 @@ final class ShapeReader {
     }
   }
 
+  /**
+   * Refuses a member that would be ignored though it may mean something, such as a Circle's {@code
+   * units}. Features and their collections may have any but another type's, as RFC 7946 says.
+   */
+  static void checkMembers(JsonNode json, String field) {
+    String type = json.path("type").asText();
+    List<String> own = MEMBERS.get(type);
+    if (own == null) {
+      return;
+    }
+    boolean open = type.startsWith("Feature");
+    for (String name : ImmutableList.copyOf(json.fieldNames())) {
+      if (!own.contains(name)
+          && !COMMON_MEMBERS.contains(name)
+          && (!open || SHAPE_MEMBERS.contains(name))) {
+        throw AreaException.invalid(
+            field + "." + Ascii.truncate(name, MAX_QUOTED, "..."),
+            "is not a member of a %s, which has %s".formatted(type, String.join(" and ", own)));
+      }
+    }
+  }
+
   private void member(JsonNode json, String field) {
     if (!json.isObject()) {
       throw AreaException.invalid(field, "must be a GeoJSON object");
     }
     checkCrs(json, field);
+    checkMembers(json, field);
     String type = json.path("type").asText();
     switch (type) {
       case "FeatureCollection" -> each(json.path("features"), field + ".features", this::member);
-      case "Feature" -> member(json.path("geometry"), field + ".geometry");
+      case "Feature" -> {
+        if (!json.path("geometry").isNull()) {
+          member(json.path("geometry"), field + ".geometry");
+        }
+      }
       case "GeometryCollection" ->
           each(json.path("geometries"), field + ".geometries", this::member);
       case "MultiPolygon" -> each(json.path("coordinates"), field + ".coordinates", this::polygon);
@@ -117,6 +160,13 @@ final class ShapeReader {
     points.closeRing();
     if (points.size() < CLOSED_TRIANGLE) {
       throw AreaException.invalid(field, "needs three different positions to enclose an area");
+    }
+    Optional<Coordinate> wraps = GeoJson.wrappingEdge(points);
+    if (wraps.isPresent()) {
+      throw AreaException.invalid(
+          field,
+          "has an edge from %s that spans over 180 degrees; cut a shape that crosses 180 degrees of longitude in two"
+              .formatted(Validity.text(wraps.get())));
     }
     return Polygons.FACTORY.createLinearRing(points.toCoordinateArray());
   }

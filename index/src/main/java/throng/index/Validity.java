@@ -2,10 +2,13 @@ package throng.index;
 
 import java.util.List;
 import java.util.Locale;
+import org.locationtech.jts.algorithm.InteriorPointArea;
 import org.locationtech.jts.algorithm.RobustLineIntersector;
+import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LinearRing;
+import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.noding.BasicSegmentString;
 import org.locationtech.jts.noding.MCIndexNoder;
@@ -41,6 +44,7 @@ final class Validity {
       throw AreaException.invalid(
           field, "has a hole outside its outer ring, at " + text(stray.getCoordinate()));
     }
+    checkIslands(filled, field);
     return Polygons.parts(OverlayNGRobust.overlay(filled.get(0), holes, OverlayNG.DIFFERENCE));
   }
 
@@ -60,6 +64,27 @@ final class Validity {
           ring.convexHull().getDimension() < 2
               ? "is a line, and encloses no area"
               : "crosses or touches itself at " + text(error.getCoordinate()));
+    }
+  }
+
+  /** A ring inside a hole is drawn as an island by most programs, but would be part of the hole. */
+  private static void checkIslands(List<Polygon> rings, String field) {
+    List<Polygon> holes = rings.subList(1, rings.size());
+    List<IndexedPointInAreaLocator> locators =
+        holes.stream().map(IndexedPointInAreaLocator::new).toList();
+    double[] areas = holes.stream().mapToDouble(Polygon::getArea).toArray();
+    for (int i = 0; i < holes.size(); i++) {
+      Coordinate inside = InteriorPointArea.getInteriorPoint(holes.get(i));
+      for (int j = 0; j < holes.size(); j++) {
+        if (areas[j] * (1 - NEGLIGIBLE_PART_OF_A_HOLE) > areas[i]
+            && holes.get(j).getEnvelopeInternal().covers(inside)
+            && locators.get(j).locate(inside) == Location.INTERIOR) {
+          throw AreaException.invalid(
+              field + "[" + (i + 1) + "]",
+              "lies inside a hole, at %s; make an island a polygon of its own in a MultiPolygon"
+                  .formatted(text(inside)));
+        }
+      }
     }
   }
 
@@ -85,7 +110,7 @@ final class Validity {
                 .toList());
   }
 
-  private static String text(Coordinate point) {
+  static String text(Coordinate point) {
     return String.format(Locale.ROOT, "[%.7f, %.7f]", point.x, point.y);
   }
 }

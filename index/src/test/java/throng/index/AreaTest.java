@@ -41,6 +41,11 @@ class AreaTest {
       strings = {
         "{'type':'Feature','properties':null,'geometry':" + CLEAN + "}",
         "{'type':'FeatureCollection','features':[{'type':'Feature','geometry':" + CLEAN + "}]}",
+        "{'type':'FeatureCollection','generator':'x','features':[{'type':'Feature','geometry':null},"
+            + "{'type':'Feature','id':7,'geometry':"
+            + CLEAN
+            + "}]}",
+        "{'type':'Polygon','bbox':[10,45,10.1,45.1],'coordinates':[" + SQUARE + "]}",
         "{'type':'GeometryCollection','geometries':[" + CLEAN + "," + CLEAN + "]}",
         "{'type':'MultiPolygon','coordinates':[[[[10.02,45.02],[10.04,45.02],[10.03,45.04]]],["
             + SQUARE
@@ -77,6 +82,9 @@ class AreaTest {
           Polygon | [[[10,45],[10.1,-96],[10,45.1]]] | INVALID | area.coordinates[0][1] has latitude -96.0
           Polygon | [[[1113194,5621521],[1113294,5621521],[1113194,5621621]]] | INVALID | not projected metres
           Polygon | [[[10,45],[10.1,45],[10,45.1]],[[10.2,45],[10.3,45],[10.2,45.1]]] | INVALID | has a hole outside its outer ring
+          Polygon | [[[10,45],[10.3,45],[10,45.2]],[[10.03,45.03],[10.04,45.03],[10.03,45.04]],[[10.01,45.01],[10.2,45.01],[10.01,45.1]]] | INVALID | area.coordinates[1] lies inside a hole, at [10.03
+          Polygon | [[[179.9,45],[-179.9,45],[-179.9,45.1],[179.9,45.1]]] | INVALID | has an edge from [179.9000000, 45.0000000] that spans over 180
+          Polygon | [[[179.9,45],[-180,45],[-180,45.1],[179.9,45.1]]] | INVALID | spans over 180
           LineString | [[10,45],[10.1,45]] | INVALID | area.type is LineString, which encloses no area
           polygon | [] | INVALID | area.type must be Polygon
           MultiPolygon | [[[[10,45],[10.1,45],[10,45.1]]],[[[10,45],[10.1,45],[10.1,45.1],[10.1,45],[10,45]]]] | INVALID | crosses or touches itself
@@ -109,6 +117,41 @@ class AreaTest {
       String centre, String radius, AreaException.Kind kind, String message) {
     assertRefused(
         "{'type':'Circle','center':" + centre + ",'radius':" + radius + "}", kind, message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'type':'Circle','center':[10,45],'radius':2,'units':'km'}  | area.units is not a member of a Circle
+          {'type':'Circle','center':[10,45],'radius':2,'crs':{}}      | area.crs must name WGS84
+          {'type':'Polygon','coordinates':[],'buffer':50}             | area.buffer is not a member
+          {'type':'Feature','geometry':null,'radius':50}              | area.radius is not a member
+          {'type':'FeatureCollection','features':[],'geometry':{}}    | area.geometry is not a member
+          {'type':'Feature','geom':{}}                                | area.geometry must be
+          {'type':'Feature','geometry':null}                          | area holds no polygon
+          """)
+  void whatWouldBeIgnoredIsRefused(String json, String message) {
+    assertRefused(json, INVALID, message);
+  }
+
+  @Test
+  void aBoxAroundTheWorldIsTheServiceArea() {
+    assertThat(read(polygon("[[-180,-90],[180,-90],[180,90],[-180,90]]")).tiles())
+        .isEqualTo(GRID.tiles());
+  }
+
+  @Test
+  void anIslandIsCountedAsAPolygonOfItsOwn() {
+    String lake = "[[10.01,45.01],[10.09,45.01],[10.09,45.09],[10.01,45.09]]";
+    String island = "[[10.04,45.04],[10.06,45.04],[10.06,45.06],[10.04,45.06]]";
+    Area area =
+        read(
+            "{'type':'MultiPolygon','coordinates':[[%s,%s],[%s]]}".formatted(SQUARE, lake, island));
+    assertThat(area.shape().share(cellAt(10.05, 45.05))).isEqualTo(Share.WHOLE);
+    assertThat(area.shape().share(cellAt(10.02, 45.02))).isEqualTo(Share.OUTSIDE);
   }
 
   @Test
@@ -276,7 +319,8 @@ class AreaTest {
     String feature = "{'type':'Feature','properties':{'name':%s},'geometry':" + CLEAN + "}";
     String collection = "{'type':'FeatureCollection','features':[%s]}";
     List<GeoJson.Named> places =
-        GeoJson.places(json(collection.formatted(feature.formatted("'Quay Station'"))));
+        GeoJson.places(
+            json(collection.formatted(feature.formatted("'Quay Station'"))), skipped -> {});
     assertThat(places).extracting(GeoJson.Named::name).containsExactly("Quay Station");
 
     Place place = new Place(1, "Quay Station", places.get(0).shape().toText(), 0, 1);
@@ -284,7 +328,7 @@ class AreaTest {
     assertThat(Area.read(HALVERN, written, "area").encode()).isEqualTo(read(CLEAN).encode());
 
     JsonNode nameless = json(collection.formatted(feature.formatted("null")));
-    assertThatThrownBy(() -> GeoJson.places(nameless))
+    assertThatThrownBy(() -> GeoJson.places(nameless, skipped -> {}))
         .hasMessageStartingWith("features[0].properties.name");
   }
 

@@ -1,5 +1,9 @@
 package throng.model;
 
+import com.google.common.base.CharMatcher;
+import java.text.Normalizer;
+import java.util.List;
+
 /**
  * A named place, whose different visitors the proxies count. Its shape never changes.
  *
@@ -14,6 +18,28 @@ public record Place(int id, String name, String shape, long fromSlot, long until
 
   /** The {@code untilSlot} of a place that is not retired. */
   public static final long FOREVER = Integer.MAX_VALUE;
+
+  /**
+   * The one spelling of names that look the same: accents are composed, and any run of spaces,
+   * no-break ones too, is one space. A name in an old catalog may be in another spelling.
+   */
+  public static String normalName(String name) {
+    return CharMatcher.whitespace()
+        .trimAndCollapseFrom(Normalizer.normalize(name, Normalizer.Form.NFC), ' ');
+  }
+
+  /** How a name is spelled among some places, or the name itself if none has it. */
+  public static String spelling(String name, List<Place> places) {
+    if (places.stream().anyMatch(place -> place.name.equals(name))) {
+      return name;
+    }
+    String normal = normalName(name);
+    return places.stream()
+        .map(Place::name)
+        .filter(known -> normalName(known).equals(normal))
+        .findFirst()
+        .orElse(name);
+  }
 
   public boolean countedIn(long slot) {
     return fromSlot <= slot && slot < untilSlot;

@@ -1,0 +1,97 @@
+package throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.index.GeoJson;
+
+/** Files of places as other programs write them. In the JSON here, ' stands for ". */
+class InputsTest {
+  private static final String WEST =
+      "'geometry':{'type':'Polygon','coordinates':[[[10,45],[10.1,45],[10,45.1]]]}";
+  private static final String EAST =
+      "{'type':'Feature','properties':{'name':'12'},'geometry':{'type':'Polygon','coordinates':[[[10.2,45],[10.3,45],[10.2,45.1]]]}}";
+  private static final String HALL =
+      "{'type':'Feature','properties':{'name':'Süd Hall'}," + WEST + "}";
+  private static final String COLLECTION = "{'type':'FeatureCollection','features':[";
+  private static final String NOWHERE = "{'type':'Feature','properties':null,'geometry':null}";
+
+  @TempDir Path folder;
+
+  private Path file(String json) throws IOException {
+    return Files.writeString(folder.resolve("places.geojson"), json.replace('\'', '"'));
+  }
+
+  private Map<String, String> withProperties(String properties) throws IOException {
+    return Inputs.places(file("{'type':'Feature','properties':{" + properties + "}," + WEST + "}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        HALL + "\r\n" + EAST + "\r\n\r\n",
+        "\u001e" + HALL + "\n\u001e" + EAST + "\n",
+        "[" + HALL + "," + EAST + "]",
+        COLLECTION + HALL + "]}\n" + COLLECTION + EAST + "]}",
+        COLLECTION + HALL + "," + NOWHERE + "," + EAST + "]}",
+      })
+  void waysOfListingFeaturesGiveTheSamePlacesAndTheSameArea(String json) throws IOException {
+    Path clean = file(COLLECTION + HALL + "," + EAST + "]}");
+    Map<String, String> places = Inputs.places(clean);
+    var area = GeoJson.shape(Inputs.json(clean), "area");
+
+    assertThat(Inputs.places(file(json))).hasSize(2).containsExactlyEntriesOf(places);
+    assertThat(GeoJson.shape(Inputs.json(file(json)), "area").toText()).isEqualTo(area.toText());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'Name':'Süd Hall'",
+        "'NAME':'Süd Hall','name':null",
+        "'Name':'Hall 3','name':'Süd Hall'",
+        "'name':'Su\\u0308d\\u00a0 Hall '",
+        "'name':'Süd Hall','floors':NaN",
+      })
+  void waysOfNamingAPlaceGiveOneName(String properties) throws IOException {
+    assertThat(withProperties(properties)).containsOnlyKeys("Süd Hall");
+  }
+
+  @Test
+  void aNumberIsAName() throws IOException {
+    assertThat(withProperties("'name':12")).containsOnlyKeys("12");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'Name':'A','NAME':'B' | could be Name or NAME, which differ
+          'title':'A','id':1    | the properties are title, id
+          'name':'A','name':'B' | Duplicate field 'name'
+          'name':NaN            | must be the place's name
+          """)
+  void anUnclearNameIsRefused(String properties, String cause) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> withProperties(properties))
+        .withMessageContaining(cause);
+  }
+
+  @Test
+  void aFileWhoseFeaturesAllLackAGeometryIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Inputs.places(file(COLLECTION + NOWHERE + "]}")))
+        .withMessageEndingWith("no Feature has a geometry");
+  }
+}
