@@ -8,14 +8,17 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.model.Role;
+import throng.net.MemoryBudget.Reservation;
 
 /** Keeps a node's inbound links, and decides who may have one. */
 final class CallServer {
@@ -27,6 +30,9 @@ final class CallServer {
 
   /** For all links together. The rest is for buffers' slack, copies under TLS, and other calls. */
   private static final long MAX_BUFFERED_BYTES = PlatformDependent.maxDirectMemory() / 5 * 2;
+
+  /** For the requests of one role's calls that are under way, on however many links. */
+  private static final long MAX_CALL_BYTES_PER_ROLE = Runtime.getRuntime().maxMemory() / 4;
 
   /** A caller that is alive has used or closed its link well before this. */
   private static final long MAX_SILENCE_MILLIS = 3 * Peer.IDLE_MILLIS;
@@ -41,6 +47,7 @@ final class CallServer {
   private final Set<InboundLink> handshaking = new LinkedHashSet<>();
   private final Set<InboundLink> admitted = new HashSet<>();
   private final Multiset<Role> roles = EnumMultiset.create(Role.class);
+  private final Map<Role, MemoryBudget> callBudgets = new EnumMap<>(Role.class);
   private long bufferedBytes;
 
   CallServer(NettyLoop loop, Credentials credentials, Dispatcher dispatcher, byte[] greeting)
@@ -74,6 +81,13 @@ final class CallServer {
     }
     roles.add(caller.role());
     return admitted.add(link);
+  }
+
+  /** An empty reservation for a call, in its caller's share. */
+  Reservation openCall(Identity caller) {
+    return callBudgets
+        .computeIfAbsent(caller.role(), role -> new MemoryBudget(MAX_CALL_BYTES_PER_ROLE))
+        .open(caller.name());
   }
 
   void forget(InboundLink link, String reason) {

@@ -6,13 +6,19 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -104,6 +110,19 @@ public final class Credentials {
         authority, peer -> roles.contains(peer.role()) && !isRevoked(peer), false);
   }
 
+  /** Who is at the other end of a session, if they showed a good certificate of this cluster. */
+  public Optional<Identity> identify(SSLSession session) {
+    try {
+      Certificate[] shown = session.getPeerCertificates();
+      X509Certificate[] chain = Arrays.copyOf(shown, shown.length, X509Certificate[].class);
+      trustManager(EnumSet.allOf(Role.class))
+          .checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+      return Optional.of(Identity.of(chain[0]));
+    } catch (SSLPeerUnverifiedException | CertificateException stranger) {
+      return Optional.empty();
+    }
+  }
+
   /** For the JDK's HTTP client: shows this certificate, and trusts each node on its own host. */
   public SSLContext sslContext() {
     try {
@@ -137,6 +156,10 @@ public final class Credentials {
       throw new IllegalStateException(identity + " has no phone key");
     }
     return phoneKey.clone();
+  }
+
+  X509Certificate authority() {
+    return authority;
   }
 
   PemKeyManager httpsKeyManager() {

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.internal.PlatformDependent;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -30,6 +31,14 @@ final class Dialer implements Network {
   private final ParameterCheck parameters;
   private final SslContext tls;
   private final Map<Address, Peer> peers = new HashMap<>();
+
+  /** For unsent calls, so that a few stalled nodes can't take all of direct memory. */
+  private final MemoryBudget unsent = new MemoryBudget(PlatformDependent.maxDirectMemory() / 4);
+
+  /** Control calls have their own, so that bulk never crowds them out. */
+  private final MemoryBudget unsentControl =
+      new MemoryBudget(PlatformDependent.maxDirectMemory() / 4);
+
   private boolean closed;
 
   Dialer(
@@ -81,7 +90,7 @@ final class Dialer implements Network {
 
   /** Opens a link only to hear the node's greeting, and runs {@code done} however that ends. */
   void greet(Node node, Runnable done) {
-    OutboundLink link = dial(node, new Peer(loop, this, node, 0));
+    OutboundLink link = dial(node, new Peer(loop, this, node, 0, unsentControl.open(node.name())));
     link.onceGreetedOrClosed(
         () -> {
           link.close("greeted");
@@ -165,7 +174,13 @@ final class Dialer implements Network {
     peers
         .computeIfAbsent(
             new Address(to.name(), to.role(), to.host(), to.port(), method.control()),
-            address -> new Peer(loop, this, to, Frames.maxPending(credentials.role(), to.role())))
+            address ->
+                new Peer(
+                    loop,
+                    this,
+                    to,
+                    Frames.maxPending(credentials.role(), to.role()),
+                    (method.control() ? unsentControl : unsent).open(to.name())))
         .call(method, frame, result, timeout);
   }
 

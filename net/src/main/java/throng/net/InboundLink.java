@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import throng.model.Role;
 import throng.net.CallException.Code;
 import throng.net.Dispatcher.Reply;
+import throng.net.MemoryBudget.Reservation;
 
 /** The answering end of a link. A caller can make it hold only so many calls and bytes. */
 final class InboundLink extends Link {
@@ -56,7 +57,7 @@ final class InboundLink extends Link {
   @Override
   void onFrame(byte kind, int method, int id, ByteBuf body) {
     if (kind == Frames.CALL && caller != null) {
-      take(caller.role(), method, id, body);
+      take(caller, method, id, body);
     } else if (kind == Frames.PING) {
       say(Frames.signal(Frames.ALIVE));
     } else {
@@ -88,11 +89,14 @@ final class InboundLink extends Link {
     context.channel().config().setAutoRead(context.channel().isWritable());
   }
 
-  private void take(Role role, int method, int id, ByteBuf body) {
+  private void take(Identity from, int method, int id, ByteBuf body) {
+    Role role = from.role();
+    Reservation memory = server.openCall(from);
     int length = body.readableBytes();
     if (calls >= Frames.MAX_CALLS
         || callBytes + length > Frames.maxPending(role, self)
-        || isBackedUp(role)) {
+        || isBackedUp(role)
+        || !memory.resize(length)) {
       say(Frames.failure(id, new CallException(Code.UNAVAILABLE, "too many calls are under way")));
       return;
     }
@@ -106,6 +110,7 @@ final class InboundLink extends Link {
                     () -> {
                       calls--;
                       callBytes -= length;
+                      memory.release();
                       if (!isClosed()) {
                         say(
                             failure == null

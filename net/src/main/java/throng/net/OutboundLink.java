@@ -79,6 +79,13 @@ final class OutboundLink extends Link {
   void onPartialFrame() {}
 
   @Override
+  void onBuffered(long change) {
+    if (change < 0) {
+      peer.releaseSent();
+    }
+  }
+
+  @Override
   void onClosed(String reason) {
     peer.closed(this, reason);
     wake();

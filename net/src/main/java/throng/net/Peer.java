@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import throng.model.Node;
 import throng.net.CallException.Code;
+import throng.net.MemoryBudget.Reservation;
 
 /**
  * The calls to one other node, and the one link that carries them.
@@ -35,6 +36,10 @@ final class Peer {
   private final Dialer dialer;
   private final Node node;
   private final long maxPendingBytes;
+
+  /** Its unsent calls, out of what all of this process's peers may have. */
+  private final Reservation memory;
+
   private final Map<Integer, Call<?>> calls = new HashMap<>();
 
   /** The frames of calls made while there is no link, in order. */
@@ -51,7 +56,8 @@ final class Peer {
   private long refusedUntilMillis;
   private String refusal = "";
 
-  Peer(NettyLoop loop, Dialer dialer, Node node, long maxPendingBytes) {
+  Peer(NettyLoop loop, Dialer dialer, Node node, long maxPendingBytes, Reservation memory) {
+    this.memory = memory;
     this.loop = loop;
     this.dialer = dialer;
     this.node = node;
@@ -66,8 +72,10 @@ final class Peer {
   <R> void call(Method<?, R> method, ByteBuf frame, CompletableFuture<R> result, long timeout) {
     calledMillis = loop.elapsedMillis();
     boolean refused = link == null && calledMillis < refusedUntilMillis;
-    long pendingBytes = link == null ? waitingBytes : link.unsentBytes();
-    if (refused || calls.size() >= Frames.MAX_CALLS || pendingBytes > maxPendingBytes) {
+    if (refused
+        || calls.size() >= Frames.MAX_CALLS
+        || pendingBytes() > maxPendingBytes
+        || !memory.resize(pendingBytes() + frame.readableBytes())) {
       frame.release();
       CallException failure =
           failure(Code.UNREACHABLE, refused ? refusal : "too many calls are waiting for it");
@@ -87,6 +95,15 @@ final class Peer {
       }
     }
     startWatching();
+  }
+
+  /** Gives back the memory of calls that have been sent or withdrawn. */
+  void releaseSent() {
+    memory.resize(Math.min(memory.bytes(), pendingBytes()));
+  }
+
+  private long pendingBytes() {
+    return waitingBytes + (link == null ? 0 : link.unsentBytes());
   }
 
   /** The longest reply to a call, or {@link #NO_CALL} if it is no longer waited for. */
@@ -225,6 +242,7 @@ final class Peer {
           completions.add(() -> call.fail(failure));
         });
     calls.clear();
+    releaseSent();
     completions.forEach(Runnable::run);
   }
 
@@ -236,6 +254,7 @@ final class Peer {
     }
     waitingBytes -= frame.readableBytes();
     frame.release();
+    releaseSent();
     return Code.UNREACHABLE;
   }
 

@@ -152,9 +152,10 @@ public final class Server implements AutoCloseable {
               routes,
               Tls.forHttp(credentials),
               host.isLoopbackAddress(),
-              caller -> !credentials.isRevoked(caller));
+              credentials,
+              HttpServer.DEFAULT_BUDGET_BYTES);
       FutureTask<Service> starting =
-          new FutureTask<>(() -> startService(factory, host.isLoopbackAddress()));
+          new FutureTask<>(() -> startService(factory, http, host.isLoopbackAddress()));
       loop.execute(starting);
       Uninterruptibles.getUninterruptibly(starting);
       listen(host, self.port(), calls::accept);
@@ -194,7 +195,8 @@ public final class Server implements AutoCloseable {
     failure.complete(new IllegalArgumentException(why));
   }
 
-  private Service startService(Factory factory, boolean loopback) throws IOException {
+  private Service startService(Factory factory, HttpServer http, boolean loopback)
+      throws IOException {
     NodeContext context =
         new NodeContext(
             settings,
@@ -212,6 +214,7 @@ public final class Server implements AutoCloseable {
     Monitoring monitoring = new Monitoring(context, credentials, started, loopback);
     dispatcher.answer(NodeStatus.METHOD, request -> monitoring.status());
     monitoring.addTo(routes);
+    http.registerMetrics(context.metrics());
     return started;
   }
 

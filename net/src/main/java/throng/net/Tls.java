@@ -30,10 +30,13 @@ final class Tls {
         credentials);
   }
 
+  /** A client's certificate is asked for, but judged only after the handshake. */
   static SslContext forHttp(Credentials credentials) throws SSLException {
-    return build(
-        SslContextBuilder.forServer(credentials.httpsKeyManager()).clientAuth(ClientAuth.OPTIONAL),
-        credentials);
+    return SslContextBuilder.forServer(credentials.httpsKeyManager())
+        .clientAuth(ClientAuth.OPTIONAL)
+        .protocols(PROTOCOL)
+        .trustManager(new AnyClientTrustManager(credentials.authority()))
+        .build();
   }
 
   private static SslContext build(SslContextBuilder builder, Credentials credentials)

@@ -12,6 +12,8 @@ import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -37,6 +39,7 @@ import throng.net.Rig.Running;
 class BoundsTest extends RigTest {
   private static final int MIB = 1 << 20;
   private static final Method<byte[], byte[]> OTHER = Rig.method(201);
+  private static final Method<byte[], byte[]> HOLD = Rig.method(202);
 
   @Test
   void onlyProxiesExchangeTheLargestFrames() throws IOException {
@@ -251,6 +254,74 @@ class BoundsTest extends RigTest {
 
     Network proxy = rig.endpoint("p1", Role.PROXY).network();
     Rig.eventually(() -> !child.isAlive() || Rig.succeeds(echo(proxy, node, MIB)));
+    assertThat(child.isAlive()).isTrue();
+  }
+
+  /**
+   * Keeps each {@link #HOLD}, and calls the port and storage server that an {@link #OTHER} names.
+   */
+  static final class Forwarder {
+    public static void main(String[] folder) throws IOException {
+      Server.run(
+          Path.of(folder[0]),
+          (context, credentials, http) -> {
+            context.router().answer(ECHO, bytes -> bytes);
+            context
+                .router()
+                .on(
+                    HOLD,
+                    bytes -> {
+                      CompletableFuture<byte[]> later = new CompletableFuture<>();
+                      context.loop().schedule(PATIENCE_MILLIS, () -> later.complete(bytes));
+                      return later;
+                    });
+            context
+                .router()
+                .answer(
+                    OTHER,
+                    bytes -> {
+                      ByteBuffer to = ByteBuffer.wrap(bytes);
+                      int port = to.getInt();
+                      echo(
+                          context.network(),
+                          new Node(
+                              "s" + to.getInt(), Role.STORAGE, "127.0.0.1", port, "", false, false),
+                          MIB);
+                      return bytes;
+                    });
+            return new Rig.Idle();
+          });
+    }
+  }
+
+  @Test
+  void stalledPeersTogetherCannotUseUpANodesMemory() throws Exception {
+    Node node = rig.node("forwarder", Role.STORAGE);
+    Process child = rig.spawn(node, Forwarder.class, List.of("-XX:MaxDirectMemorySize=96m"));
+    ServerSocket stalled = rig.keep(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+    Network network = rig.endpoint("g1", Role.GATEWAY).network();
+    for (int i = 0; i < 300; i++) {
+      byte[] to = ByteBuffer.allocate(8).putInt(stalled.getLocalPort()).putInt(i % 10).array();
+      network.call(node, OTHER, to, PATIENCE_MILLIS).join();
+    }
+
+    assertThat(echo(network, node, MIB).join()).hasSize(MIB);
+    assertThat(child.isAlive()).isTrue();
+  }
+
+  @Test
+  void oneCallersManyLinksCannotUseUpANodesHeap() throws Exception {
+    Node node = rig.node("p1", Role.PROXY);
+    Process child = rig.spawn(node, Forwarder.class, List.of("-Xmx96m"));
+    Credentials eager = rig.endpoint("eager", Role.FEED).credentials();
+    for (int i = 0; i < 50; i++) {
+      RawLink link = rig.keep(new RawLink(eager, node));
+      link.write(RawLink.frame(Frames.CALL, HOLD.id(), 0, new byte[3 * MIB]));
+      link.write(RawLink.frame(Frames.CALL, ECHO.id(), 1, new byte[0]));
+      link.answer();
+    }
+
+    assertThat(echo(rig.endpoint("modest", Role.FEED).network(), node, MIB).join()).hasSize(MIB);
     assertThat(child.isAlive()).isTrue();
   }
 

@@ -1,9 +1,13 @@
 package throng.proxy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
@@ -12,23 +16,43 @@ import throng.client.Verdict;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Role;
+import throng.net.MemoryBudget.Reservation;
 import throng.net.NodeContext;
+import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
+import throng.net.http.Routes;
+import throng.proxy.JsonReports.Body;
 import throng.proxy.JsonReports.Row;
 
 /**
  * {@code POST /v1/reports}, for feeds that can't use the Java library. Each request is a
  * short-lived {@link Feed} inside this proxy, so its verdicts are those of any other feed.
  */
-final class JsonIntake {
-  /** Each request waits out its epoch, holding up to 2 MiB. */
-  private static final int MAX_REQUESTS = 256;
+final class JsonIntake implements Admission {
+  private static final String PATH = "/v1/reports";
+
+  /** Each request waits out its epoch, with a call open to every proxy. */
+  private static final int MAX_REQUESTS = 1024;
+
+  private static final int MAX_REQUESTS_PER_FEED = 256;
+
+  /** What a request's feed holds whatever it sends, with a parcel for each shard. */
+  private static final int FEED_BYTES = 64 << 10;
+
+  /** A report as text, or later in its parcel and with its verdict as text. */
+  private static final int REPORT_BYTES = 160;
+
+  /** The text of a valid report is hardly ever shorter. */
+  private static final int SHORT_REPORT_BYTES = 64;
 
   private final NodeContext context;
   private final byte[] phoneKey;
   private final Epochs epochs;
-  private int requests;
+  private final Multiset<String> requests = HashMultiset.create();
+
+  /** A body's tree takes up to twenty times its text, so each is read after the one before. */
+  private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
 
   /** {@code detail} says what is wrong with a report. */
   private record Answer(@Nullable String epoch, String verdict, String reason, String detail) {}
@@ -41,6 +65,20 @@ final class JsonIntake {
     epochs = context.settings().parameters().epochs();
   }
 
+  void addTo(Routes http) {
+    http.on("POST", PATH, this::handle);
+    http.admit(PATH, this);
+  }
+
+  @Override
+  public long bytesFor(int bodyBytes) {
+    return bytesForReports(bodyBytes / SHORT_REPORT_BYTES);
+  }
+
+  private static long bytesForReports(int reports) {
+    return FEED_BYTES + (long) REPORT_BYTES * reports;
+  }
+
   CompletableFuture<Response> handle(Request request) {
     if (!request.hasRole(Role.FEED)) {
       return problem(403, "reports need HTTPS with a feed's certificate");
@@ -48,24 +86,43 @@ final class JsonIntake {
     if (context.settings().parameters().clock() == ClockSource.FEED) {
       return problem(409, "this cluster replays recordings; send them with `throng feed`");
     }
-    if (requests == MAX_REQUESTS) {
-      return CompletableFuture.completedFuture(
-          Response.problem(429, "this proxy has too many requests waiting for their verdicts")
-              .withHeader("Retry-After", "1"));
+    if (!request.query().isEmpty()) {
+      return problem(400, "this route takes no parameters in its address");
     }
-    requests++;
-    return context
-        .loop()
-        .offload(() -> JsonReports.read(request.body()))
-        .thenCompose(
-            body ->
-                body.status() == 200 ? send(body.rows()) : problem(body.status(), body.problem()))
-        .whenComplete((response, failure) -> requests--);
+    Reservation memory = request.memory();
+    String feed = memory.client();
+    if (requests.size() >= MAX_REQUESTS || requests.count(feed) >= MAX_REQUESTS_PER_FEED) {
+      return later("this proxy has too many requests waiting for their verdicts");
+    }
+    requests.add(feed);
+    CompletableFuture<Body> read =
+        lastRead.thenCompose(
+            turn -> context.loop().offload(() -> JsonReports.read(request.body())));
+    lastRead = read.handle((body, failure) -> null);
+    return read.thenCompose(body -> take(body, memory))
+        .whenComplete((response, failure) -> requests.remove(feed));
+  }
+
+  private CompletableFuture<Response> take(Body body, Reservation memory) {
+    if (body.status() != 200) {
+      return problem(body.status(), body.problem());
+    }
+    long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
+    return memory.resize(bytesForReports(body.rows().size()) + details)
+        ? send(body.rows())
+        : later("this proxy has no memory for the verdicts of so many reports");
+  }
+
+  private static CompletableFuture<Response> later(String detail) {
+    return CompletableFuture.completedFuture(
+        Response.problem(429, detail).withHeader("Retry-After", "1"));
   }
 
   private CompletableFuture<Response> send(List<Row> rows) {
     Answer pending = new Answer(null, Verdict.UNKNOWN.kind(), "", "");
     List<Answer> answers = new ArrayList<>(Collections.nCopies(rows.size(), pending));
+    // Nearly all reports get the same few answers.
+    Map<Answer, Answer> distinct = new HashMap<>();
     Feed feed =
         new Feed(
             context.random().nextLong(),
@@ -74,7 +131,10 @@ final class JsonIntake {
             context.loop(),
             context.network(),
             (row, epoch, verdict, sent, answered) ->
-                answers.set((int) row, answer(epoch, verdict, answers.get((int) row).detail())));
+                answers.set(
+                    (int) row,
+                    distinct.computeIfAbsent(
+                        answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     return feed.connected()
         .thenCompose(

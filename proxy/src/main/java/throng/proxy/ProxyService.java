@@ -58,7 +58,7 @@ public final class ProxyService implements Service {
    * it.
    */
   public static Service start(NodeContext context, Credentials credentials, Routes http) {
-    http.on("POST", "/v1/reports", new JsonIntake(context, credentials.phoneKey())::handle);
+    new JsonIntake(context, credentials.phoneKey()).addTo(http);
     return new ProxyService(
         context,
         credentials.signingKey(),

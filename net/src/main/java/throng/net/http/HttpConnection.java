@@ -2,6 +2,7 @@ package throng.net.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -24,12 +25,14 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import throng.net.Credentials;
 import throng.net.Identity;
+import throng.net.MemoryBudget.Reservation;
 
 /**
  * One client's requests, answered one at a time. If it sends the next before it has taken the last
@@ -44,41 +47,78 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Closing on a client that is still sending would reset the connection and lose the error. */
   private static final long LINGER_SECONDS = 3;
 
+  /** What a parsed head, or a piece of a body, is taken to hold beyond its content. */
+  private static final int PART_BYTES = 4 << 10;
+
+  /** Other values, such as a character set, are common mistakes that change nothing. */
+  private static final Pattern COMPRESSED =
+      Pattern.compile("(?i)\\b(gzip|deflate|br|zstd|compress)\\b");
+
+  private enum State {
+    /** Waiting for a request, or for the rest of one. */
+    READING,
+    /** A route has the request. */
+    WORKING,
+    /** The client has yet to take the response. */
+    SENDING,
+    /** Nothing more is read. */
+    CLOSING
+  }
+
+  /** A request whose head has arrived. With no {@code body}, it got no room and is skipped. */
+  private record Arriving(
+      Request head, Admission admission, boolean keepAlive, @Nullable ByteBuf body) {}
+
   private final HttpServer server;
   private final Routes routes;
+  private final Credentials credentials;
   private final Channel channel;
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
-  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
-  private @Nullable HttpRequest head;
+  private State state = State.READING;
+  private @Nullable Arriving arriving;
   private @Nullable Identity caller;
-  private int reservedBytes;
-  private boolean answering;
-  private boolean refused;
+
+  /** Of the current request, and then of its response. */
+  private Reservation memory;
+
+  private Reservation backlogMemory;
+  private boolean backlogDropped;
   private boolean active;
 
-  HttpConnection(HttpServer server, Routes routes, Channel channel) {
+  HttpConnection(HttpServer server, Routes routes, Credentials credentials, Channel channel) {
     this.server = server;
     this.routes = routes;
+    this.credentials = credentials;
     this.channel = channel;
+    memory = server.open(null);
+    backlogMemory = server.open(null);
   }
 
-  boolean isAnswering() {
-    return answering;
+  boolean isWorking() {
+    return state == State.WORKING;
   }
 
-  /** What has been read of a body that is not yet whole. */
-  int arrivingBytes() {
-    return answering ? 0 : reservedBytes;
+  /** What a stranger holds with a body that is not yet whole, or a response that is unread. */
+  long evictableBytes() {
+    return isWorking() || !memory.client().equals(HttpServer.STRANGERS) ? 0 : memory.bytes();
   }
 
-  void refuseForRoom() {
-    refuse(
-        Response.problem(503, "the server is reading too many large requests")
-            .withHeader("Retry-After", "1"));
+  /** Gives back its {@link #evictableBytes} at once. */
+  void evict() {
+    if (arriving != null) {
+      refuse(noRoom(arriving.admission, arriving.head));
+    } else {
+      memory.release();
+      abort();
+    }
   }
 
-  void close() {
-    channel.close();
+  /** Closes beneath TLS, which would first wait for the client to read what is unsent. */
+  void abort() {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
   }
 
   @Override
@@ -93,28 +133,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     // A route keeps the body until it answers, whether or not the client is still there.
-    if (!answering) {
-      releaseBody();
+    if (!isWorking()) {
+      stopReading();
     }
-    backlog.forEach(ReferenceCountUtil::release);
-    backlog.clear();
+    dropBacklog();
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       SslHandler tls = context.pipeline().get(SslHandler.class);
-      caller = Identity.ofPeer(tls.engine().getSession()).orElse(null);
+      caller = credentials.identify(tls.engine().getSession()).orElse(null);
     }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (answering || !backlog.isEmpty()) {
-      backlog.add((HttpObject) message);
-      channel.config().setAutoRead(false);
-    } else {
+    if (state == State.CLOSING || backlogDropped) {
+      ReferenceCountUtil.release(message);
+    } else if (state == State.READING && backlog.isEmpty()) {
       read((HttpObject) message);
+    } else {
+      queue((HttpObject) message);
     }
   }
 
@@ -123,22 +163,44 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (failure instanceof Error) {
       Routes.bug(failure);
     }
-    close();
+    channel.close();
+  }
+
+  /** With no room for pipelined requests, the connection ends after the one being answered. */
+  private void queue(HttpObject part) {
+    if (backlog.isEmpty()) {
+      backlogMemory = server.open(memory.client());
+    }
+    backlog.add(part);
+    channel.config().setAutoRead(false);
+    int content = part instanceof HttpContent piece ? piece.content().readableBytes() : 0;
+    if (!backlogMemory.resize(backlogMemory.bytes() + PART_BYTES + content)) {
+      dropBacklog();
+      if (state == State.READING) {
+        linger();
+      }
+    }
+  }
+
+  private void dropBacklog() {
+    backlogDropped = true;
+    backlog.forEach(ReferenceCountUtil::release);
+    backlog.clear();
+    backlogMemory.release();
   }
 
   private void read(HttpObject part) {
     try {
-      if (!refused && part.decoderResult().isFailure()) {
+      if (part.decoderResult().isFailure()) {
         refuse(malformed(part.decoderResult().cause()));
-      }
-      if (!refused && part instanceof HttpRequest request) {
+      } else if (part instanceof HttpRequest request) {
         begin(request);
       }
-      if (!refused && part instanceof HttpContent content) {
-        append(content);
+      if (arriving != null && arriving.body != null && part instanceof HttpContent content) {
+        append(arriving.body, content.content());
       }
-      if (!refused && part instanceof LastHttpContent && head != null) {
-        answer(head);
+      if (arriving != null && part instanceof LastHttpContent) {
+        answer(arriving);
       }
     } finally {
       ReferenceCountUtil.release(part);
@@ -146,90 +208,143 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
-    head = request;
-    if (HttpUtil.getContentLength(request, 0L) > Request.MAX_BODY_BYTES) {
+    // A chunked body is taken to be the longest until its end, so that none is refused halfway.
+    long length =
+        HttpUtil.isTransferEncodingChunked(request)
+            ? Request.MAX_BODY_BYTES
+            : HttpUtil.getContentLength(request, 0L);
+    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING);
+    if (length > Request.MAX_BODY_BYTES) {
       refuse(tooLarge());
-    } else if (HttpUtil.is100ContinueExpected(request)) {
-      channel.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-    }
-  }
-
-  private void append(HttpContent content) {
-    int length = content.content().readableBytes();
-    if (reservedBytes + length > Request.MAX_BODY_BYTES) {
-      refuse(tooLarge());
-    } else if (server.reserve(this, length)) {
-      reservedBytes += length;
-      body.writeBytes(ByteBufUtil.getBytes(content.content()));
+    } else if (encoding != null && COMPRESSED.matcher(encoding).find()) {
+      refuse(
+          Response.problem(415, "a body must not be compressed; send it with no Content-Encoding")
+              .withHeader("Accept-Encoding", "identity"));
     } else {
-      refuseForRoom();
+      admit(request, (int) length);
     }
   }
 
-  private void answer(HttpRequest whole) {
-    Request request;
+  private void admit(HttpRequest request, int length) {
+    Request head;
     try {
-      Identity known = caller != null && server.welcomes(caller) ? caller : null;
-      request =
-          Request.parse(
-              whole.method().name(), whole.uri(), whole.headers(), body.toByteArray(), known);
+      Identity known = caller != null && !credentials.isRevoked(caller) ? caller : null;
+      head = Request.head(request.method().name(), request.uri(), request.headers(), known);
     } catch (IllegalArgumentException e) {
       refuse(Response.problem(400, "the URL has a malformed % escape"));
       return;
     }
-    answering = true;
-    active = true;
-    server.used(this);
-    boolean keepAlive = HttpUtil.isKeepAlive(whole);
-    routes
-        .handle(request)
-        .thenAccept(
-            response ->
-                channel
-                    .writeAndFlush(encode(response, keepAlive))
-                    .addListener(sent -> answered(keepAlive && sent.isSuccess())));
+    Admission admission = routes.admission(head);
+    memory = server.open(admission.client(head));
+    boolean room = server.resize(memory, PART_BYTES + admission.bytesFor(length));
+    ByteBuf body = room ? Unpooled.buffer(0, length) : null;
+    arriving = new Arriving(head, admission, HttpUtil.isKeepAlive(request), body);
+    if (HttpUtil.is100ContinueExpected(request)) {
+      if (room) {
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      } else {
+        refuse(noRoom(admission, head));
+      }
+    }
   }
 
-  private void answered(boolean keepAlive) {
-    releaseBody();
-    if (!keepAlive) {
-      close();
+  private void append(ByteBuf body, ByteBuf content) {
+    if (content.readableBytes() > body.maxWritableBytes()) {
+      refuse(tooLarge());
+    } else {
+      body.writeBytes(content);
+    }
+  }
+
+  private void answer(Arriving whole) {
+    arriving = null;
+    active = true;
+    server.used(this);
+    Request head = whole.head;
+    Admission admission = whole.admission;
+    boolean keepAlive = whole.keepAlive;
+    if (whole.body == null) {
+      send(noRoom(admission, head), keepAlive);
       return;
     }
-    answering = false;
-    if (!backlog.isEmpty()) {
-      channel.eventLoop().execute(this::readBacklog);
+    byte[] body = ByteBufUtil.getBytes(whole.body, 0, whole.body.readableBytes(), false);
+    memory.resize(PART_BYTES + admission.bytesFor(body.length));
+    state = State.WORKING;
+    routes
+        .handle(head.withBody(body, memory))
+        .thenAccept(
+            response ->
+                send(
+                    server.resize(memory, response.body().length)
+                        ? response
+                        : noRoom(admission, head),
+                    keepAlive));
+  }
+
+  private Response noRoom(Admission admission, Request head) {
+    memory.release();
+    return server.noRoom(admission, head, memory.client());
+  }
+
+  private void send(Response response, boolean keepAlive) {
+    state = State.SENDING;
+    channel
+        .writeAndFlush(encode(response, keepAlive && !backlogDropped))
+        .addListener(sent -> sent(keepAlive && sent.isSuccess()));
+  }
+
+  private void sent(boolean keepAlive) {
+    memory.release();
+    if (!keepAlive) {
+      state = State.CLOSING;
+      channel.close();
+    } else if (backlogDropped) {
+      linger();
+    } else {
+      state = State.READING;
+      if (!backlog.isEmpty()) {
+        channel.eventLoop().execute(this::readBacklog);
+      }
     }
   }
 
   private void readBacklog() {
-    while (!answering && !backlog.isEmpty()) {
+    while (state == State.READING && !backlog.isEmpty()) {
       read(backlog.remove());
     }
-    channel.config().setAutoRead(backlog.isEmpty());
+    if (backlog.isEmpty()) {
+      backlogMemory.release();
+      channel.config().setAutoRead(true);
+    }
   }
 
   /** Answers a request that was not read to its end, after which the connection is of no use. */
   private void refuse(Response problem) {
-    refused = true;
-    releaseBody();
-    channel
-        .writeAndFlush(encode(problem, false))
-        .addListener(sent -> ((DuplexChannel) channel).shutdownOutput());
-    channel.eventLoop().schedule(this::close, LINGER_SECONDS, SECONDS);
+    channel.write(encode(problem, false));
+    linger();
   }
 
-  private void releaseBody() {
-    server.release(reservedBytes);
-    reservedBytes = 0;
-    body = new ByteArrayOutputStream(0);
-    head = null;
+  /** Sends what has been written, and discards what the client sends until it closes. */
+  private void linger() {
+    stopReading();
+    dropBacklog();
+    channel.config().setAutoRead(true);
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(sent -> ((DuplexChannel) channel).shutdownOutput());
+    channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
+  }
+
+  private void stopReading() {
+    state = State.CLOSING;
+    arriving = null;
+    memory.release();
   }
 
   private void closeIfIdle() {
     if (!active) {
-      close();
+      channel.close();
     }
     active = false;
   }
@@ -265,7 +380,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (cause instanceof TooLongHttpHeaderException) {
       return Response.problem(
-          431, "the headers can have at most " + HttpServer.MAX_HEADER_BYTES + " bytes");
+          431,
+          "there can be at most %d headers, of %d bytes in all"
+              .formatted(BoundedHeaders.MAX_HEADERS, HttpServer.MAX_HEADER_BYTES));
     }
     return Response.problem(400, "this is not a well-formed HTTP/1.1 request");
   }

@@ -5,15 +5,19 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import throng.model.Role;
 import throng.net.Identity;
+import throng.net.MemoryBudget;
+import throng.net.MemoryBudget.Reservation;
 
 /**
  * A whole HTTP request.
  *
  * @param path decoded, without the query
  * @param caller who showed a certificate of this cluster, if anyone did
+ * @param memory what it holds of its client's share; a route may resize it until it answers
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Request(
@@ -22,21 +26,41 @@ public record Request(
     Map<String, List<String>> query,
     HttpHeaders headers,
     byte[] body,
-    @Nullable Identity caller) {
+    @Nullable Identity caller,
+    Reservation memory) {
   public static final int MAX_BODY_BYTES = 2 << 20;
+
+  /** What starts a target in the form that is sent to a proxy, which a server must take too. */
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?#]*/?");
+
+  /** A request that came through no server, and so is charged to nobody. */
+  public Request(
+      String method,
+      String path,
+      Map<String, List<String>> query,
+      HttpHeaders headers,
+      byte[] body,
+      @Nullable Identity caller) {
+    this(method, path, query, headers, body, caller, new MemoryBudget(Long.MAX_VALUE).open(""));
+  }
 
   /** A request from someone with no certificate. */
   public static Request of(String method, String uri, Map<String, String> headers, byte[] body) {
     HttpHeaders all = new DefaultHttpHeaders();
     headers.forEach(all::add);
-    return parse(method, uri, all, body, null);
+    Request head = head(method, uri, all, null);
+    return head.withBody(body, head.memory);
   }
 
-  /** Throws an {@link IllegalArgumentException} if the URI is malformed. */
-  static Request parse(
-      String method, String uri, HttpHeaders headers, byte[] body, @Nullable Identity caller) {
-    QueryStringDecoder parts = new QueryStringDecoder(uri);
-    return new Request(method, parts.path(), parts.parameters(), headers, body, caller);
+  /** A request with no body yet. Throws {@link IllegalArgumentException} for a malformed URI. */
+  static Request head(String method, String uri, HttpHeaders headers, @Nullable Identity caller) {
+    QueryStringDecoder parts =
+        new QueryStringDecoder(uri.startsWith("/") ? uri : ORIGIN.matcher(uri).replaceFirst("/"));
+    return new Request(method, parts.path(), parts.parameters(), headers, new byte[0], caller);
+  }
+
+  Request withBody(byte[] whole, Reservation charged) {
+    return new Request(method, path, query, headers, whole, caller, charged);
   }
 
   /** The first header with a name, in any letter case. */

@@ -20,6 +20,8 @@ public final class Routes {
   /** In reverse order, so that the longest that matches comes first. */
   private final Map<String, Resource> prefixes = new TreeMap<>(Comparator.reverseOrder());
 
+  private final Map<String, Admission> admissions = new HashMap<>();
+
   private record Resource(Map<String, Function<Request, CompletableFuture<Response>>> methods) {}
 
   /**
@@ -40,6 +42,15 @@ public final class Routes {
     if (method.equals("GET")) {
       resource.methods.putIfAbsent("HEAD", handler);
     }
+  }
+
+  /** Says how requests to a path are charged, if not {@link Admission#BY_CERTIFICATE}. */
+  public void admit(String path, Admission admission) {
+    admissions.put(path, admission);
+  }
+
+  Admission admission(Request head) {
+    return admissions.getOrDefault(head.path(), Admission.BY_CERTIFICATE);
   }
 
   /** Answers a request. The future does not fail. */

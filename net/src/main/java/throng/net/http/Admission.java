@@ -1,0 +1,30 @@
+package throng.net.http;
+
+import org.jspecify.annotations.Nullable;
+import throng.net.Identity;
+
+/** How a route's requests are charged to the server's memory, before their bodies are read. */
+public interface Admission {
+  /** Charges a body's length to the holder of the client's certificate. */
+  Admission BY_CERTIFICATE = new Admission() {};
+
+  /**
+   * Who is asking, or null for a stranger. All strangers have one share between them.
+   *
+   * @param head the request without its body
+   */
+  default @Nullable String client(Request head) {
+    Identity caller = head.caller();
+    return caller == null ? null : caller.toString();
+  }
+
+  /** The most that a request with so long a body holds until it is answered. */
+  default long bytesFor(int bodyBytes) {
+    return bodyBytes;
+  }
+
+  /** The route's form of a 429 or 503. The server adds {@code Retry-After}. */
+  default Response refuse(Request head, int status, String detail) {
+    return Response.problem(status, detail);
+  }
+}
