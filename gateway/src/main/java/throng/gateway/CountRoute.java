@@ -3,11 +3,13 @@ package throng.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.answer.SeriesCsv;
 import throng.gateway.partner.Caller;
+import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Plan;
 import throng.gateway.question.Problem;
@@ -18,6 +20,8 @@ import throng.net.http.Response;
 
 /** {@code POST /v1/count}, answered as JSON or, on request, as a series in CSV. */
 final class CountRoute implements Front.Handler {
+  private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
+
   private final Frame frame;
   private final Counter counter;
   private final Repeats repeats = new Repeats();
@@ -28,8 +32,13 @@ final class CountRoute implements Front.Handler {
   }
 
   @Override
+  public List<AnswerFormat> formats() {
+    return FORMATS;
+  }
+
+  @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
-    boolean csv = wantsCsv(request);
+    boolean csv = AnswerFormat.of(request, FORMATS) == AnswerFormat.CSV;
     Repeats.Asking asking =
         new Repeats.Asking(caller.key().hash(), csv, ByteBuffer.wrap(request.body()));
     Repeats.Last last = repeats.find(asking);
@@ -68,18 +77,6 @@ final class CountRoute implements Front.Handler {
       throw Problem.invalid("step", "is needed for CSV, which holds only the series");
     }
     return question;
-  }
-
-  private static boolean wantsCsv(Request request) {
-    String format = request.parameter("format");
-    if (format == null) {
-      String accept = request.header("Accept");
-      return accept != null && accept.startsWith("text/csv");
-    }
-    if (!format.equals("csv") && !format.equals("json")) {
-      throw Problem.invalid("format", "must be json or csv");
-    }
-    return format.equals("csv");
   }
 
   private static Response csv(Answer answer) {

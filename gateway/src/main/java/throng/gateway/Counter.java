@@ -2,6 +2,7 @@ package throng.gateway;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static throng.gateway.question.Footprint.PAGE_EPOCHS;
 
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import throng.gateway.answer.Prediction;
 import throng.gateway.answer.Timeline;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
+import throng.gateway.question.Footprint;
 import throng.gateway.question.Plan;
 import throng.gateway.question.Question;
 import throng.gateway.question.Where;
@@ -33,9 +35,6 @@ import throng.protocol.Replicas;
  * throng.gateway.question.Problem#of(Throwable) problem} for the partner, never a partial answer.
  */
 public final class Counter {
-  /** A long window is read a page at a time, which bounds the memory of one question. */
-  private static final long PAGE_EPOCHS = 65_536;
-
   /** For so many outline cells and vertices, a cover takes less time than waking a thread. */
   private static final int MAX_QUICK_COVER = 1000;
 
@@ -61,7 +60,8 @@ public final class Counter {
    * plan is heavy.
    */
   public <T> CompletableFuture<T> count(Caller caller, Plan plan, Function<Answer, T> finish) {
-    return caller.spend(Cost.ofCount(plan), worker -> answer(plan, worker, finish));
+    return caller.spend(
+        Cost.ofCount(plan), Footprint.ofCount(plan), worker -> answer(plan, worker, finish));
   }
 
   /** Looks up a question's place and epochs, or refuses it. It reads no counts. */

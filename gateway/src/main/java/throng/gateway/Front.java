@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -16,6 +17,8 @@ import throng.gateway.answer.Decimals;
 import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.Partners;
+import throng.gateway.question.AnswerFormat;
+import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
 import throng.model.Json;
 import throng.model.PartnerKey;
@@ -32,6 +35,19 @@ public final class Front {
   /** Answers a known partner's request. It may throw, or fail with, a {@link Problem}. */
   public interface Handler {
     CompletableFuture<Response> handle(Caller caller, Request request);
+
+    /** The forms that it can answer in, its default first. */
+    default List<AnswerFormat> formats() {
+      return List.of(AnswerFormat.JSON);
+    }
+
+    /** Refuses what {@link #handle} would ignore: parameters, and the body of a GET. */
+    default void check(Request request) {
+      AnswerFormat.of(request, formats());
+      if (!request.method().equals("POST") && request.body().length > 0) {
+        Fields.read(request.body(), List.of());
+      }
+    }
 
     /** What the audit log may keep of a request's body. */
     default byte[] audited(Request request) {
@@ -98,6 +114,7 @@ public final class Front {
       Function<Request, PartnerKey> authenticate,
       Handler handler,
       BiFunction<Request, Problem, Response> refuse) {
+    routes.admit(path, new KeyAdmission(authenticate, refuse));
     routes.on(
         method,
         path,
@@ -109,6 +126,18 @@ public final class Front {
               .exceptionally(failure -> refuse.apply(request, problem(failure)))
               .thenApply(visit::record);
         });
+  }
+
+  /** Adds a JSON document that needs no key. */
+  void onPublic(String path, Response document) {
+    routes.on(
+        "GET",
+        path,
+        request ->
+            completedFuture(request)
+                .thenApply(asked -> AnswerFormat.of(asked, List.of(AnswerFormat.JSON)))
+                .handle(
+                    (format, failure) -> failure == null ? document : details(problem(failure))));
   }
 
   private static Problem problem(Throwable failure) {
@@ -161,6 +190,7 @@ public final class Front {
           key,
           admitted -> {
             caller = admitted;
+            handler.check(request);
             return handler.handle(admitted, request);
           });
     }

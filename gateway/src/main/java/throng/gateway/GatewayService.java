@@ -55,17 +55,14 @@ public final class GatewayService implements Service {
         "/v1/info",
         (caller, request) ->
             completedFuture(AnswerJson.response(Info.of(parameters, store, caller.key()))));
-    front.on(
-        "GET",
-        "/v1/places",
-        (caller, request) -> completedFuture(AnswerJson.response(places.list())));
+    front.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list()));
     new Camara(context, front, http, partners).addRoutes(frame, store.calendar(), counter);
     Response openApi =
         Response.of(
             200,
             "application/json",
             Resources.toByteArray(Resources.getResource(GatewayService.class, "openapi.json")));
-    http.on("GET", "/openapi.json", request -> completedFuture(openApi));
+    front.onPublic("/openapi.json", openApi);
     MapPage.serve(http);
     registerMetrics(store);
     rehearsal = new Rehearsal(context.loop(), frame, store, partners, counts);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.answer.AnswerJson;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Plan;
 import throng.gateway.question.Problem;
@@ -19,11 +20,13 @@ import throng.index.Frame;
 import throng.index.GeoJson;
 import throng.model.Epochs;
 import throng.model.Place;
+import throng.net.MemoryBudget;
+import throng.net.http.Response;
 
 /** The catalog's named places, and their areas. */
 final class Places {
   private static final int MAX_NAMES_IN_A_PROBLEM = 10;
-  private static final long MAX_CACHED_BYTES = 64 << 20;
+  private static final long MAX_CACHED_BYTES = MemoryBudget.partOfMemory(16);
 
   /** The answer to {@code GET /v1/places}, in GeoJSON. */
   record FeatureCollection(String type, List<Feature> features) {}
@@ -47,6 +50,11 @@ final class Places {
           .weigher((Integer id, Area area) -> area.heapBytes())
           .build();
 
+  /** Megabytes with many places, so it is written once for each catalog. */
+  private @Nullable Response list;
+
+  private long listedVersion;
+
   Places(Frame frame, Follower follower) {
     this.frame = frame;
     this.follower = follower;
@@ -59,8 +67,9 @@ final class Places {
    * place.
    */
   List<Plan.Part> parts(String name, Window window) {
-    List<Place> named =
-        follower.catalog().places().stream().filter(place -> place.name().equals(name)).toList();
+    List<Place> all = follower.catalog().places();
+    String spelled = Place.spelling(name, all);
+    List<Place> named = all.stream().filter(place -> place.name().equals(spelled)).toList();
     if (named.isEmpty()) {
       throw unknown(name);
     }
@@ -83,9 +92,13 @@ final class Places {
     return areas.asMap().computeIfAbsent(place.id(), id -> Area.of(frame, place));
   }
 
-  FeatureCollection list() {
-    return new FeatureCollection(
-        "FeatureCollection", follower.catalog().places().stream().map(this::feature).toList());
+  Response list() {
+    if (list == null || listedVersion != follower.catalog().version()) {
+      listedVersion = follower.catalog().version();
+      List<Feature> features = follower.catalog().places().stream().map(this::feature).toList();
+      list = AnswerJson.response(new FeatureCollection("FeatureCollection", features));
+    }
+    return list;
   }
 
   private Feature feature(Place place) {

@@ -4,8 +4,10 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Footprint;
 import throng.gateway.question.Plan;
 import throng.gateway.question.Question;
+import throng.net.MemoryBudget;
 import throng.net.http.Response;
 
 /**
@@ -13,11 +15,8 @@ import throng.net.http.Response;
  * cutting the quadtree, and if its window has not moved, it skips counting too.
  */
 final class Repeats {
-  private static final long MAX_BYTES = 64 << 20;
+  private static final long MAX_BYTES = MemoryBudget.partOfMemory(16);
   private static final int MAX_ENTRY_BYTES = 1 << 20;
-
-  /** About what an area that has been used holds, for each cell of its outline. */
-  private static final int BYTES_PER_OUTLINE_CELL = 400;
 
   private static final int BYTES_PER_ENTRY = 2000;
   private static final int SIGHTINGS = 1 << 16;
@@ -54,7 +53,7 @@ final class Repeats {
 
   private static int weigh(Asking asking, Last last) {
     return BYTES_PER_ENTRY
-        + BYTES_PER_OUTLINE_CELL * last.plan.area().outlineCells()
+        + Footprint.ofAreas(last.plan)
         + 10 * asking.body.capacity()
         + last.response.body().length;
   }

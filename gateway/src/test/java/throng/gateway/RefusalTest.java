@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.Cluster.START;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import throng.model.Bounds;
 import throng.model.ClockSource;
+import throng.model.PartnerKey;
+import throng.model.Place;
+import throng.net.http.Request;
 
 /** Each mistake gets its status, its field and its cause. The newest epoch ends at 16:00. */
 class RefusalTest {
@@ -96,6 +101,78 @@ class RefusalTest {
           """)
   void aBadHeatMapIsExplained(String body, int status, String field, String cause) {
     check(cluster.post("/v1/grid", body), status, field, cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          POST | /v1/count?from=-1h&to=now        | from   | goes in the body
+          POST | /v1/count?format=csv&format=json | format | more than once
+          POST | /v1/count?format=xml             | format | json or csv
+          POST | /v1/grid?format=csv              | format | must be json
+          POST | /v1/grid?time=now                | time   | no such parameter
+          GET  | /v1/places?format=csv            | format | must be json
+          GET  | /v1/places?name=Quay             | name   | no such parameter
+          GET  | /v1/info?format=yaml             | format | must be json
+          """)
+  void anAddressIsNotIgnored(String method, String uri, String field, String cause) {
+    check(cluster.call(Cluster.request(Cluster.KEY, method, uri, "")), 400, field, cause);
+  }
+
+  @Test
+  void aMisplacedFieldIsNotIgnored() {
+    String feature = "{'type':'Feature','geometry':" + Cluster.polygon(Cluster.STATION);
+    check(cluster.count("{'area':" + feature + ",'from':'-1h'}}"), 400, "area.from", "beside");
+    Request filter = Cluster.request(Cluster.KEY, "GET", "/v1/places", "{'name':'Quay'}");
+    check(cluster.call(filter), 400, "name", "takes none");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /v1/count | text/csv;q=0.1, application/json  | application/json
+          /v1/count | application/json;q=0.5, Text/CSV  | text/csv
+          /v1/count | text/csv, application/json        | text/csv
+          /v1/count | application/json, text/csv        | application/json
+          /v1/count | */*, text/csv; charset=utf-8      | text/csv
+          /v1/count | text/csv;q=0, */*                 | application/json
+          /v1/count | text/html, *; q=.2, */*; q=.2     | application/json
+          /v1/count | text/plain                        | application/json
+          /v1/grid  | text/csv, */*;q=0.1               | application/json
+          /v1/grid  | text/csv                          | application/problem+json
+          """)
+  void acceptIsWeighed(String path, String accept, String type) {
+    String body = path.equals("/v1/grid") ? "{}" : "{'place':'Quay Station','step':'10s'}";
+    Request request = Cluster.request(Cluster.KEY, "POST", path, body);
+    request.headers().add("Accept", accept);
+
+    assertThat(cluster.call(request).response().headers().get("Content-Type")).startsWith(type);
+  }
+
+  @Test
+  void aBodyOfTooManyValuesIsRefusedBeforeItFillsTheHeap() {
+    check(cluster.count("{'area':[" + "{},".repeat(600_000) + "{}]}"), 400, "body", "too large");
+  }
+
+  @Test
+  void aNameIsFoundInAnySpellingThatLooksTheSame() {
+    Cluster own = new Cluster(1, ClockSource.FEED);
+    own.publisher.publish(START - 1);
+    own.get("/v1/places");
+    String shape = Cluster.wkt(new Bounds(10.01, 45.01, 10.02, 45.02));
+    Place hall = new Place(2, "Su\u0308d Hall", shape, Place.ALWAYS, Place.FOREVER);
+    PartnerKey key = new PartnerKey("k", PartnerKey.hashOf(Cluster.KEY), 1e6, 1e9, false);
+    own.publisher.change(List.of(hall), List.of(key));
+    own.world.runFor(3000);
+
+    assertThat(own.get("/v1/places").text()).contains(hall.name());
+    for (String name : List.of(hall.name(), "Süd Hall", " Süd\u00a0Hall")) {
+      assertThat(own.count("{'place':'" + name + "'}").status()).as(name).isEqualTo(200);
+    }
   }
 
   @Test

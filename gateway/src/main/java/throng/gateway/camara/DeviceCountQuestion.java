@@ -61,6 +61,7 @@ record DeviceCountQuestion(Optional<Area> served, When when) {
     if (!area.hasNonNull("center") || !radius.isNumber() || radius.doubleValue() < 1) {
       throw INVALID_CIRCLE.because("area: a circle needs a center, and a radius of at least 1 m");
     }
+    Fields.requireKnown(area, Ground.AREA + ".", List.of("areaType", "center", "radius"));
     Coordinate centre = Ground.point(area.get("center"), "area.center");
     double metres = radius.doubleValue();
     double whole = Math.PI * metres * metres;

@@ -1,6 +1,7 @@
 package throng.gateway.camara;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.locationtech.jts.geom.Coordinate;
@@ -12,6 +13,7 @@ import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
 import throng.index.Area;
 import throng.index.AreaException;
+import throng.index.GeoJson;
 import throng.model.Wgs84;
 
 /** Reads CAMARA's shapes, and measures them. */
@@ -33,6 +35,7 @@ final class Ground {
   }
 
   static Coordinate point(JsonNode point, String field) {
+    Fields.requireKnown(point, field + ".", List.of("latitude", "longitude"));
     return new Coordinate(
         degrees(point, field, "longitude", 180), degrees(point, field, "latitude", 90));
   }
@@ -56,9 +59,13 @@ final class Ground {
     for (int i = 0; i < boundary.size(); i++) {
       ring.add(point(boundary.get(i), "area.boundary[" + i + "]"), false);
     }
+    Fields.requireKnown(area, AREA + ".", List.of("areaType", "boundary"));
     ring.closeRing();
     if (ring.size() < CLOSED_TRIANGLE) {
       throw invalid.because("area.boundary: needs three different points");
+    }
+    if (GeoJson.wrappingEdge(ring).isPresent()) {
+      throw invalid.because("area.boundary: crosses 180 degrees of longitude");
     }
     Polygon polygon = GEOMETRY.createPolygon(ring.toCoordinateArray());
     if (!polygon.isValid()) {

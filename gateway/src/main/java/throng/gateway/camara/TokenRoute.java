@@ -85,6 +85,10 @@ final class TokenRoute implements Front.Handler {
             .withHeader("Pragma", "no-cache"));
   }
 
+  /** OAuth has a server ignore parameters that it does not know. */
+  @Override
+  public void check(Request request) {}
+
   /** The form may hold the API key. */
   @Override
   public byte[] audited(Request request) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -18,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.gateway.answer.AnswerJson;
 import throng.net.Loop;
+import throng.net.MemoryBudget;
 
 /**
  * Who asked what, as lines of JSON in {@code questions.jsonl}. A full file becomes {@code
@@ -28,7 +30,12 @@ public final class AuditLog implements AutoCloseable {
   public static final long MAX_FILE_BYTES = 32 << 20;
   static final int FILES = 8;
   static final int MAX_QUESTION_BYTES = 2048;
-  static final int MAX_PENDING = 20_000;
+
+  /** For the lines that wait to be written. One key can fill about half. */
+  static final int MAX_PENDING_BYTES = 32 << 20;
+
+  private static final int BYTES_PER_ENTRY = 256;
+  private static final int LINES_PER_WRITE = 500;
   private static final long FLUSH_MILLIS = 1000;
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
 
@@ -57,6 +64,7 @@ public final class AuditLog implements AutoCloseable {
   private final long maxFileBytes;
   private final Loop.Timer timer;
   private List<Entry> pending = new ArrayList<>();
+  private MemoryBudget room = newRoom();
   private boolean writing;
   private long dropped;
   private @Nullable String problem;
@@ -69,7 +77,7 @@ public final class AuditLog implements AutoCloseable {
   }
 
   public void add(Entry entry) {
-    if (pending.size() < MAX_PENDING) {
+    if (room.open(entry.key).resize(BYTES_PER_ENTRY + 2L * entry.question.length())) {
       pending.add(entry);
     } else {
       dropped++;
@@ -118,11 +126,23 @@ public final class AuditLog implements AutoCloseable {
   private List<Entry> takePending() {
     List<Entry> batch = pending;
     pending = new ArrayList<>();
+    room = newRoom();
     return batch;
+  }
+
+  private static MemoryBudget newRoom() {
+    return new MemoryBudget(Math.min(MAX_PENDING_BYTES, MemoryBudget.partOfMemory(32)));
   }
 
   /** Synchronized, since {@link #close} may come during a flush. */
   private synchronized Path write(List<Entry> batch) throws IOException {
+    for (List<Entry> some : Lists.partition(batch, LINES_PER_WRITE)) {
+      append(some);
+    }
+    return file(0);
+  }
+
+  private void append(List<Entry> batch) throws IOException {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     for (Entry entry : batch) {
       lines.writeBytes(AnswerJson.write(entry));
@@ -136,7 +156,7 @@ public final class AuditLog implements AutoCloseable {
         }
       }
     }
-    return Files.write(file(0), lines.toByteArray(), CREATE, APPEND);
+    Files.write(file(0), lines.toByteArray(), CREATE, APPEND);
   }
 
   private Path file(int age) {

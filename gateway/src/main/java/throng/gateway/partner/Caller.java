@@ -3,6 +3,7 @@ package throng.gateway.partner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import throng.gateway.question.Cost;
+import throng.gateway.question.Footprint;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Worker;
 import throng.model.PartnerKey;
@@ -34,7 +35,13 @@ public final class Caller {
    * @param cost in units of one small count
    */
   public <T> CompletableFuture<T> spend(double cost, Function<Worker, CompletableFuture<T>> work) {
-    CompletableFuture<T> result = partners.spend(key, cost, work);
+    return spend(cost, Footprint.ofOther(cost), work);
+  }
+
+  /** The same for work that knows about how many bytes it holds. */
+  public <T> CompletableFuture<T> spend(
+      double cost, long bytes, Function<Worker, CompletableFuture<T>> work) {
+    CompletableFuture<T> result = partners.spend(key, cost, bytes, work);
     this.cost += cost;
     return result;
   }

@@ -8,34 +8,53 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Runs a few jobs at a time, and takes the keys in turn. No key can fill every lane. */
+/**
+ * Runs jobs of a bounded total weight at a time, and takes the keys in turn. No key can fill every
+ * lane.
+ */
 final class Lanes {
+  private record Waiting(long weight, CompletableFuture<Void> turn) {}
+
   private static final class Share {
-    final Deque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
-    int running;
+    final Deque<Waiting> waiting = new ArrayDeque<>();
+    long running;
     long lastTurn;
   }
 
-  private final int lanes;
-  private final int lanesPerKey;
+  private final long lanes;
+  private final long lanesPerKey;
   private final Map<String, Share> shares = new TreeMap<>();
-  private int running;
+  private long running;
+  private int waiting;
   private long turns;
   private boolean dispatching;
 
-  Lanes(int lanes, int lanesPerKey) {
+  Lanes(long lanes, long lanesPerKey) {
     this.lanes = lanes;
     this.lanesPerKey = lanesPerKey;
   }
 
   /** Starts a job in its key's turn. It keeps its lane until its future ends. */
   <T> CompletableFuture<T> run(String key, Supplier<CompletableFuture<T>> job) {
+    return run(key, 1, job);
+  }
+
+  /** The same for a job that takes several lanes, or all of its key's if it wants more. */
+  <T> CompletableFuture<T> run(String key, long wanted, Supplier<CompletableFuture<T>> job) {
     Share share = shares.computeIfAbsent(key, name -> new Share());
-    CompletableFuture<Void> turn = new CompletableFuture<>();
+    long weight = Math.min(wanted, lanesPerKey);
+    Waiting next = new Waiting(weight, new CompletableFuture<>());
     CompletableFuture<T> result =
-        turn.thenCompose(now -> job.get()).whenComplete((value, failure) -> leave(share));
-    share.waiting.add(turn);
-    dispatch();
+        next.turn
+            .thenCompose(now -> job.get())
+            .whenComplete((value, failure) -> leave(share, weight));
+    if (waiting == 0 && fits(share, next)) {
+      start(share, next);
+    } else {
+      share.waiting.add(next);
+      waiting++;
+      dispatch();
+    }
     return result;
   }
 
@@ -45,12 +64,23 @@ final class Lanes {
   }
 
   int waiting() {
-    return shares.values().stream().mapToInt(share -> share.waiting.size()).sum();
+    return waiting;
   }
 
-  private void leave(Share share) {
-    share.running--;
-    running--;
+  private boolean fits(Share share, Waiting job) {
+    return running + job.weight <= lanes && share.running + job.weight <= lanesPerKey;
+  }
+
+  private void start(Share share, Waiting job) {
+    running += job.weight;
+    share.running += job.weight;
+    share.lastTurn = ++turns;
+    job.turn.complete(null);
+  }
+
+  private void leave(Share share, long weight) {
+    share.running -= weight;
+    running -= weight;
     dispatch();
   }
 
@@ -60,19 +90,17 @@ final class Lanes {
       return;
     }
     dispatching = true;
-    while (running < lanes) {
+    while (waiting > 0) {
       Share next =
           shares.values().stream()
-              .filter(share -> !share.waiting.isEmpty() && share.running < lanesPerKey)
+              .filter(share -> !share.waiting.isEmpty() && fits(share, share.waiting.element()))
               .min(Comparator.comparingLong(share -> share.lastTurn))
               .orElse(null);
       if (next == null) {
         break;
       }
-      running++;
-      next.running++;
-      next.lastTurn = ++turns;
-      next.waiting.remove().complete(null);
+      waiting--;
+      start(next, next.waiting.remove());
     }
     dispatching = false;
   }

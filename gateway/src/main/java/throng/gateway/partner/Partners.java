@@ -112,8 +112,8 @@ public final class Partners {
   }
 
   <T> CompletableFuture<T> spend(
-      PartnerKey key, double cost, Function<Worker, CompletableFuture<T>> work) {
-    CompletableFuture<T> result = scheduler.run(key.hash(), cost, work);
+      PartnerKey key, double cost, long bytes, Function<Worker, CompletableFuture<T>> work) {
+    CompletableFuture<T> result = scheduler.run(key.hash(), cost, bytes, work);
     usageOf(key).cost.charge(cost);
     return result;
   }

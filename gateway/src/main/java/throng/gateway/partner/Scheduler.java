@@ -6,18 +6,22 @@ import java.util.function.Supplier;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Worker;
 import throng.net.Loop;
+import throng.net.MemoryBudget;
 
 /**
  * Shares a gateway among keys. A light question is worked out on the loop, where that costs less
  * than handing it over would, but for what it gives to {@link Worker#offLoop}. Any other does its
  * arithmetic on a few threads that the keys take in turn, and holds none while it waits for
- * storage. A heavy one also waits for its turn to start, which bounds the gateway's memory and what
- * one key can ask of storage.
+ * storage. A heavy one also waits for its turn to start, which bounds what one key can ask of
+ * storage. Any question waits while those under way fill the memory for them.
  */
 final class Scheduler {
   static final double MAX_LIGHT_COST = 16;
   static final double MIN_HEAVY_COST = 200;
   static final int MAX_HEAVY_WAITING_PER_KEY = 64;
+
+  /** For all questions that are being worked out. One key may use half. */
+  private static final long MAX_WORKING_BYTES = MemoryBudget.partOfMemory(4);
 
   private record Inline(Worker offLoop) implements Worker {
     @Override
@@ -32,13 +36,14 @@ final class Scheduler {
   private final Lanes threads = new Lanes(6, 4);
 
   private final Lanes heavy = new Lanes(4, 2);
+  private final Lanes memory = new Lanes(MAX_WORKING_BYTES, MAX_WORKING_BYTES / 2);
 
   Scheduler(Loop loop) {
     this.loop = loop;
   }
 
   <T> CompletableFuture<T> run(
-      String key, double cost, Function<Worker, CompletableFuture<T>> work) {
+      String key, double cost, long bytes, Function<Worker, CompletableFuture<T>> work) {
     Worker offloaded =
         new Worker() {
           @Override
@@ -47,16 +52,16 @@ final class Scheduler {
           }
         };
     if (cost <= MAX_LIGHT_COST) {
-      return work.apply(new Inline(offloaded));
+      return memory.run(key, bytes, () -> work.apply(new Inline(offloaded)));
     }
     if (cost < MIN_HEAVY_COST) {
-      return work.apply(offloaded);
+      return memory.run(key, bytes, () -> work.apply(offloaded));
     }
     if (heavy.waiting(key) >= MAX_HEAVY_WAITING_PER_KEY) {
       throw Problem.overLimit(
           "this key already has " + MAX_HEAVY_WAITING_PER_KEY + " heavy questions waiting", 1);
     }
-    return heavy.run(key, () -> work.apply(offloaded));
+    return heavy.run(key, () -> memory.run(key, bytes, () -> work.apply(offloaded)));
   }
 
   /** The heavy questions that have yet to start. */

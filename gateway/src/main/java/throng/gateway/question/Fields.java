@@ -1,31 +1,22 @@
 package throng.gateway.question;
 
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
 import com.google.common.base.Ascii;
-import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.model.Durations;
-import throng.model.Json;
+import throng.model.JsonInput;
 import throng.model.Times;
 
 /** The fields of a request's JSON body. A null field is absent; a bad one is a {@link Problem}. */
 public final class Fields {
-  /** NaN is not JSON, but is let through so that the error can name the field that holds it. */
-  private static final ObjectReader READER =
-      Json.MAPPER
-          .reader()
-          .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .with(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
-          .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+  /** An area of the most vertices has a fifth of these, which leaves plenty for properties. */
+  private static final int MAX_TOKENS = 250_000;
+
+  private static final JsonInput INPUT = JsonInput.upTo(MAX_TOKENS).allowingNaN();
 
   private static final int MAX_QUOTED = 60;
   private static final long MAX_SECONDS = 1_000_000_000;
@@ -40,27 +31,31 @@ public final class Fields {
   public static Fields read(byte[] body, List<String> known) {
     JsonNode json;
     try {
-      json = READER.readTree(body);
-    } catch (JsonProcessingException e) {
-      JsonLocation at = e.getLocation();
-      String where =
-          at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
-      throw Problem.invalid("body", "not JSON" + where + ": " + e.getOriginalMessage());
-    } catch (IOException e) {
-      throw Problem.invalid("body", "not JSON: " + e.getMessage());
+      json = INPUT.read(body);
+    } catch (JsonInput.Malformed e) {
+      throw Problem.invalid("body", String.valueOf(e.getMessage()));
     }
     if (!json.isObject()) {
       throw Problem.invalid("body", "must be a JSON object");
     }
-    json.fieldNames()
+    requireKnown(json, "", known);
+    return new Fields(json);
+  }
+
+  /** Refuses any member of an object but the {@code known}. {@code prefix} starts its path. */
+  public static void requireKnown(JsonNode object, String prefix, List<String> known) {
+    object
+        .fieldNames()
         .forEachRemaining(
             name -> {
               if (!known.contains(name)) {
                 throw Problem.invalid(
-                    shorten(name), "no such field; the fields are " + String.join(", ", known));
+                    prefix + shorten(name),
+                    known.isEmpty()
+                        ? "no such field; this route takes none"
+                        : "no such field; the fields are " + String.join(", ", known));
               }
             });
-    return new Fields(json);
   }
 
   /** A partner's text, cut to a length that suits a message. */
@@ -68,7 +63,7 @@ public final class Fields {
     return "'" + shorten(text) + "'";
   }
 
-  private static String shorten(String text) {
+  static String shorten(String text) {
     return Ascii.truncate(text, MAX_QUOTED, "...");
   }
 

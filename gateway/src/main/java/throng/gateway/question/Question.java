@@ -36,6 +36,12 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
     if (area == null) {
       throw Problem.invalid("area", "give 'area' (GeoJSON or a Circle) or 'place' (a name)");
     }
+    // GeoJSON lets a Feature have members of its own, but one of these is a misplaced brace.
+    for (String field : FIELDS) {
+      if (area.has(field) && !field.equals("area")) {
+        throw Problem.invalid("area." + field, "belongs beside 'area', not inside it");
+      }
+    }
     return new Where.Drawn(Area.read(frame, area, "area"));
   }
 }

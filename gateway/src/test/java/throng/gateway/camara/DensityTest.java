@@ -260,7 +260,7 @@ class DensityTest extends OperationTest {
 
   @Test
   void scenarios422x02And03AnAnswerThatIsTooBig() {
-    String world = polygon(new Bounds(-179, -89, 179, 89));
+    String world = polygon(new Bounds(-89, -89, 89, 89));
 
     assertThat(List.of(body(world, NOW, NOW, ""), during(NOW - 100 * HOUR, NOW)))
         .map(this::refusal)

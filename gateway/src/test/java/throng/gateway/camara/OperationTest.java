@@ -174,6 +174,25 @@ abstract class OperationTest {
   }
 
   @Test
+  void nothingThatIsSentIsIgnored() {
+    for (String member : List.of("'areaType'", "'latitude'")) {
+      for (String extra : List.of("'buffer':50,", member + ":1,")) {
+        assertThat(refusal(valid("").replace(member, extra + member)))
+            .isEqualTo("400 INVALID_ARGUMENT");
+      }
+    }
+    Reply reply = cluster.call(Cluster.request(token, "POST", path() + "?precision=5", valid("")));
+    assertThat(error(reply)).isEqualTo("400 INVALID_ARGUMENT");
+  }
+
+  @Test
+  void aPolygonAcross180DegreesIsRefused() {
+    String fence = polygon(new Bounds(179.9, 45.067, -179.9, 45.073));
+    assertThat(send(token, valid("").replace(polygon(SQUARE), fence)).text())
+        .contains("crosses 180");
+  }
+
+  @Test
   void aCallbackIsRefused() {
     assertThat(refusal(valid("," + SINK))).isEqualTo(unsupported());
     assertThat(refusal(valid(credential("ACCESSTOKEN", "bearer")))).isEqualTo(unsupported());

@@ -48,6 +48,21 @@ class AuditLogTest {
   }
 
   @Test
+  void oneKeysLongQuestionsLeaveRoomForAnothersLines() {
+    String question = "x".repeat(AuditLog.MAX_QUESTION_BYTES);
+    int tooMany = AuditLog.MAX_PENDING_BYTES / question.length();
+    for (int i = 0; i < tooMany; i++) {
+      add(question);
+    }
+    log.add(
+        new AuditLog.Entry(Instant.EPOCH, "other", "/v1/count", 200, BigDecimal.ONE, 1, "mine"));
+    log.close();
+
+    assertThat(log.dropped()).isBetween(tooMany / 2L, tooMany - 1L);
+    assertThat(folder.resolve("questions.jsonl")).content().contains("mine");
+  }
+
+  @Test
   void linesThatCannotBeWrittenAreCounted() throws IOException {
     Files.createDirectories(folder.getParent());
     Files.createFile(folder);

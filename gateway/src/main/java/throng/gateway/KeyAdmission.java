@@ -1,0 +1,44 @@
+package throng.gateway;
+
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Problem;
+import throng.model.PartnerKey;
+import throng.net.http.Admission;
+import throng.net.http.Request;
+import throng.net.http.Response;
+
+/** Charges the memory of a partner's request, and of its unread answer, to the partner's key. */
+record KeyAdmission(
+    Function<Request, PartnerKey> authenticate, BiFunction<Request, Problem, Response> errors)
+    implements Admission {
+  /** A question that has been read and waits for its turn, such as a circle with its outline. */
+  private static final int QUESTION_BYTES = 24 << 10;
+
+  /** A polygon takes this many times its text, up to what the most vertices take. */
+  private static final int AREA_BYTES_PER_BYTE = 10;
+
+  private static final int MAX_AREA_BYTES = 2 << 20;
+
+  @Override
+  public @Nullable String client(Request head) {
+    try {
+      return authenticate.apply(head).hash();
+    } catch (Problem unknown) {
+      return null;
+    }
+  }
+
+  @Override
+  public long bytesFor(int bodyBytes) {
+    return bodyBytes + QUESTION_BYTES + Math.min(MAX_AREA_BYTES, AREA_BYTES_PER_BYTE * bodyBytes);
+  }
+
+  @Override
+  public Response refuse(Request head, int status, String detail) {
+    boolean overLimit = status == Problem.Kind.OVER_LIMIT.status();
+    return errors.apply(
+        head, overLimit ? Problem.overLimit(detail, 1) : Problem.unavailable(detail));
+  }
+}

@@ -1,0 +1,114 @@
+package throng.gateway.question;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Doubles;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import throng.net.http.Request;
+
+/** The form of an answer, as a request asks for it in its address or its {@code Accept} header. */
+public enum AnswerFormat {
+  JSON("application/json"),
+  CSV("text/csv");
+
+  private static final String PARAMETER = "format";
+  private static final Splitter RANGES = Splitter.on(',').omitEmptyStrings().trimResults();
+  private static final Splitter PARTS = Splitter.on(';').trimResults();
+
+  /** How much a client wants a form. At equal quality, the one that it names first wins. */
+  private record Preference(double quality, int position) {
+    boolean beats(Preference other) {
+      return quality > other.quality || (quality == other.quality && position < other.position);
+    }
+  }
+
+  private final String mediaType;
+
+  AnswerFormat(String mediaType) {
+    this.mediaType = mediaType;
+  }
+
+  /**
+   * Which of a route's forms is asked for; the first is its default. Throws a {@link Problem} for a
+   * form that it lacks, and for any other parameter, which would otherwise be ignored.
+   */
+  public static AnswerFormat of(Request request, List<AnswerFormat> offered) {
+    request.query().forEach(AnswerFormat::checkParameter);
+    String name = request.parameter(PARAMETER);
+    if (name == null) {
+      return accepted(request, offered);
+    }
+    return offered.stream()
+        .filter(format -> format.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(() -> lacking(PARAMETER, offered));
+  }
+
+  private static void checkParameter(String name, List<String> values) {
+    if (!name.equals(PARAMETER)) {
+      throw Problem.invalid(
+          Fields.shorten(name),
+          "no such parameter; the address takes only 'format', and a question goes in the body");
+    }
+    if (values.size() > 1) {
+      throw Problem.invalid(name, "is given more than once");
+    }
+  }
+
+  /** A header that names no form of ours is disregarded, as RFC 9110 allows. */
+  private static AnswerFormat accepted(Request request, List<AnswerFormat> offered) {
+    AnswerFormat best = offered.get(0);
+    String header = request.header("Accept");
+    if (header == null || header.equals("*/*") || header.equals(best.mediaType)) {
+      return best;
+    }
+    List<String> ranges =
+        RANGES.splitToList(Ascii.toLowerCase(String.join(",", request.headers().getAll("Accept"))));
+    for (AnswerFormat format : offered) {
+      best = format.preference(ranges).beats(best.preference(ranges)) ? format : best;
+    }
+    if (best.preference(ranges).quality == 0) {
+      for (AnswerFormat other : values()) {
+        if (other.preference(ranges).quality > 0) {
+          throw lacking("Accept", offered);
+        }
+      }
+    }
+    return best;
+  }
+
+  /** The most specific range that matches decides. */
+  private Preference preference(List<String> ranges) {
+    String wildcard = mediaType.substring(0, mediaType.indexOf('/')) + "/*";
+    for (String wanted : List.of(mediaType, wildcard, "*/*")) {
+      for (int i = 0; i < ranges.size(); i++) {
+        List<String> parts = PARTS.splitToList(ranges.get(i));
+        if (parts.get(0).equals(wanted)) {
+          // What is named comes before what only a wildcard covers.
+          return new Preference(quality(parts), wanted.equals(mediaType) ? i : ranges.size());
+        }
+      }
+    }
+    return new Preference(0, ranges.size());
+  }
+
+  private static double quality(List<String> parts) {
+    for (String part : parts) {
+      Double quality = part.startsWith("q=") ? Doubles.tryParse(part.substring(2)) : null;
+      if (quality != null) {
+        return quality;
+      }
+    }
+    return 1;
+  }
+
+  private static Problem lacking(String field, List<AnswerFormat> offered) {
+    return Problem.invalid(
+        field,
+        offered.stream()
+            .map(format -> format.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining(" or ", "must be ", " on this route")));
+  }
+}

@@ -1,0 +1,37 @@
+package throng.gateway.question;
+
+/** About how many bytes of the heap a question holds. Like its {@link Cost}, it is known first. */
+public final class Footprint {
+  /** A point of a series as sums, as an object and as text. */
+  private static final int BYTES_PER_POINT = 600;
+
+  /** The sums of a long window are read a page at a time, which bounds them. */
+  public static final long PAGE_EPOCHS = 65_536;
+
+  private static final int BYTES_PER_EPOCH = 64;
+
+  /** Other work, for each unit of its cost: a body's tree, or a heat map's cells. */
+  private static final int BYTES_PER_UNIT = 64 << 10;
+
+  private static final int MAX_OTHER_BYTES = 24 << 20;
+
+  private Footprint() {}
+
+  public static int ofAreas(Plan plan) {
+    long bytes = 0;
+    for (Plan.Part part : plan.parts()) {
+      bytes += part.area().heapBytes();
+    }
+    return (int) Math.min(Integer.MAX_VALUE / 2, bytes);
+  }
+
+  public static long ofCount(Plan plan) {
+    return ofAreas(plan)
+        + BYTES_PER_POINT * plan.points()
+        + BYTES_PER_EPOCH * Math.min(PAGE_EPOCHS, plan.window().length());
+  }
+
+  public static long ofOther(double cost) {
+    return Math.min(MAX_OTHER_BYTES, (long) (cost * BYTES_PER_UNIT));
+  }
+}
