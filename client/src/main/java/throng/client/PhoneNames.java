@@ -40,8 +40,8 @@ public final class PhoneNames {
   private static final CharMatcher PADDING =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF")).precomputed();
 
-  /** Every flawed or reformatted number has one of these. Most names have none. */
-  private static final CharMatcher MARKS = CharMatcher.anyOf(".,#Ee\uFFFD").precomputed();
+  /** Each of the flaws has one of these, or an exponent's sign. Most names have neither. */
+  private static final CharMatcher MARKS = CharMatcher.anyOf(".,#\uFFFD").precomputed();
 
   private static final CharMatcher ZEROS = CharMatcher.anyOf("0-:");
 
@@ -86,7 +86,7 @@ public final class PhoneNames {
     if (isNoValue(name) || (name.length() >= SHORTEST_NIL_ID && ZEROS.matchesAllOf(name))) {
       return Optional.of("is a placeholder, which many phones may share");
     }
-    if (MARKS.matchesAnyOf(name)) {
+    if (MARKS.matchesAnyOf(name) || name.lastIndexOf('+') > 0) {
       for (Flaw flaw : FLAWS) {
         if (flaw.pattern.matcher(name).matches()) {
           return Optional.of(flaw.cause);

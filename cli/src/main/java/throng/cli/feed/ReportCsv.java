@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
+import throng.client.input.SpeedUnit;
 
 /**
  * Cuts a CSV into rows, and tells which header each stands under. There are several in files that
@@ -70,8 +71,13 @@ final class ReportCsv {
         continue;
       }
       boolean fits = header.fits(row);
-      Header next = fits && hasDigit(row, ReportField.LAT) ? null : asHeader(row, line);
+      if (fits && hasDigit(row, ReportField.LAT)) {
+        rows.accept(new Fields(header, row, line, unreadable));
+        continue;
+      }
+      Header next = asHeader(row, line);
       if (next == null) {
+        checkUnit(row, line);
         rows.accept(new Fields(header, row, line, fits ? unreadable : misfit(row)));
       } else if (!fits && hasDigit(row, ReportField.TIME)) {
         String cause = "it runs into the header of another file, with no line break";
@@ -82,6 +88,14 @@ final class ReportCsv {
       } else {
         follow(next);
       }
+    }
+  }
+
+  /** Some exports give the units in a row of their own, under the header. */
+  private void checkUnit(CsvRecord row, long line) {
+    SpeedUnit unit = SpeedUnit.named(header.text(row, ReportField.SPEED)).orElse(null);
+    if (unit != null && unit.metresASecond() != header.layout.convert(ReportField.SPEED, 1)) {
+      unreadable = "line %d gives speeds in %s; say so with --speed-unit".formatted(line, unit);
     }
   }
 

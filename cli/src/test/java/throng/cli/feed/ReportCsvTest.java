@@ -128,6 +128,13 @@ class ReportCsvTest {
   }
 
   @Test
+  void readsNoSpeedInAnotherUnitThanARowOfUnitsGives() throws IOException {
+    byte[] csv = (HEADER + ",,deg,deg,km/h,deg\n" + ROW.replace("1.5", "5.4")).getBytes(UTF_8);
+    assertThat(read(csv)).endsWith("line 3: line 2 gives speeds in kmh; say so with --speed-unit");
+    assertThat(read(csv, "--speed-unit=kmh")).endsWith(REPORT);
+  }
+
+  @Test
   void followsEachHeaderOfFilesThatWereJoined() throws IOException {
     String swapped =
         "\uFEFF\"phone\",time,lon,lat,speed_kmh,heading\n007,1799168403,10.25,45.5,5.4,90\n";

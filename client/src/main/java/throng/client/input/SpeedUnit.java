@@ -26,7 +26,7 @@ public enum SpeedUnit {
     return Arrays.stream(values()).filter(unit -> unit.spellings.contains(letters)).findFirst();
   }
 
-  double metresASecond() {
+  public double metresASecond() {
     return metresASecond;
   }
 
