@@ -1,6 +1,7 @@
 package throng.bench.history;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Partitions;
+import throng.model.PlaceCount;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
@@ -32,6 +34,10 @@ public final class Loader {
   private final Hour hour;
   private final Parameters parameters;
   private final Placement placement;
+
+  /** Made up: in each slot, every named place has k new visitors. */
+  private final List<PlaceCount> visitors;
+
   private long previous = Epochs.NONE;
   private Digest previousDigest = Digest.NONE;
 
@@ -40,6 +46,11 @@ public final class Loader {
     this.hour = hour;
     parameters = proxy.settings().parameters();
     placement = new Placement(proxy.settings().catalog(), parameters.epochs());
+    List<Integer> newSince = Collections.nCopies(PlaceCount.SLOTS, parameters.k());
+    visitors =
+        proxy.settings().catalog().places().stream()
+            .map(place -> new PlaceCount(place.id(), newSince))
+            .toList();
   }
 
   /** Publishes the epochs {@code [from, to)}, which are in one span. */
@@ -105,7 +116,7 @@ public final class Loader {
                 1,
                 1,
                 expiredBefore,
-                List.of())
+                (epoch + 1) % parameters.epochs().perSlot() == 0 ? visitors : List.of())
             .encode();
     previous = epoch;
     previousDigest = Digest.of(manifest);

@@ -1,0 +1,128 @@
+package throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import throng.bench.history.Hour;
+import throng.bench.history.Loader;
+import throng.bench.history.Waiter;
+import throng.city.City;
+import throng.city.Scenario;
+import throng.city.Simulation;
+import throng.cluster.ClusterSpec;
+import throng.cluster.Launch;
+import throng.cluster.LocalCluster;
+import throng.cluster.NodeProcess;
+import throng.cluster.Partner;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Json;
+import throng.model.Parameters;
+import throng.model.Role;
+import throng.net.Endpoint;
+
+/** A long history of the most places allowed, whose counts would fill these heaps twice over. */
+class ManyPlacesIT {
+  private static final int PLACES = 2000;
+  private static final int HOURS = Integer.getInteger("hours", 36);
+  private static final long EPOCH_MILLIS = Long.getLong("epochMillis", Epochs.SLOT_MILLIS);
+  private static final Launch SMALL_HEAP =
+      new Launch(List.of("-Xms64m", "-Xmn24m", "-Xmx96m"), List.of());
+  private static final Instant START = Instant.parse("2027-01-04T00:00:00Z");
+
+  @TempDir Path home;
+
+  @Test
+  void aLongCountNeedsNoOtherPlacesCounts() throws Exception {
+    Parameters parameters =
+        new Parameters(
+            City.HALVERN.bounds(),
+            Parameters.DEFAULT_K,
+            Parameters.DEFAULT_MIN_CELL,
+            Parameters.DEFAULT_MAX_CELL,
+            Parameters.DEFAULT_SPEEDS,
+            EPOCH_MILLIS,
+            Parameters.DEFAULT_GRACE_MILLIS,
+            Parameters.DEFAULT_RETENTION_MILLIS,
+            ClockSource.FEED);
+    Path dir = home.resolve("cluster");
+    try (LocalCluster cluster =
+        LocalCluster.create(dir, ClusterSpec.of(parameters).withPlaces(squares()))) {
+      cluster.tether();
+      cluster.launch(node -> SMALL_HEAP);
+      try {
+        Waiter waiter = new Waiter(cluster, progress -> {});
+        waiter.start(cluster.nodes(Role.STORAGE));
+        load(cluster);
+        waiter.start(cluster.nodes(Role.GATEWAY));
+        Partner partner = cluster.partner();
+
+        JsonNode whole = partner.count(question("stop 7", HOURS));
+        JsonNode firstHour = partner.count(question("stop 1999", 1));
+        String dump =
+            new Installed(home)
+                .ok(
+                    "dump",
+                    "--dir",
+                    dir,
+                    "--places",
+                    "--from",
+                    START,
+                    "--to",
+                    START.plusSeconds(3599))
+                .out();
+
+        assertThat(whole.get("series")).hasSize(HOURS);
+        assertThat(whole.get("data_share").asDouble()).isEqualTo(1);
+        assertThat(firstHour.at("/people/method").asText()).isEqualTo("distinct");
+        assertThat(firstHour.at("/people/count").asInt()).isEqualTo(12 * parameters.k());
+        assertThat(dump.lines().count()).isEqualTo(1 + 12 * 12 * PLACES);
+        assertThat(cluster.nodes(Role.STORAGE))
+            .map(NodeProcess::handle)
+            .allMatch(alive -> alive.isPresent());
+      } finally {
+        cluster.stop();
+      }
+    }
+  }
+
+  private static void load(LocalCluster cluster) throws Exception {
+    long first = cluster.parameters().epochs().at(START.toEpochMilli());
+    Simulation city = new Simulation(City.HALVERN, Scenario.RUSH, 1, 2000, START.toEpochMilli());
+    Hour hour = Hour.simulate(city, cluster.parameters(), first);
+    long length = hour.releases().size();
+    try (Endpoint proxy = Endpoint.open(cluster.nodes(Role.PROXY).get(0).folder())) {
+      Loader loader = new Loader(proxy, hour);
+      for (int done = 0; done < HOURS; done++) {
+        loader.publish(first + done * length, first + (done + 1) * length);
+      }
+    }
+  }
+
+  private static JsonNode question(String place, int hours) {
+    Instant end = START.plus(Duration.ofHours(hours));
+    return Json.MAPPER.valueToTree(
+        Map.of("place", place, "from", "" + START, "to", "" + end, "step", "1h"));
+  }
+
+  private static Map<String, String> squares() {
+    Map<String, String> shapes = new LinkedHashMap<>();
+    for (int i = 0; i < PLACES; i++) {
+      double west = 9.9 + i % 50 * 0.004;
+      double south = 44.92 + Math.floorDiv(i, 50) * 0.004;
+      shapes.put(
+          "stop " + i,
+          "POLYGON((%1$s %2$s,%3$s %2$s,%3$s %4$s,%1$s %4$s,%1$s %2$s))"
+              .formatted(west, south, west + 0.002, south + 0.002));
+    }
+    return shapes;
+  }
+}
