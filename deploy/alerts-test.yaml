@@ -1,7 +1,22 @@
 # Tests of the alert rules:  promtool test rules alerts-test.yaml
 rule_files: [alerts.yaml]
-evaluation_interval: 15s
+evaluation_interval: 5s
 tests:
+  # The last report comes at 60 s, as an epoch begins. The second empty epoch is decided at 92 s,
+  # just after a scrape.
+  - name: stopped feeds page within a minute, and one empty epoch does not
+    interval: 15s
+    input_series:
+      - {series: 'throng_ledger_leader{instance="p1"}', values: 1x8}
+      - {series: 'throng_no_reports_seconds{instance="p1"}', values: 0 10 0 0 0 0 10 30 40}
+      - {series: 'throng_ledger_leader{instance="cut-off"}', values: 0x8}
+      - {series: 'throng_no_reports_seconds{instance="cut-off"}', values: 90x8}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="ThrongFeedsSilent"}[2m])', eval_time: 100s, exp_samples: []}
+      - expr: count(ALERTS{alertname="ThrongFeedsSilent", alertstate="firing", severity="page"})
+        eval_time: 110s
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a working cluster pages nobody, and one that has lost its feeds does
     interval: 1m
     input_series:

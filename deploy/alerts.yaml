@@ -1,6 +1,7 @@
 # Example Prometheus alert rules, for a scrape job named "throng" and the default 10 s epoch.
 groups:
   - name: throng-promises
+    interval: 5s
     rules:
       - alert: ThrongNoLeader
         expr: absent(throng_ledger_leader == 1)
@@ -26,13 +27,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has no recent epoch."
+      - alert: ThrongFeedsSilent
+        # Two empty epochs are decided at most 32 s after the last report. Add the intervals of
+        # scraping and of this group, and it fires within a minute.
+        expr: max(throng_no_reports_seconds and on(instance) throng_ledger_leader == 1) >= 20
+        labels: {severity: page}
+        annotations:
+          summary: No report arrives. Check the feeds and their certificates.
       - alert: ThrongNoReports
-        # Empty epochs are published on time, so nothing else shows that the feeds have stopped.
+        # Also if reports arrive and none is counted, or a new cluster has never been fed.
         expr: absent(sum(rate(throng_verdicts_total{verdict="counted"}[2m])) > 0)
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: No report is being counted. Check the feeds and their certificates.
+          summary: No report is being counted.
       - alert: ThrongReportsLost
         expr: >
           sum(rate(throng_reports_received_total{receipt=~"late|overloaded"}[5m]))

@@ -15,6 +15,7 @@ import throng.model.Node;
 import throng.model.Parameters;
 import throng.net.ParameterCheck;
 import throng.net.Settings;
+import throng.proxy.FeedSilence;
 
 /** Starts nodes on this machine, and waits until they are ready or says why they are not. */
 final class Startup {
@@ -72,6 +73,19 @@ final class Startup {
     }
   }
 
+  /** Starts some nodes while the rest stay down, and waits until each answers or has ended. */
+  void startAlone(List<NodeProcess> nodes) throws IOException {
+    checkParameters(nodes);
+    cluster.folder().exclusively(() -> launch(nodes));
+    Polling.until(
+        PATIENCE,
+        () ->
+            nodes.stream()
+                .allMatch(
+                    node ->
+                        !node.running() || cluster.operator().ask(node.node()).answer() != null));
+  }
+
   /** The operator could not reach such a node, and would wait for it in vain. */
   private void checkParameters(List<NodeProcess> nodes) throws IOException {
     byte[] operators = Json.write(cluster.parameters());
@@ -104,9 +118,14 @@ final class Startup {
       return Optional.of("waiting for an epoch to be published");
     }
     return status.nodes().stream()
-        .filter(member -> !member.problems().isEmpty())
+        .filter(member -> !member.problems().stream().allMatch(Startup::awaitsFeeds))
         .map(Member::describe)
         .findFirst();
+  }
+
+  /** Feeds are started after the cluster. */
+  private static boolean awaitsFeeds(String problem) {
+    return problem.startsWith(FeedSilence.PROBLEM);
   }
 
   private static List<NodeProcess> launch(List<NodeProcess> nodes) throws IOException {

@@ -110,6 +110,10 @@ public final class ProxyService implements Service {
         "throng_clock_skew_seconds",
         "This clock less the cluster's",
         () -> clock.skewMillis() / 1e3);
+    metrics.gauge(
+        "throng_no_reports_seconds",
+        "For how long the newest epochs are empty",
+        () -> FeedSilence.millis(context.settings().parameters(), decisions.now()) / 1e3);
     metrics.gauge("throng_coverage", "The newest epoch's coverage", this::coverage);
     metrics.gauge("throng_held_reports", "Reports in this proxy's memory", holder::rows);
     metrics.gauge(
@@ -159,6 +163,10 @@ public final class ProxyService implements Service {
     }
     Catalog catalog = decisions.catalog();
     boolean leading = decisions.ledger().leading();
+    if (leading) {
+      FeedSilence.problem(context.settings().parameters(), decisions.now())
+          .ifPresent(problems::add);
+    }
     boolean draining = catalog.node(context.self().name()).map(Node::draining).orElse(true);
     return new NodeStatus(
         ready,
