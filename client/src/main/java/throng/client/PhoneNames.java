@@ -40,9 +40,6 @@ public final class PhoneNames {
   private static final CharMatcher PADDING =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF")).precomputed();
 
-  /** Each of the flaws has one of these, or an exponent's sign. Most names have neither. */
-  private static final CharMatcher MARKS = CharMatcher.anyOf(".,#\uFFFD").precomputed();
-
   private static final CharMatcher ZEROS = CharMatcher.anyOf("0-:");
 
   /** An IMEI's digits without the check digit. Fewer zeros may be the first of a sequence. */
@@ -86,7 +83,7 @@ public final class PhoneNames {
     if (isNoValue(name) || (name.length() >= SHORTEST_NIL_ID && ZEROS.matchesAllOf(name))) {
       return Optional.of("is a placeholder, which many phones may share");
     }
-    if (MARKS.matchesAnyOf(name) || name.lastIndexOf('+') > 0) {
+    if (mayBeFlawed(name)) {
       for (Flaw flaw : FLAWS) {
         if (flaw.pattern.matcher(name).matches()) {
           return Optional.of(flaw.cause);
@@ -99,14 +96,24 @@ public final class PhoneNames {
   /** The one spelling of a name, which is the one that is hashed. */
   static String canonical(String text) {
     String name = PADDING.trimFrom(text);
-    if (name.indexOf('.') >= 0 || name.indexOf(',') >= 0) {
+    if (hasPointOrComma(name)) {
       Matcher number = FORMATTED.matcher(name);
       if (number.matches()) {
         return number.group(1).replace(",", "");
       }
     }
-    return CharMatcher.ascii().matchesAllOf(name)
-        ? name
-        : Normalizer.normalize(name, Normalizer.Form.NFC);
+    return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+
+  /** Spares most names the patterns, which cost more than the hash. */
+  private static boolean mayBeFlawed(String name) {
+    return hasPointOrComma(name)
+        || name.indexOf('+', 1) >= 0
+        || name.startsWith("#")
+        || name.indexOf('\uFFFD') >= 0;
+  }
+
+  private static boolean hasPointOrComma(String name) {
+    return name.indexOf('.') >= 0 || name.indexOf(',') >= 0;
   }
 }
