@@ -8,11 +8,13 @@ import java.util.function.Supplier;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
 import throng.net.Endpoint;
 import throng.net.Method;
+import throng.protocol.Anchored;
 import throng.protocol.BlockReader;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.Reading;
@@ -42,6 +44,7 @@ public final class StoredEpochs {
   private final Endpoint endpoint;
   private final Catalog catalog;
   private final Extent extent;
+  private final ManifestId anchor;
   private final Replicas replicas;
 
   /** Asks storage how far its history reaches now; later epochs are not read. */
@@ -66,6 +69,7 @@ public final class StoredEpochs {
             ? new Extent(Epochs.NONE, Epochs.NONE, Epochs.NONE)
             : new Extent(
                 Math.max(oldest, newest.expiredBefore()), newest.epoch(), newest.expiredBefore());
+    anchor = newest == null ? ManifestId.NONE : newest.id();
     this.catalog = catalog;
     replicas = new Replicas(endpoint.loop(), catalog, operator.parameters().epochs());
   }
@@ -107,13 +111,18 @@ public final class StoredEpochs {
     return catalog;
   }
 
+  /** The newest manifest. Only what it vouches for is read. */
+  public ManifestId anchor() {
+    return anchor;
+  }
+
   public Extent extent() {
     return extent;
   }
 
   /** Reads the epochs from {@code first} to {@code last}, both included, that have a manifest. */
   public void read(long first, long last, Sink<StoredEpoch> sink) throws IOException {
-    BlockReader reader = new BlockReader(endpoint.network(), replicas);
+    BlockReader reader = new BlockReader(endpoint.network(), replicas, anchor);
     long[] unread = {first};
     summaries(
         Reading.SUMMARIES,
@@ -137,7 +146,7 @@ public final class StoredEpochs {
   }
 
   private void summaries(
-      Method<Reading.Range, List<Summary>> method,
+      Method<Anchored<Reading.Range>, List<Summary>> method,
       long page,
       long first,
       long last,
@@ -148,7 +157,8 @@ public final class StoredEpochs {
     }
     long end = Math.min(last, extent.newest) + 1;
     for (long from = Math.max(first, extent.oldest); from < end; from += page) {
-      Reading.Range range = new Reading.Range(from, Math.min(end, from + page));
+      Anchored<Reading.Range> range =
+          new Anchored<>(anchor, new Reading.Range(from, Math.min(end, from + page)));
       for (Summary summary :
           onLoop(
               () ->

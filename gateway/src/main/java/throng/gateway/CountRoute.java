@@ -14,6 +14,7 @@ import throng.gateway.question.Cost;
 import throng.gateway.question.Plan;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Question;
+import throng.gateway.read.Follower;
 import throng.index.Frame;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -23,10 +24,12 @@ final class CountRoute implements Front.Handler {
   private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
 
   private final Frame frame;
+  private final Follower follower;
   private final Counter counter;
   private final Repeats repeats = new Repeats();
 
-  CountRoute(Frame frame, Counter counter) {
+  CountRoute(Frame frame, Follower follower, Counter counter) {
+    this.follower = follower;
     this.frame = frame;
     this.counter = counter;
   }
@@ -40,7 +43,8 @@ final class CountRoute implements Front.Handler {
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     boolean csv = AnswerFormat.of(request, FORMATS) == AnswerFormat.CSV;
     Repeats.Asking asking =
-        new Repeats.Asking(caller.key().hash(), csv, ByteBuffer.wrap(request.body()));
+        new Repeats.Asking(
+            follower.history(), caller.key().hash(), csv, ByteBuffer.wrap(request.body()));
     Repeats.Last last = repeats.find(asking);
     if (last == null) {
       return caller

@@ -20,6 +20,7 @@ import throng.gateway.partner.Partners;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
+import throng.gateway.read.Follower;
 import throng.model.Json;
 import throng.model.PartnerKey;
 import throng.net.Loop;
@@ -61,13 +62,15 @@ public final class Front {
 
   private final Loop loop;
   private final Routes routes;
+  private final Follower follower;
   private final Partners partners;
   private final AuditLog audit;
   private final Counter requests;
   private final Counter cost;
   private final Histogram latency;
 
-  Front(NodeContext context, Routes routes, Partners partners, AuditLog audit) {
+  Front(NodeContext context, Routes routes, Follower follower, Partners partners, AuditLog audit) {
+    this.follower = follower;
     this.routes = routes;
     this.partners = partners;
     this.audit = audit;
@@ -191,7 +194,7 @@ public final class Front {
           admitted -> {
             caller = admitted;
             handler.check(request);
-            return handler.handle(admitted, request);
+            return follower.inOneHistory(() -> handler.handle(admitted, request));
           });
     }
 

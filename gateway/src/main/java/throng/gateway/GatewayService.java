@@ -46,8 +46,8 @@ public final class GatewayService implements Service {
     Places places = new Places(frame, follower);
     Counter counter = new Counter(frame, store, places);
 
-    Front front = new Front(context, http, partners, audit);
-    CountRoute counts = new CountRoute(frame, counter);
+    Front front = new Front(context, http, follower, partners, audit);
+    CountRoute counts = new CountRoute(frame, follower, counter);
     front.on("POST", "/v1/count", counts);
     front.on("POST", "/v1/grid", new GridRoute(parameters, frame, store));
     front.on(

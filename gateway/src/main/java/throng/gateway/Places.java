@@ -2,6 +2,7 @@ package throng.gateway;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Equivalence;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import throng.gateway.read.Follower;
 import throng.index.Area;
 import throng.index.Frame;
 import throng.index.GeoJson;
+import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Place;
 import throng.net.MemoryBudget;
@@ -43,17 +45,19 @@ final class Places {
   private final Follower follower;
 
   /** By id: a place's shape never changes. */
-  private final Cache<Integer, Area> areas =
+
+  /** By shape, since a restore can give an id to another place. */
+  private final Cache<String, Area> areas =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_CACHED_BYTES)
-          .weigher((Integer id, Area area) -> area.heapBytes())
+          .weigher((String shape, Area area) -> area.heapBytes())
           .build();
 
   /** Megabytes with many places, so it is written once for each catalog. */
   private @Nullable Response list;
 
-  private long listedVersion;
+  private @Nullable Catalog listed;
 
   Places(Frame frame, Follower follower) {
     this.frame = frame;
@@ -89,12 +93,12 @@ final class Places {
   }
 
   private Area area(Place place) {
-    return areas.asMap().computeIfAbsent(place.id(), id -> Area.of(frame, place));
+    return areas.asMap().computeIfAbsent(place.shape(), shape -> Area.of(frame, place));
   }
 
   Response list() {
-    if (list == null || listedVersion != follower.catalog().version()) {
-      listedVersion = follower.catalog().version();
+    if (list == null || !Equivalence.identity().equivalent(listed, follower.catalog())) {
+      listed = follower.catalog();
       List<Feature> features = follower.catalog().places().stream().map(this::feature).toList();
       list = AnswerJson.response(new FeatureCollection("FeatureCollection", features));
     }

@@ -21,8 +21,12 @@ final class Repeats {
   private static final int BYTES_PER_ENTRY = 2000;
   private static final int SIGHTINGS = 1 << 16;
 
-  /** With the partner's key in it, how fast an answer comes says nothing of what others ask. */
-  record Asking(String keyHash, boolean csv, ByteBuffer body) {}
+  /**
+   * With the partner's key in it, how fast an answer comes says nothing of what others ask.
+   *
+   * @param history the gateway's when it was asked, so that no answer outlives a restore
+   */
+  record Asking(int history, String keyHash, boolean csv, ByteBuffer body) {}
 
   /** A question, with its last plan and the answer to that. */
   record Last(Question question, Plan plan, Response response) {}

@@ -22,6 +22,7 @@ import throng.model.Node;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
+import throng.protocol.Ancestry;
 import throng.protocol.Reading;
 import throng.testkit.Machine;
 import throng.testkit.World;
@@ -289,7 +290,7 @@ class FaultTest {
             Reading.WATCH,
             seen -> {
               lies.incrementAndGet();
-              return new Reading.News(forged, null, START, 0);
+              return new Reading.News(forged, null, START, 0, invented.id(), Ancestry.INCLUDED);
             });
 
     cluster.publisher.add(liar.node());

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
+import throng.protocol.Anchored;
 import throng.protocol.Reading;
 import throng.testkit.Machine;
 
@@ -59,7 +60,9 @@ class LongWindowTest {
     gateway.restart();
     cluster.world.runUntil(() -> gateway.service().status().ready(), Rehearsal.MAX_MILLIS);
     List<Reading.Range> fetched = new ArrayList<>();
-    cluster.world.tap(delivery -> delivery.request(Reading.SUMMARIES).ifPresent(fetched::add));
+    cluster.world.tap(
+        delivery ->
+            delivery.request(Reading.SUMMARIES).map(Anchored::request).ifPresent(fetched::add));
 
     Cluster.Reply reply =
         cluster.count(1, question(BOX, START - 169 * HOUR, START - HOUR, ",'step':'1h'"));

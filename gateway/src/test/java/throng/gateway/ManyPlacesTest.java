@@ -16,6 +16,7 @@ import throng.model.Node;
 import throng.model.PlaceCount;
 import throng.model.Role;
 import throng.net.CallException;
+import throng.protocol.Anchored;
 import throng.protocol.Reading;
 
 /** Three hours in which every slot has the counts of 2,000 places. */
@@ -44,8 +45,8 @@ class ManyPlacesTest {
     List<Reading.PlaceRange> ofOne = new ArrayList<>();
     cluster.world.tap(
         delivery -> {
-          delivery.request(Reading.FULL_SUMMARIES).ifPresent(ofAll::add);
-          delivery.request(Reading.PLACE_SUMMARIES).ifPresent(ofOne::add);
+          delivery.request(Reading.FULL_SUMMARIES).map(Anchored::request).ifPresent(ofAll::add);
+          delivery.request(Reading.PLACE_SUMMARIES).map(Anchored::request).ifPresent(ofOne::add);
         });
     String named = "{'place':'Quay Station','from':'%s','to':'%s'}";
 
@@ -64,9 +65,14 @@ class ManyPlacesTest {
   void aServerSendsNoMorePlaceCountsThanAreAskedForOrAllowed() {
     Node server = cluster.world.catalog().nodes(Role.STORAGE).get(0);
     var network = cluster.world.client("operator", Role.OPERATOR).network();
-    Reading.Range all = new Reading.Range(START, END);
+    var all = new Anchored<>(cluster.publisher.head(), new Reading.Range(START, END));
     var none = network.call(server, Reading.SUMMARIES, all, 5000);
-    var one = network.call(server, Reading.PLACE_SUMMARIES, new Reading.PlaceRange(7, all), 5000);
+    var one =
+        network.call(
+            server,
+            Reading.PLACE_SUMMARIES,
+            new Anchored<>(all.anchor(), new Reading.PlaceRange(7, all.request())),
+            5000);
     var tooMany = network.call(server, Reading.FULL_SUMMARIES, all, 5000);
 
     assertThat(cluster.world.await(none)).hasSize(36).allMatch(each -> each.places().isEmpty());

@@ -16,6 +16,7 @@ import throng.model.Digest;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -77,6 +78,17 @@ public final class Publisher {
 
   public long newest() {
     return newest;
+  }
+
+  ManifestId head() {
+    return new ManifestId(newest, newestDigest);
+  }
+
+  /** Goes on from an earlier manifest, as proxies do after a restore. */
+  void resumeFrom(ManifestId head) {
+    newest = head.epoch();
+    newestDigest = head.digest();
+    releases.tailMap(newest, false).clear();
   }
 
   /** Publishes each epoch of {@code [first, end)}. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import throng.model.Block;
+import throng.model.ManifestId;
 import throng.model.Partitions;
 import throng.net.Network;
 
@@ -24,8 +25,11 @@ public final class BlockReader {
 
   private final Network network;
   private final Replicas replicas;
+  private final ManifestId anchor;
 
-  public BlockReader(Network network, Replicas replicas) {
+  /** Reads the history that ends in {@code anchor}. */
+  public BlockReader(Network network, Replicas replicas, ManifestId anchor) {
+    this.anchor = anchor;
     this.network = network;
     this.replicas = replicas;
   }
@@ -35,7 +39,7 @@ public final class BlockReader {
    * and not expired, and is held in memory: about 8 bytes an object.
    */
   public CompletableFuture<List<StoredEpoch>> read(long from, long to) {
-    Reading.Range range = new Reading.Range(from, to);
+    Anchored<Reading.Range> range = new Anchored<>(anchor, new Reading.Range(from, to));
     return replicas
         .any(PATIENCE, server -> network.call(server, Reading.FULL_SUMMARIES, range, CALL_MILLIS))
         .thenCombine(blocks(from, to), BlockReader::join);
@@ -47,7 +51,8 @@ public final class BlockReader {
         .gather(
             Slice.covering(replicas.placement(), Partitions.ALL, from, to),
             PATIENCE,
-            (server, slices) -> network.call(server, Reading.BLOCKS, slices, CALL_MILLIS),
+            (server, slices) ->
+                network.call(server, Reading.BLOCKS, new Anchored<>(anchor, slices), CALL_MILLIS),
             held -> {
               for (byte[] bytes : held.value()) {
                 Block block = Block.decode(bytes);

@@ -27,20 +27,20 @@ public final class Counting {
           in -> new Question(in.bytes(), Slice.LIST.get(in)));
 
   /** For each slice, the sums of each epoch. */
-  public static final Method<Question, List<Held<Counts>>> COUNTS =
+  public static final Method<Anchored<Question>, List<Held<Counts>>> COUNTS =
       new Method<>(
           43,
           "counts",
-          QUESTION,
+          Anchored.wire(QUESTION),
           Held.wire(new Wire<>(Counts::write, Counts::read)),
           Set.of(Role.GATEWAY));
 
   /** For each slice, one sum over its epochs. A whole span is answered from roll-ups. */
-  public static final Method<Question, List<Held<SpanSum>>> SUMS =
+  public static final Method<Anchored<Question>, List<Held<SpanSum>>> SUMS =
       new Method<>(
           44,
           "span-sums",
-          QUESTION,
+          Anchored.wire(QUESTION),
           Held.wire(new Wire<>(SpanSum::write, SpanSum::read)),
           Set.of(Role.GATEWAY));
 

@@ -46,16 +46,17 @@ public final class Peering {
    * Succeeds only if the server has the same catalog, and has just read all of the slice back from
    * its disk. Two servers with different catalogs could each leave a block to the other.
    */
-  public static final Method<Spare, Empty> VOUCH =
+  public static final Method<Anchored<Spare>, Empty> VOUCH =
       new Method<>(
           53,
           "vouch",
-          new Wire<Spare>(
-              (spare, out) -> {
-                Slice.WIRE.put(spare.slice, out);
-                out.signed(spare.catalog);
-              },
-              in -> new Spare(Slice.WIRE.get(in), in.signed())),
+          Anchored.wire(
+              new Wire<Spare>(
+                  (spare, out) -> {
+                    Slice.WIRE.put(spare.slice, out);
+                    out.signed(spare.catalog);
+                  },
+                  in -> new Spare(Slice.WIRE.get(in), in.signed()))),
           new Wire<>((empty, out) -> {}, in -> Empty.VALUE),
           PEERS);
 

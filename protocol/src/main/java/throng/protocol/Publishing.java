@@ -48,8 +48,20 @@ public final class Publishing {
   public static final Method<Signed, Empty> CATALOG =
       Method.of(12, "publish-catalog", Signed.class, Empty.class, Role.PROXY);
 
-  /** The newest manifest, catalog and notice that a server has. */
-  public record Tip(@Nullable Signed manifest, @Nullable Signed catalog, @Nullable Signed notice) {}
+  /**
+   * The newest manifest, catalog and notice that a server has.
+   *
+   * @param unconfirmed it has just started, and its disk may be from before a restore
+   */
+  public record Tip(
+      @Nullable Signed manifest,
+      @Nullable Signed catalog,
+      @Nullable Signed notice,
+      boolean unconfirmed) {
+    public Tip(@Nullable Signed manifest, @Nullable Signed catalog, @Nullable Signed notice) {
+      this(manifest, catalog, notice, false);
+    }
+  }
 
   /** Lets a ledger that has lost its tail go on from what was published, not decide it again. */
   public static final Method<Empty, Tip> TIP =

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.Empty;
@@ -12,7 +14,8 @@ import throng.net.Method;
 /**
  * What can be read from a storage server. Calls about slices are answered with one {@link Held} for
  * each, in order, and are meant to be made through {@link Replicas}. A call about an epoch after
- * the server's newest waits up to {@link #WATCH_MILLIS} for its manifest.
+ * the server's newest waits up to {@link #WATCH_MILLIS} for its manifest. Every read of epochs is
+ * {@link Anchored}.
  */
 public final class Reading {
   /** The most slices in one call. */
@@ -32,10 +35,16 @@ public final class Reading {
   /**
    * What the caller already has.
    *
-   * @param epoch its newest manifest's, or {@link Epochs#NONE}
+   * @param epoch the newest that it need not be told of, or {@link Epochs#NONE}
    * @param catalog its catalog's version
+   * @param head the newest manifest of the history that it follows
    */
-  public record Seen(long epoch, long catalog) {}
+  public record Seen(long epoch, long catalog, ManifestId head) {
+    /** For a caller that follows no history yet. */
+    public Seen(long epoch, long catalog) {
+      this(epoch, catalog, ManifestId.NONE);
+    }
+  }
 
   /**
    * What a server has beyond what was {@link Seen}.
@@ -45,9 +54,29 @@ public final class Reading {
    * @param oldest the epoch of its oldest manifest, or {@link Epochs#NONE}. A server under repair
    *     may lack older ones, so take the least.
    * @param wallMillis its clock
+   * @param head its newest manifest, whether or not that is newer
+   * @param ancestry how the caller's head stands to that
    */
   public record News(
-      @Nullable Signed manifest, @Nullable Signed catalog, long oldest, long wallMillis) {}
+      @Nullable Signed manifest,
+      @Nullable Signed catalog,
+      long oldest,
+      long wallMillis,
+      ManifestId head,
+      Ancestry ancestry) {
+    /** Whether a manifest of this news is known to descend from the caller's present head. */
+    public boolean continues(Manifest newer, Seen asked, ManifestId present) {
+      return newer.parent().equals(present)
+          || (ancestry == Ancestry.INCLUDED && asked.head.equals(present));
+    }
+  }
+
+  /**
+   * A manifest to hand on.
+   *
+   * @param ancestors some that are known to come before it
+   */
+  public record Relay(Signed manifest, List<ManifestId> ancestors) {}
 
   /** The epochs {@code [from, to)}. */
   public record Range(long from, long to) {}
@@ -59,8 +88,8 @@ public final class Reading {
 
   static final Wire<Seen> SEEN =
       new Wire<>(
-          (seen, out) -> out.signed(seen.epoch).signed(seen.catalog),
-          in -> new Seen(in.signed(), in.signed()));
+          (seen, out) -> seen.head.write(out.signed(seen.epoch).signed(seen.catalog)),
+          in -> new Seen(in.signed(), in.signed(), ManifestId.read(in)));
 
   static final Wire<Range> RANGE =
       new Wire<>(
@@ -77,9 +106,17 @@ public final class Reading {
           (news, out) -> {
             SIGNED.putNullable(news.manifest, out);
             SIGNED.putNullable(news.catalog, out);
-            out.signed(news.oldest).signed(news.wallMillis);
+            news.head.write(out.signed(news.oldest).signed(news.wallMillis));
+            out.unsigned(news.ancestry.ordinal());
           },
-          in -> new News(SIGNED.getNullable(in), SIGNED.getNullable(in), in.signed(), in.signed()));
+          in ->
+              new News(
+                  SIGNED.getNullable(in),
+                  SIGNED.getNullable(in),
+                  in.signed(),
+                  in.signed(),
+                  ManifestId.read(in),
+                  Ancestry.values()[in.upTo(Ancestry.UNKNOWN.ordinal())]));
 
   /**
    * Answers as soon as there is news, and otherwise after {@link #WATCH_MILLIS}, so it is also a
@@ -91,44 +128,54 @@ public final class Reading {
   /**
    * Hands a server the newest manifest, which it has not shown. A proxy may fail when only one
    * server has it, and the others can't answer for its blocks until they do. The signature is the
-   * proxies' own, so this lets a gateway publish nothing.
+   * proxies' own, so this lets a gateway publish nothing. The server takes it only if its own
+   * newest is among the ancestors, so that no gateway can lead it into another history.
    */
-  public static final Method<Signed, Empty> RELAY =
-      Method.of(45, "relay-manifest", Signed.class, Empty.class, Role.GATEWAY);
+  public static final Method<Relay, Empty> RELAY =
+      Method.of(45, "relay-manifest", Relay.class, Empty.class, Role.GATEWAY);
 
   /**
    * The summary of each manifest in a range, in order, without place counts; an epoch with none is
    * a gap. Any server can answer, and one that can't account for every epoch of the range is {@code
    * UNAVAILABLE}.
    */
-  public static final Method<Range, List<Summary>> SUMMARIES =
-      new Method<>(47, "summaries", RANGE, Summary.WIRE, READERS);
+  public static final Method<Anchored<Range>, List<Summary>> SUMMARIES =
+      new Method<>(47, "summaries", Anchored.wire(RANGE), Summary.WIRE, READERS);
 
   /** As {@link #SUMMARIES}, with the counts of one place. */
-  public static final Method<PlaceRange, List<Summary>> PLACE_SUMMARIES =
-      new Method<>(48, "place-summaries", PLACE_RANGE, Summary.WIRE, READERS);
+  public static final Method<Anchored<PlaceRange>, List<Summary>> PLACE_SUMMARIES =
+      new Method<>(48, "place-summaries", Anchored.wire(PLACE_RANGE), Summary.WIRE, READERS);
 
   /**
    * As {@link #SUMMARIES}, with the counts of every place. A range with more than {@link
    * #MAX_PLACE_COUNTS} is {@code INVALID}.
    */
-  public static final Method<Range, List<Summary>> FULL_SUMMARIES =
-      new Method<>(41, "full-summaries", RANGE, Summary.WIRE, READERS);
+  public static final Method<Anchored<Range>, List<Summary>> FULL_SUMMARIES =
+      new Method<>(41, "full-summaries", Anchored.wire(RANGE), Summary.WIRE, READERS);
 
   /**
    * Encoded blocks in order of epoch, the very bytes that were published. A server stops after a
    * few megabytes, and is then asked again for the rest.
    */
-  public static final Method<List<Slice>, List<Held<List<byte[]>>>> BLOCKS =
+  public static final Method<Anchored<List<Slice>>, List<Held<List<byte[]>>>> BLOCKS =
       new Method<>(
-          42, "read-blocks", Slice.LIST, Held.wire(Wire.BYTES.list(Slice.MAX_EPOCHS)), READERS);
+          42,
+          "read-blocks",
+          Anchored.wire(Slice.LIST),
+          Held.wire(Wire.BYTES.list(Slice.MAX_EPOCHS)),
+          READERS);
 
   /**
    * The files of compacted copies. A server answers for nothing where it has none, or where its
    * answer would grow too large.
    */
-  public static final Method<List<Slice>, List<Held<byte[]>>> SEGMENTS =
-      new Method<>(46, "read-segments", Slice.LIST, Held.wire(Wire.BYTES), Set.of(Role.GATEWAY));
+  public static final Method<Anchored<List<Slice>>, List<Held<byte[]>>> SEGMENTS =
+      new Method<>(
+          46,
+          "read-segments",
+          Anchored.wire(Slice.LIST),
+          Held.wire(Wire.BYTES),
+          Set.of(Role.GATEWAY));
 
   private Reading() {}
 }

@@ -3,6 +3,7 @@ package throng.protocol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import throng.model.Epochs;
 import throng.model.FormatException;
 import throng.model.Input;
 import throng.model.Output;
@@ -43,6 +44,17 @@ public record Slice(int partition, long span, BitSet epochs) {
       epoch = end;
     }
     return slices;
+  }
+
+  /** The epoch after the last of any of these slices. */
+  public static long end(Placement placement, List<Slice> slices) {
+    long end = Epochs.NONE + 1;
+    for (Slice slice : slices) {
+      if (!slice.isEmpty()) {
+        end = Math.max(end, placement.firstEpoch(slice.span) + slice.epochs.length());
+      }
+    }
+    return end;
   }
 
   public boolean isEmpty() {

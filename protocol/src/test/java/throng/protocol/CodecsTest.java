@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import throng.index.Counts;
 import throng.index.SpanSum;
 import throng.model.Box;
+import throng.model.Digest;
 import throng.model.FormatException;
+import throng.model.ManifestId;
 import throng.model.Partitions;
 import throng.model.PlaceCount;
 import throng.model.Rest;
@@ -36,20 +38,30 @@ class CodecsTest {
       Signed signed = new Signed(bytes(random), bytes(random));
       Counts counts = new Counts(random.nextInt(), 3);
       counts.add(counts.first() + 1, random.nextLong(1L << 50), 20, 60);
-      check(seed, Reading.WATCH.request(), new Reading.Seen(random.nextLong(), seed));
-      check(seed, Reading.WATCH.response(), new Reading.News(signed, null, -seed, seed));
-      check(seed, Reading.SUMMARIES.request(), new Reading.Range(-seed, random.nextLong()));
+      ManifestId id = new ManifestId(-seed, Digest.of(bytes(random)));
+      check(seed, Reading.WATCH.request(), new Reading.Seen(random.nextLong(), seed, id));
+      check(
+          seed,
+          Reading.WATCH.response(),
+          new Reading.News(signed, null, -seed, seed, id, Ancestry.values()[seed % 3]));
+      check(
+          seed,
+          Reading.SUMMARIES.request(),
+          new Anchored<>(id, new Reading.Range(-seed, random.nextLong())));
       check(
           seed,
           Reading.PLACE_SUMMARIES.request(),
-          new Reading.PlaceRange(seed, new Reading.Range(-seed, 9)));
+          new Anchored<>(id, new Reading.PlaceRange(seed, new Reading.Range(-seed, 9))));
       check(seed, Reading.SUMMARIES.response(), summaries(random));
-      check(seed, Reading.BLOCKS.request(), List.of(slice, slice(random)));
+      check(seed, Reading.BLOCKS.request(), new Anchored<>(id, List.of(slice, slice(random))));
       check(seed, Reading.BLOCKS.response(), List.of(new Held<>(slice, List.of(bytes(random)))));
-      check(seed, Counting.COUNTS.request(), new Counting.Question(bytes(random), List.of(slice)));
+      check(
+          seed,
+          Counting.COUNTS.request(),
+          new Anchored<>(id, new Counting.Question(bytes(random), List.of(slice))));
       check(seed, Counting.COUNTS.response(), List.of(new Held<>(slice, counts)));
       check(seed, Counting.SUMS.response(), List.of(new Held<>(slice, SpanSum.of(counts))));
-      check(seed, Peering.VOUCH.request(), new Peering.Spare(slice, seed));
+      check(seed, Peering.VOUCH.request(), new Anchored<>(id, new Peering.Spare(slice, seed)));
     }
   }
 

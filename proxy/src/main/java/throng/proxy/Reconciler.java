@@ -4,7 +4,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import throng.model.Catalog;
+import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.Empty;
@@ -53,6 +55,7 @@ final class Reconciler {
   private Newest newest = Newest.NOTHING;
   private long majoritySince = Long.MAX_VALUE;
   private boolean heardEnough;
+  private boolean heardUnconfirmed;
   private boolean leading;
   private long electedAt;
   private boolean appending;
@@ -131,7 +134,7 @@ final class Reconciler {
    * what restores one.
    */
   boolean hasNewestCatalog() {
-    return !heard.isEmpty() && lostCatalog().isEmpty();
+    return (heardUnconfirmed || !heard.isEmpty()) && lostCatalog().isEmpty();
   }
 
   Optional<String> problem() {
@@ -216,9 +219,7 @@ final class Reconciler {
   private void ask(Node server) {
     List<Set<String>> rounds = List.of(heard, heardAsLeader);
     loop.when(
-        storage
-            .call(server, Publishing.TIP, Empty.VALUE)
-            .thenCompose(tip -> loop.offload(() -> Newest.in(tip, context.publisherKey()))),
+        storage.call(server, Publishing.TIP, Empty.VALUE).thenCompose(tip -> read(server, tip)),
         shown -> {
           asking.remove(server.name());
           rounds.forEach(round -> round.add(server.name()));
@@ -228,6 +229,23 @@ final class Reconciler {
           lastFailure = ": " + failure.getMessage();
           loop.schedule(RETRY_MILLIS, () -> asking.remove(server.name()));
         });
+  }
+
+  /**
+   * An unconfirmed server may hold the history from before a restore, so it is asked again. Only
+   * its catalog is taken, since changing that may be what brings a majority back.
+   */
+  private CompletableFuture<Newest> read(Node server, Publishing.Tip tip) {
+    return loop.offload(() -> Newest.in(tip, context.publisherKey()))
+        .thenApply(
+            shown -> {
+              if (tip.unconfirmed()) {
+                heardUnconfirmed = true;
+                learn(new Newest(Optional.empty(), shown.catalog(), Epochs.NONE));
+                throw new IllegalStateException(server.name() + " has yet to hear from its peers");
+              }
+              return shown;
+            });
   }
 
   private void learn(Newest shown) {

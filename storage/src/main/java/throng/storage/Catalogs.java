@@ -79,6 +79,22 @@ final class Catalogs {
     return disk.replace(file, encode(newest)).thenRun(() -> take(newest));
   }
 
+  /** Takes another history's catalog, whose origin has been checked, whatever its version. */
+  CompletableFuture<?> replace(Catalog catalog, Signed signed) {
+    if (offered == null
+        || catalog.version() > offered.catalog.version()
+        || catalog.equals(offered.catalog)) {
+      return accept(catalog, signed);
+    }
+    return disk.quarantine(file)
+        .thenCompose(
+            kept -> {
+              offered = null;
+              current = catalog;
+              return accept(catalog, signed);
+            });
+  }
+
   Scrubber.Check check() {
     return new Scrubber.Check(
         () -> (long) read().content().length,

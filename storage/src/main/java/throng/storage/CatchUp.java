@@ -37,13 +37,10 @@ final class CatchUp {
   private static final long CALL_MILLIS = 2000;
   private static final long RETRY_MILLIS = 400;
 
-  /** A watch by one who has seen nothing is answered at once. */
-  private static final Reading.Seen NOTHING = new Reading.Seen(Epochs.NONE, -1);
-
   private final NodeContext context;
   private final Loop loop;
   private final Store store;
-  private final Intake intake;
+  private final ForkResolver forks;
   private final Runnable onDone;
   private final long startedAt;
   private final Set<String> heard = new HashSet<>();
@@ -57,11 +54,11 @@ final class CatchUp {
   private int asking;
   private boolean done;
 
-  CatchUp(NodeContext context, Store store, Intake intake, Runnable onDone) {
+  CatchUp(NodeContext context, Store store, ForkResolver forks, Runnable onDone) {
     this.context = context;
     this.loop = context.loop();
     this.store = store;
-    this.intake = intake;
+    this.forks = forks;
     this.onDone = onDone;
     startedAt = loop.elapsedMillis();
     startedAtWall = loop.wallMillis();
@@ -124,12 +121,15 @@ final class CatchUp {
   private void ask(Node peer) {
     boolean again = heard.contains(peer.name());
     Method<Reading.Seen, Reading.News> method = again ? Reading.WATCH : Peering.NEWS;
+    Reading.Seen seen = store.seen();
+    // A watch by one who has seen nothing is answered at once.
+    Reading.Seen asked = again ? new Reading.Seen(Epochs.NONE, -1, seen.head()) : seen;
     asking++;
     loop.when(
         context
             .network()
-            .call(peer, method, again ? NOTHING : store.seen(), CALL_MILLIS)
-            .thenCompose(this::take),
+            .call(peer, method, asked, CALL_MILLIS)
+            .thenCompose(news -> take(peer, asked, news)),
         adopted -> {
           if (again) {
             caughtUp.add(peer.name());
@@ -142,9 +142,9 @@ final class CatchUp {
         failure -> answered());
   }
 
-  private CompletableFuture<?> take(Reading.News news) {
+  private CompletableFuture<?> take(Node peer, Reading.Seen asked, Reading.News news) {
     startedAtWall = Math.max(startedAtWall, news.wallMillis() - runningMillis());
-    return intake.adopt(news);
+    return forks.adopt(peer, asked, news);
   }
 
   private void answered() {

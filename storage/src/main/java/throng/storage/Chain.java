@@ -1,13 +1,18 @@
 package throng.storage;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -17,8 +22,11 @@ import throng.model.Catalog;
 import throng.model.Digest;
 import throng.model.Epochs;
 import throng.model.Gap;
+import throng.model.ManifestId;
 import throng.model.Placement;
 import throng.model.Signed;
+import throng.protocol.Ancestry;
+import throng.protocol.Slice;
 
 /**
  * The part of the chain of manifests that a server has. An epoch is <em>known</em> if its manifest
@@ -30,9 +38,11 @@ final class Chain {
   private final Placement spans;
   private final Supplier<Catalog> catalog;
   private final ManifestFiles files;
+  private final Continuity continuity;
   private final RangeSet<Long> known = TreeRangeSet.create();
   private final List<LongConsumer> listeners = new ArrayList<>();
   private @Nullable Link head;
+  private int history;
 
   /**
    * Manifests that are missing.
@@ -50,17 +60,30 @@ final class Chain {
     this.spans = spans;
     this.catalog = catalog;
     files = new ManifestFiles(folder, disk, spans, damage, this::lose, this::regain);
+    continuity = new Continuity(files, catalog);
   }
 
+  /** Goes from the newest back, so that of two files that don't fit, the earlier is left out. */
   void recover(List<Folder.Entry> entries) {
-    List<Link> logged = files.recover(entries);
-    files.spans().forEach(span -> known.add(epochsOf(span)));
-    for (Link link : logged) {
-      if (fits(link)) {
-        add(link);
+    ListMultimap<Long, Link> logged = Multimaps.index(files.recover(entries), Link::epoch);
+    Map<Long, ManifestRun> sealed = files.sealedByLastEpoch();
+    ManifestRun later = null;
+    for (long epoch : new TreeSet<>(Sets.union(logged.keySet(), sealed.keySet())).descendingSet()) {
+      ManifestRun run = sealed.get(epoch);
+      if (run != null && (later == null || later.canFollow(run.last()))) {
+        learn(run);
+        later = run;
+      } else if (run != null) {
+        files.reject(spans.span(epoch));
+      }
+      for (Link link : logged.get(epoch)) {
+        if (later == null || later.canFollow(link.id()) || later.last().equals(link.id())) {
+          add(link);
+          later = link.run();
+        }
       }
     }
-    // Looking for holes learns the gaps before sealed spans.
+    // Looking for holes learns the gaps before declared ones.
     holes();
   }
 
@@ -76,6 +99,32 @@ final class Chain {
   /** The newest manifest that came with its signature. */
   @Nullable Signed head() {
     return head == null ? null : head.signed();
+  }
+
+  ManifestId headId() {
+    return head == null ? ManifestId.NONE : head.id();
+  }
+
+  /** A number that changes whenever manifests are abandoned for those of another history. */
+  int history() {
+    return history;
+  }
+
+  /** The epochs that this server may answer for, to a reader that believes a manifest. */
+  Range<Long> vouchedBy(ManifestId anchor) {
+    return continuity.vouchedBy(anchor);
+  }
+
+  /** What to name in a call about some slices: the oldest manifest that vouches for them. */
+  ManifestId anchorFor(List<Slice> slices) {
+    Link link = files.from(Slice.end(spans, slices) - 1);
+    return link == null ? headId() : link.id();
+  }
+
+  Ancestry ancestry(ManifestId manifest) {
+    return manifest.equals(ManifestId.NONE) || spans.span(manifest.epoch()) < firstKeptSpan()
+        ? Ancestry.INCLUDED
+        : continuity.ancestry(manifest, headId());
   }
 
   long newest() {
@@ -140,13 +189,63 @@ final class Chain {
     if (!isWanted(link)) {
       return CompletableFuture.completedFuture(null);
     }
+    int began = history;
     return files
         .write(link)
-        .thenRun(
-            () -> {
+        .thenCompose(
+            written -> {
+              if (history != began) {
+                // Its log may have been rewritten without it.
+                return accept(link).thenRun(() -> {});
+              }
               requireFit(link);
               add(link);
+              return CompletableFuture.<Void>completedFuture(null);
             });
+  }
+
+  /** Whether a manifest can be of the same history as all that are here. */
+  boolean fits(Link link) {
+    return files.has(link.id())
+        || (!files.isSealed(spans.span(link.epoch()))
+            && link.fitsAfter(files.before(link.epoch()))
+            && link.fitsBefore(files.from(link.epoch())));
+  }
+
+  /**
+   * The epochs to give up for a manifest that does not fit. They begin with the span of the first
+   * that conflicts, so a fork that began earlier shows when that span has been fetched again.
+   */
+  Range<Long> conflictsWith(Link link) {
+    Link first = files.from(link.manifest().previous());
+    if (first != null && first.id().equals(link.manifest().parent())) {
+      first = files.from(first.epoch() + 1);
+    }
+    long from =
+        spans.firstEpoch(
+            spans.span(Math.min(link.epoch(), first == null ? link.epoch() : first.epoch())));
+    Link after = files.from(link.epoch());
+    return Range.closedOpen(
+        from,
+        after == null || link.fitsBefore(after)
+            ? link.epoch()
+            : continuity.endOfRun(after.epoch()));
+  }
+
+  /** Forgets the manifests of some epochs, and deletes them from the disk. */
+  void abandon(Range<Long> epochs) {
+    Link first = files.from(epochs.lowerEndpoint());
+    Range<Long> decided =
+        first != null && epochs.contains(first.epoch())
+            ? epochs.span(first.run().decides())
+            : epochs;
+    history++;
+    if (epochs.contains(newest())) {
+      head = null;
+    }
+    known.remove(decided);
+    continuity.remove(decided);
+    files.abandon(epochs).forEach(this::changed);
   }
 
   /** The newest hole that ends at or before an epoch, and has not expired or been declared. */
@@ -226,7 +325,7 @@ final class Chain {
       head = link;
     }
     files.add(head != null && head.epoch() == link.epoch() ? head : link);
-    known.add(link.decides());
+    learn(link.run());
     changed(spans.span(link.epoch()));
   }
 
@@ -235,17 +334,27 @@ final class Chain {
     changed(span);
   }
 
-  private void regain(long span) {
-    known.add(epochsOf(span));
-    changed(span);
+  /** Takes back the manifests of a sealed span, unless they are of another history. */
+  private boolean regain(List<Link> links) {
+    Link first = links.get(0);
+    Link last = Iterables.getLast(links);
+    boolean fit =
+        first.fitsAfter(files.before(first.epoch()))
+            && last.fitsBefore(files.from(last.epoch() + 1));
+    if (fit) {
+      learn(ManifestRun.of(links));
+      changed(spans.span(last.epoch()));
+    }
+    return fit;
+  }
+
+  private void learn(ManifestRun run) {
+    known.add(run.decides());
+    continuity.add(run);
   }
 
   private void changed(long span) {
     listeners.forEach(listener -> listener.accept(span));
-  }
-
-  private boolean fits(Link link) {
-    return link.fitsBetween(files.before(link.epoch()), files.from(link.epoch()));
   }
 
   private void requireFit(Link link) {

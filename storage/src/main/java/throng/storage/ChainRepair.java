@@ -1,5 +1,6 @@
 package throng.storage;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,19 +25,21 @@ final class ChainRepair {
   private final NodeContext context;
   private final Loop loop;
   private final Chain chain;
+  private final ForkResolver forks;
   private final Supplier<Layout> layout;
   private boolean running;
 
-  ChainRepair(NodeContext context, Chain chain, Supplier<Layout> layout) {
+  ChainRepair(NodeContext context, Chain chain, ForkResolver forks, Supplier<Layout> layout) {
     this.context = context;
     this.loop = context.loop();
     this.chain = chain;
+    this.forks = forks;
     this.layout = layout;
   }
 
-  /** Tries each hole once, unless that is already under way. */
+  /** Tries each hole once, unless that is under way, or its newest manifest is in doubt. */
   void run() {
-    if (!running) {
+    if (!running && forks.isConfirmed()) {
       fillBefore(chain.newest());
     }
   }
@@ -87,6 +90,8 @@ final class ChainRepair {
                     .network()
                     .call(peer, Peering.MANIFESTS, range, CALL_MILLIS)
                     .thenApply(manifests -> vouchedFor(hole, manifests)))
+        // Only the oldest can meet manifests that are here.
+        .thenCompose(links -> forks.makeWayFor(Iterables.getLast(links)).thenApply(done -> links))
         .thenCompose(
             links ->
                 CompletableFuture.allOf(

@@ -48,6 +48,7 @@ final class Disk {
     APPEND,
     REPLACE,
     DELETE,
+    QUARANTINE,
     TRIAL
   }
 
@@ -104,6 +105,11 @@ final class Disk {
   /** Works on a failed disk too, and a file that can't be deleted is found again at a restart. */
   void delete(Path file) {
     enqueue(new Change(Kind.DELETE, file, new byte[0], new CompletableFuture<>()));
+  }
+
+  /** Completes once a file can be deleted or replaced, and is still in the {@link Quarantine}. */
+  CompletableFuture<?> quarantine(Path file) {
+    return submit(Kind.QUARANTINE, file, new byte[0]);
   }
 
   /** If the disk has failed, finds out whether it works again. */
@@ -250,6 +256,7 @@ final class Disk {
         linked.remove(first.file);
         Files.deleteIfExists(first.file);
       }
+      case QUARANTINE -> Quarantine.link(folder, first.file, device);
       case TRIAL -> {
         writeScratch(batch);
         Files.delete(folder.scratch());

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import throng.model.Partitions;
@@ -19,6 +20,7 @@ import throng.model.Partitions;
  * notice               the newest signed notice
  * SPAN.manifest-log    manifests as they arrive     then  SPAN.manifests
  * SPAN.block-log       blocks as they arrive        then  SPAN.PARTITION.segment
+ * quarantine/N/        files of another history
  * </pre>
  */
 record Folder(Path root) {
@@ -44,6 +46,10 @@ record Folder(Path root) {
     return root.resolve("scratch");
   }
 
+  Path quarantine() {
+    return root.resolve("quarantine");
+  }
+
   Path manifestLog(long span) {
     return root.resolve(span + ".manifest-log");
   }
@@ -60,18 +66,32 @@ record Folder(Path root) {
     return root.resolve(span + "." + partition + ".segment");
   }
 
+  /** Every name that a span's files can have. */
+  List<Path> filesOf(long span) {
+    List<Path> names = new ArrayList<>(List.of(manifestLog(span), manifests(span), blockLog(span)));
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      names.add(segment(span, partition));
+    }
+    return names;
+  }
+
+  /** What a file's name says, if it is that of a span's file. */
+  static Optional<Entry> entry(Path path) {
+    Matcher name = NAME.matcher(String.valueOf(path.getFileName()));
+    if (!name.matches()) {
+      return Optional.empty();
+    }
+    int partition = name.group(2) == null ? 0 : Integer.parseInt(name.group(2));
+    return Optional.of(new Entry(path, Long.parseLong(name.group(1)), partition))
+        .filter(entry -> entry.partition < Partitions.COUNT);
+  }
+
   /** The files of every span, oldest first. Other files are left alone. */
   List<Entry> list() throws IOException {
     List<Entry> entries = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(root)) {
       for (Path path : files) {
-        Matcher name = NAME.matcher(path.getFileName().toString());
-        if (name.matches()) {
-          int partition = name.group(2) == null ? 0 : Integer.parseInt(name.group(2));
-          if (partition < Partitions.COUNT) {
-            entries.add(new Entry(path, Long.parseLong(name.group(1)), partition));
-          }
-        }
+        entry(path).ifPresent(entries::add);
       }
     }
     entries.sort(Comparator.comparingLong(Entry::span).thenComparing(Entry::path));

@@ -21,7 +21,13 @@ final class Indexes {
   private static final long SEGMENT_PIECE_BYTES = 32 << 20;
   private static final int OPEN_SEGMENTS = 2048;
 
-  private record Key(long span, int partition) {}
+  /**
+   * Names the index of a log.
+   *
+   * @param history as from {@link Chain#history}, since another has other blocks for the same
+   *     epochs
+   */
+  record Key(int history, long span, int partition) {}
 
   private final Frame frame;
   private final Segment.Cache pieces = new Segment.Cache(SEGMENT_PIECE_BYTES);
@@ -42,22 +48,22 @@ final class Indexes {
     return frame;
   }
 
-  @Nullable LiveHistory liveIfPresent(long span, int partition) {
-    return live.getIfPresent(new Key(span, partition));
+  @Nullable LiveHistory liveIfPresent(Key key) {
+    return live.getIfPresent(key);
   }
 
-  LiveHistory live(long span, int partition) {
+  LiveHistory live(Key key) {
     return live.asMap()
-        .computeIfAbsent(new Key(span, partition), key -> new LiveHistory(frame, partition, span));
+        .computeIfAbsent(key, absent -> new LiveHistory(frame, key.partition, key.span));
   }
 
   /** Weighs an index again, after it has grown. */
-  void grew(LiveHistory history) {
-    live.put(new Key(history.span(), history.partition()), history);
+  void grew(Key key, LiveHistory history) {
+    live.put(key, history);
   }
 
   void forgetLive(long span, int partition) {
-    live.invalidate(new Key(span, partition));
+    live.asMap().keySet().removeIf(key -> key.span == span && key.partition == partition);
   }
 
   /** Opens a segment once for each {@code owner}, since a repaired file has the same name. */

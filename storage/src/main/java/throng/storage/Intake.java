@@ -11,7 +11,9 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Grid;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Partitions;
 import throng.model.Signed;
 import throng.net.Loop;
@@ -44,10 +47,18 @@ final class Intake {
   private final Workers workers;
   private final Store store;
   private final StorageMetrics metrics;
+  private final BooleanSupplier confirmed;
   private CompletableFuture<?> adopting = CompletableFuture.completedFuture(null);
   private @Nullable String contradiction;
 
-  Intake(Loop loop, Frame frame, PublicKey publisher, Store store, StorageMetrics metrics) {
+  Intake(
+      Loop loop,
+      Frame frame,
+      PublicKey publisher,
+      Store store,
+      StorageMetrics metrics,
+      BooleanSupplier confirmed) {
+    this.confirmed = confirmed;
     this.frame = frame;
     this.publisher = publisher;
     this.workers = new Workers(loop, 2);
@@ -63,6 +74,26 @@ final class Intake {
     return take(() -> checkManifest(Link.of(verified(signed))), store.chain()::accept);
   }
 
+  /** Checks a manifest, and does not store it. */
+  CompletableFuture<Link> checkedManifest(Signed signed) {
+    return workers.run(() -> checkManifest(Link.of(verified(signed))));
+  }
+
+  /** Takes a gateway's manifest if it is known to continue this server's history. */
+  CompletableFuture<?> relay(Reading.Relay relay) {
+    ManifestId head = store.chain().headId();
+    return adoptManifest(
+        relay.manifest(),
+        newer -> head.equals(ManifestId.NONE) || relay.ancestors().contains(head));
+  }
+
+  /** Takes a catalog whatever its version. */
+  CompletableFuture<?> replaceCatalog(Signed signed) {
+    return take(
+        () -> Catalog.decode(verified(signed).content()),
+        catalog -> store.catalogs().replace(catalog, signed));
+  }
+
   CompletableFuture<?> catalog(Signed signed) {
     return take(
         () -> Catalog.decode(verified(signed).content()),
@@ -70,18 +101,27 @@ final class Intake {
   }
 
   /** Takes what is new in a peer's news. They go in turn, as most repeat the one before. */
-  CompletableFuture<?> adopt(Reading.News news) {
+  CompletableFuture<?> adopt(Reading.Seen asked, Reading.News news) {
     adopting =
         adopting
             .handle((done, failure) -> news)
             .thenCompose(turn -> adoptCatalog(news.catalog()))
-            .thenCompose(done -> adoptManifest(news.manifest()));
+            .thenCompose(
+                done ->
+                    adoptManifest(
+                        news.manifest(),
+                        newer -> news.continues(newer, asked, store.chain().headId())));
     return adopting;
   }
 
   /** The last contradiction. It stays until a restart, since a person has to look into it. */
   Optional<String> problem() {
     return Optional.ofNullable(contradiction);
+  }
+
+  /** For when it was this server that held the wrong history. */
+  void forgetContradiction() {
+    contradiction = null;
   }
 
   private CompletableFuture<?> adoptCatalog(@Nullable Signed signed) {
@@ -91,9 +131,14 @@ final class Intake {
         : CompletableFuture.completedFuture(null);
   }
 
-  /** Takes a manifest only if it is newer than any here. */
-  CompletableFuture<?> adoptManifest(@Nullable Signed signed) {
-    return signed != null && Manifest.decode(signed.content()).epoch() > store.chain().newest()
+  /** Takes a manifest only if it is newer than any here, and descends from them. */
+  private CompletableFuture<?> adoptManifest(
+      @Nullable Signed signed, Predicate<Manifest> descends) {
+    if (signed == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Manifest manifest = Manifest.decode(signed.content());
+    return manifest.epoch() > store.chain().newest() && descends.test(manifest)
         ? manifest(signed)
         : CompletableFuture.completedFuture(null);
   }
@@ -110,6 +155,9 @@ final class Intake {
 
   private RuntimeException refusal(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
+    if (cause instanceof Contradiction && !confirmed.getAsBoolean()) {
+      return Refusals.unavailable("its disk may be from before a restore");
+    }
     if (cause instanceof Contradiction) {
       contradiction = cause.getMessage();
       metrics.contradictions().inc();

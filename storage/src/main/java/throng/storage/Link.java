@@ -1,6 +1,5 @@
 package throng.storage;
 
-import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import throng.model.Digest;
 import throng.model.Format;
 import throng.model.Input;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Output;
 import throng.model.PlaceCount;
 import throng.model.Signed;
@@ -63,6 +63,21 @@ record Link(Manifest manifest, Signed signed) {
         });
   }
 
+  /** As {@link #readSpan}, but it decodes only the first manifest and the last. */
+  static ManifestRun readEnds(Path file) throws IOException {
+    return SPAN.read(
+        Files.readAllBytes(file),
+        in -> {
+          int count = in.length();
+          byte[] first = in.bytes();
+          byte[] last = first;
+          for (int i = 1; i < count; i++) {
+            last = in.bytes();
+          }
+          return ManifestRun.of(List.of(unsigned(first), unsigned(last)));
+        });
+  }
+
   long epoch() {
     return manifest.epoch();
   }
@@ -71,34 +86,28 @@ record Link(Manifest manifest, Signed signed) {
     return HEAP_BYTES + signed.content().length + PlaceCount.HEAP_BYTES * manifest.places().size();
   }
 
+  ManifestId id() {
+    return manifest.id();
+  }
+
   Digest digest() {
-    return Digest.of(signed.content());
+    return id().digest();
   }
 
   boolean isSigned() {
     return signed.signature().length > 0;
   }
 
-  /** The epochs that this manifest decides: its own, and the gap before it. */
-  Range<Long> decides() {
-    return Range.closedOpen(manifest.previous() + 1, epoch() + 1);
+  ManifestRun run() {
+    return new ManifestRun(manifest.parent(), id());
   }
 
-  /**
-   * Whether one chain can hold this and its nearest known neighbours.
-   *
-   * @param after the nearest at or after this one's epoch
-   */
-  boolean fitsBetween(@Nullable Link before, @Nullable Link after) {
-    if (after != null && after.epoch() == epoch()) {
-      return after.digest().equals(digest());
-    }
-    return (before == null || canFollow(before)) && (after == null || after.canFollow(this));
+  /** Whether one chain can hold this and its nearest known neighbour. */
+  boolean fitsAfter(@Nullable Link before) {
+    return before == null || run().canFollow(before.id());
   }
 
-  private boolean canFollow(Link earlier) {
-    return earlier.epoch() < manifest.previous()
-        || (earlier.epoch() == manifest.previous()
-            && earlier.digest().equals(manifest.previousDigest()));
+  boolean fitsBefore(@Nullable Link after) {
+    return after == null || after.run().canFollow(id());
   }
 }

@@ -24,7 +24,7 @@ final class LoggedCopy implements Copy {
 
   private final Indexes indexes;
   private final Path log;
-  private final long span;
+  private final Indexes.Key key;
   private final long first;
   private final int partition;
   private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
@@ -42,7 +42,7 @@ final class LoggedCopy implements Copy {
       int partition) {
     this.indexes = indexes;
     this.log = log;
-    this.span = span;
+    this.key = new Indexes.Key(chain.history(), span, partition);
     this.first = span * indexes.frame().epochsPerSpan();
     this.partition = partition;
     for (Link link : chain.released(span)) {
@@ -83,13 +83,13 @@ final class LoggedCopy implements Copy {
 
   @Override
   public boolean isInMemory(BitSet epochs) {
-    LiveHistory history = indexes.liveIfPresent(span, partition);
+    LiveHistory history = indexes.liveIfPresent(key);
     return history != null && unloaded(history, epochs).isEmpty();
   }
 
   @Override
   public LiveHistory history(BitSet epochs) throws IOException {
-    LiveHistory history = indexes.live(span, partition);
+    LiveHistory history = indexes.live(key);
     BitSet unloaded = unloaded(history, epochs);
     if (!unloaded.isEmpty()) {
       blocks(
@@ -98,7 +98,7 @@ final class LoggedCopy implements Copy {
             history.add(Block.decode(block.bytes()));
             return true;
           });
-      indexes.grew(history);
+      indexes.grew(key, history);
     }
     return history;
   }

@@ -2,7 +2,10 @@ package throng.storage;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -17,14 +21,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import throng.model.FormatException;
+import throng.model.ManifestId;
 import throng.model.Placement;
 
 /**
  * Keeps manifests by span. An <em>open</em> span has a log and is in memory. A <em>sealed</em> one
- * is whole, has one file, and is read when needed, so history costs no memory and no time at start.
+ * is whole, has one file, and is read when needed, and only its two ends stay in memory.
  */
 final class ManifestFiles {
   /** For sealed spans that are kept decoded. One takes 0.5 MB, or 8 with 2,000 named places. */
@@ -35,10 +42,13 @@ final class ManifestFiles {
   private final Placement spans;
   private final DamageLog damage;
   private final LongConsumer onLost;
-  private final LongConsumer onRegained;
+  private final Predicate<List<Link>> regain;
 
   /** Sealed spans whose files could not be read, and have not been replaced. */
   private final NavigableSet<Long> setAside = new TreeSet<>();
+
+  /** The ends of each span that has been sealed. Its file is good only while it has these. */
+  private final Map<Long, ManifestRun> ends = new ConcurrentHashMap<>();
 
   private final NavigableSet<Long> all = new TreeSet<>();
   private final NavigableMap<Long, NavigableMap<Long, Link>> open = new TreeMap<>();
@@ -52,8 +62,8 @@ final class ManifestFiles {
           .build();
 
   /**
-   * Tells {@code onLost} of each sealed span that can't be read, and {@code onRegained} if later it
-   * can.
+   * Tells {@code onLost} of each sealed span that can't be read, and offers its manifests to {@code
+   * regain} if later it can.
    */
   ManifestFiles(
       Folder folder,
@@ -61,20 +71,20 @@ final class ManifestFiles {
       Placement spans,
       DamageLog damage,
       LongConsumer onLost,
-      LongConsumer onRegained) {
+      Predicate<List<Link>> regain) {
     this.folder = folder;
     this.disk = disk;
     this.spans = spans;
     this.damage = damage;
     this.onLost = onLost;
-    this.onRegained = onRegained;
+    this.regain = regain;
   }
 
   /** Notes the sealed spans, and returns what the logs hold, for the caller to {@link #add}. */
   List<Link> recover(List<Folder.Entry> files) {
     files.stream()
         .filter(file -> file.path().equals(folder.manifests(file.span())))
-        .forEach(file -> all.add(file.span()));
+        .forEach(file -> recoverSealed(file.span()));
     List<Link> logged = new ArrayList<>();
     for (Folder.Entry file : files) {
       if (!file.path().equals(folder.manifestLog(file.span()))) {
@@ -91,6 +101,48 @@ final class ManifestFiles {
       }
     }
     return logged;
+  }
+
+  private void recoverSealed(long span) {
+    try {
+      ManifestRun run = Link.readEnds(folder.manifests(span));
+      if (spans.span(run.last().epoch()) != span) {
+        throw new Mismatch(folder.manifests(span));
+      }
+      ends.put(span, run);
+      all.add(span);
+    } catch (IOException | FormatException e) {
+      lose(span, e);
+    }
+  }
+
+  Map<Long, ManifestRun> sealedByLastEpoch() {
+    return Maps.uniqueIndex(ends.values(), run -> run.last().epoch());
+  }
+
+  /** The last manifest of a span, if it has been sealed. Any thread may ask. */
+  @Nullable ManifestId lastOfSealed(long span) {
+    ManifestRun run = ends.get(span);
+    return run == null ? null : run.last();
+  }
+
+  /** Reads a sealed span from the disk, on any thread. */
+  List<Link> readSealed(long span) throws IOException {
+    List<Link> links = Link.readSpan(folder.manifests(span));
+    ManifestRun found = ManifestRun.of(links);
+    if (spans.span(found.last().epoch()) != span || !found.equals(ends.getOrDefault(span, found))) {
+      throw new Mismatch(folder.manifests(span));
+    }
+    return links;
+  }
+
+  boolean has(ManifestId manifest) {
+    long span = spans.span(manifest.epoch());
+    if (isSealed(span) && manifest.equals(lastOfSealed(span))) {
+      return true;
+    }
+    Link link = of(span).get(manifest.epoch());
+    return link != null && link.id().equals(manifest);
   }
 
   /** The spans that have any manifest here. */
@@ -127,7 +179,7 @@ final class ManifestFiles {
     NavigableMap<Long, Link> read = new TreeMap<>();
     if (isSealed(span)) {
       try {
-        Link.readSpan(folder.manifests(span)).forEach(link -> read.put(link.epoch(), link));
+        readSealed(span).forEach(link -> read.put(link.epoch(), link));
         cache.put(span, read);
       } catch (IOException | FormatException e) {
         lose(span, e);
@@ -139,7 +191,7 @@ final class ManifestFiles {
   /** As {@link #of}, for another thread to call. */
   Callable<Collection<Link>> reader(long span) {
     if (isSealed(span)) {
-      return () -> Link.readSpan(folder.manifests(span));
+      return () -> readSealed(span);
     }
     List<Link> links = List.copyOf(of(span).values());
     return () -> links;
@@ -180,27 +232,80 @@ final class ManifestFiles {
 
   /** Swaps the log of a span that is whole for its one file. */
   CompletableFuture<?> seal(long span) {
-    return disk.replace(folder.manifests(span), Link.encodeSpan(of(span).values()))
+    NavigableMap<Long, Link> links = of(span);
+    return disk.replace(folder.manifests(span), Link.encodeSpan(links.values()))
         .thenRun(
             () -> {
-              setAside.remove(span);
-              NavigableMap<Long, Link> links = open.remove(span);
-              if (links != null) {
+              if (open.remove(span, links)) {
+                setAside.remove(span);
+                ends.put(span, ManifestRun.of(List.copyOf(links.values())));
                 cache.put(span, links);
+                disk.delete(folder.manifestLog(span));
               }
-              disk.delete(folder.manifestLog(span));
             });
+  }
+
+  /** Gives up a sealed span that does not fit the chain. */
+  void reject(long span) {
+    damage.found(folder.manifests(span), new Mismatch(folder.manifests(span)));
+    setAside.remove(span);
+    ends.remove(span);
+    if (isSealed(span)) {
+      all.remove(span);
+    }
+    disk.quarantine(folder.manifests(span)).thenRun(() -> deleteUnlessSealed(span));
+  }
+
+  private void deleteUnlessSealed(long span) {
+    if (!isSealed(span)) {
+      disk.delete(folder.manifests(span));
+    }
+  }
+
+  /** The spans with manifests among some epochs, which hold all of a sealed span or none. */
+  List<Long> spansIn(Range<Long> epochs) {
+    return Sets.union(all, setAside).stream()
+        .filter(
+            span ->
+                isOpen(span)
+                    ? of(span).keySet().stream().anyMatch(epochs)
+                    : epochs.contains(spans.firstEpoch(span)))
+        .toList();
+  }
+
+  /** Deletes the manifests of some epochs, and gives their spans. */
+  List<Long> abandon(Range<Long> epochs) {
+    List<Long> abandoned = spansIn(epochs);
+    for (long span : abandoned) {
+      List<Link> kept = isOpen(span) ? new ArrayList<>(of(span).values()) : new ArrayList<>();
+      kept.removeIf(link -> epochs.contains(link.epoch()));
+      forget(span);
+      kept.forEach(this::add);
+      disk.delete(folder.manifests(span));
+      if (kept.isEmpty()) {
+        disk.delete(folder.manifestLog(span));
+      } else {
+        byte[][] records = kept.stream().map(Link::toRecord).toArray(byte[][]::new);
+        disk.replace(folder.manifestLog(span), Bytes.concat(records));
+      }
+    }
+    return abandoned;
   }
 
   void deleteBefore(long firstKept) {
     for (long span : List.copyOf(Sets.union(all.headSet(firstKept), setAside.headSet(firstKept)))) {
-      setAside.remove(span);
-      all.remove(span);
-      open.remove(span);
-      cache.invalidate(span);
+      forget(span);
       disk.delete(folder.manifestLog(span));
       disk.delete(folder.manifests(span));
     }
+  }
+
+  private void forget(long span) {
+    setAside.remove(span);
+    all.remove(span);
+    open.remove(span);
+    ends.remove(span);
+    cache.invalidate(span);
   }
 
   /** A lost record is written again from memory. */
@@ -210,11 +315,12 @@ final class ManifestFiles {
     }
     Path log = folder.manifestLog(span);
     List<Link> expected = List.copyOf(of(span).values());
-    Set<Long> found = new HashSet<>();
+    Set<ManifestId> found = new HashSet<>();
     return new Scrubber.Check(
-        () -> Records.scan(log, (content, at) -> found.add(Link.fromRecord(content).epoch())),
+        () -> Records.scan(log, (content, at) -> found.add(Link.fromRecord(content).id())),
         failure -> {
-          List<Link> lost = expected.stream().filter(at -> !found.contains(at.epoch())).toList();
+          List<Link> lost =
+              expected.stream().filter(at -> !found.contains(at.id()) && has(at.id())).toList();
           if (!lost.isEmpty() && isOpen(span)) {
             damage.found(log, failure);
             lost.forEach(link -> disk.append(log, link.toRecord()));
@@ -227,16 +333,17 @@ final class ManifestFiles {
     if (!isSealed(span) && !setAside.contains(span)) {
       return Scrubber.Check.NOTHING;
     }
+    List<Link> links = new ArrayList<>();
     return new Scrubber.Check(
-        () ->
-            Link.readSpan(folder.manifests(span)).stream()
-                .mapToLong(link -> link.signed().content().length)
-                .sum(),
+        () -> {
+          links.addAll(readSealed(span));
+          return links.stream().mapToLong(link -> link.signed().content().length).sum();
+        },
         failure -> {
           if (failure != null && isSealed(span)) {
             lose(span, failure);
           } else if (failure == null && setAside.contains(span)) {
-            regain(span);
+            takeBack(span, links);
           }
         });
   }
@@ -246,18 +353,25 @@ final class ManifestFiles {
     if (!DamageLog.isInconclusive(failure)) {
       damage.found(folder.manifests(span), failure);
     }
+    if (failure instanceof Mismatch) {
+      disk.quarantine(folder.manifests(span));
+    }
     all.remove(span);
     setAside.add(span);
     cache.invalidate(span);
     onLost.accept(span);
   }
 
-  private void regain(long span) {
+  private void takeBack(long span, List<Link> links) {
+    if (!regain.test(links)) {
+      reject(span);
+      return;
+    }
+    ends.put(span, ManifestRun.of(links));
     setAside.remove(span);
     all.add(span);
     if (open.remove(span) != null) {
       disk.delete(folder.manifestLog(span));
     }
-    onRegained.accept(span);
   }
 }

@@ -1,5 +1,7 @@
 package throng.storage;
 
+import com.google.common.collect.Range;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import throng.model.FormatException;
+import throng.model.ManifestId;
 import throng.model.Placement;
 import throng.net.Empty;
 import throng.net.Loop;
@@ -22,7 +25,7 @@ import throng.protocol.Reading;
 import throng.protocol.Slice;
 import throng.protocol.Summary;
 
-/** Answers calls for what is stored, and only for what really is. */
+/** Answers calls for what is stored, and only for what the caller's anchor vouches for. */
 final class Reads {
   /** An answer stops growing once it holds this many bytes of blocks. */
   private static final int ENOUGH_BLOCK_BYTES = 2 << 20;
@@ -51,13 +54,26 @@ final class Reads {
     this.workers = new Workers(loop, 2);
   }
 
-  List<Part> parts(List<Slice> slices) {
+  List<Part> parts(ManifestId anchor, List<Slice> slices) {
+    Range<Long> vouched = store.chain().vouchedBy(anchor);
     List<Part> parts = new ArrayList<>(slices.size());
     for (Slice slice : slices) {
       Copy copy = store.shelf().copy(slice.span(), slice.partition());
-      parts.add(new Part(slice.within(copy.covered()), copy));
+      parts.add(new Part(within(vouched, slice.within(copy.covered())), copy));
     }
     return parts;
+  }
+
+  /** The part of a slice that is among some epochs. */
+  private Slice within(Range<Long> epochs, Slice slice) {
+    long first = spans.firstEpoch(slice.span());
+    BitSet among = new BitSet();
+    among.set(offset(epochs.lowerEndpoint(), first), offset(epochs.upperEndpoint(), first));
+    return slice.within(among);
+  }
+
+  private static int offset(long epoch, long first) {
+    return (int) (Longs.constrainToRange(epoch, first, first + Slice.MAX_EPOCHS) - first);
   }
 
   /** Reads each part, on any thread. A copy that fails answers for nothing, and gets checked. */
@@ -77,18 +93,19 @@ final class Reads {
     return answers;
   }
 
-  CompletableFuture<List<Held<List<byte[]>>>> blocks(List<Slice> slices) {
-    List<Part> parts = parts(slices);
+  CompletableFuture<List<Held<List<byte[]>>>> blocks(ManifestId anchor, List<Slice> slices) {
+    List<Part> parts = parts(anchor, slices);
     return workers.run(() -> readEach(parts, slice -> List.of(), new BlockCollector()));
   }
 
-  CompletableFuture<List<Held<byte[]>>> segments(List<Slice> slices) {
-    List<Part> parts = parts(slices);
+  CompletableFuture<List<Held<byte[]>>> segments(ManifestId anchor, List<Slice> slices) {
+    List<Part> parts = parts(anchor, slices);
     return workers.run(() -> readEach(parts, slice -> new byte[0], new SegmentCollector()));
   }
 
   /** The summaries of a range, with the counts of the places whose ids are wanted. */
-  CompletableFuture<List<Summary>> summaries(Reading.Range range, IntPredicate places) {
+  CompletableFuture<List<Summary>> summaries(
+      ManifestId anchor, Reading.Range range, IntPredicate places) {
     long length = range.to() - range.from();
     if (range.from() > range.to() || length < 0 || length > Reading.MAX_SUMMARIES) {
       throw Refusals.invalid("a range must hold 0 to " + Reading.MAX_SUMMARIES + " epochs");
@@ -96,7 +113,8 @@ final class Reads {
     if (length == 0) {
       return CompletableFuture.completedFuture(List.of());
     }
-    if (!store.chain().knows(range.from(), range.to())) {
+    if (!store.chain().knows(range.from(), range.to())
+        || !store.chain().vouchedBy(anchor).encloses(Range.closedOpen(range.from(), range.to()))) {
       throw Refusals.unavailable("it lacks the manifests of some of those epochs");
     }
     ManifestFiles files = store.chain().files();
@@ -108,24 +126,24 @@ final class Reads {
     return workers.run(() -> summarise(readers, range, places));
   }
 
-  CompletableFuture<Empty> vouch(Peering.Spare spare) {
+  CompletableFuture<Empty> vouch(ManifestId anchor, Peering.Spare spare) {
     Slice slice = spare.slice();
-    requireCopy(spare);
+    requireCopy(anchor, spare);
     return scrubber
         .checkCopy(slice.span(), slice.partition())
         .thenApply(
             bytes -> {
-              requireCopy(spare);
+              requireCopy(anchor, spare);
               return Empty.VALUE;
             });
   }
 
-  private void requireCopy(Peering.Spare spare) {
+  private void requireCopy(ManifestId anchor, Peering.Spare spare) {
     Slice slice = spare.slice();
     if (store.catalogs().current().version() != spare.catalog()) {
       throw Refusals.unavailable("it has another catalog");
     }
-    if (!slice.without(store.shelf().copy(slice.span(), slice.partition()).covered()).isEmpty()) {
+    if (!parts(anchor, List.of(slice)).get(0).slice.equals(slice)) {
       throw Refusals.unavailable("it lacks some of those blocks");
     }
   }

@@ -36,17 +36,17 @@ final class RollCall {
   private final NodeContext context;
   private final Loop loop;
   private final Store store;
-  private final Intake intake;
+  private final ForkResolver forks;
   private final Runnable onChange;
   private final Map<String, Integer> silentRounds = new HashMap<>();
   private Set<String> absent = Set.of();
   private boolean fetching;
 
-  RollCall(NodeContext context, Store store, Intake intake, Runnable onChange) {
+  RollCall(NodeContext context, Store store, ForkResolver forks, Runnable onChange) {
     this.context = context;
     this.loop = context.loop();
     this.store = store;
-    this.intake = intake;
+    this.forks = forks;
     this.onChange = onChange;
   }
 
@@ -71,7 +71,7 @@ final class RollCall {
               }
               fetchIfAhead(server, call.seen());
             });
-    return new Peering.Roll(List.copyOf(absent), store.newsSince(call.seen(), loop.wallMillis()));
+    return new Peering.Roll(List.copyOf(absent), forks.newsSince(call.seen()));
   }
 
   private void checkInAfter(long millis) {
@@ -90,6 +90,7 @@ final class RollCall {
         context.network().call(servers.get(next), Peering.CHECK_IN, call, CALL_MILLIS),
         roll -> {
           follow(servers, roll);
+          fetch(servers.get(next), call.seen(), CompletableFuture.completedFuture(roll.news()));
           checkInAfter(next == 0 ? CHECK_IN_MILLIS : ROUND_MILLIS);
         },
         failure -> checkIn(servers, next + 1));
@@ -99,7 +100,6 @@ final class RollCall {
     silentRounds.clear();
     roll.absent().forEach(name -> silentRounds.put(name, ROUNDS_UNTIL_ABSENT));
     update(servers);
-    fetch(CompletableFuture.completedFuture(roll.news()));
   }
 
   private void keepRoll(List<Node> servers) {
@@ -134,15 +134,15 @@ final class RollCall {
   private void fetchIfAhead(Node server, Reading.Seen theirs) {
     Reading.Seen ours = store.seen();
     if (!fetching && (theirs.epoch() > ours.epoch() || theirs.catalog() > ours.catalog())) {
-      fetch(context.network().call(server, Peering.NEWS, ours, CALL_MILLIS));
+      fetch(server, ours, context.network().call(server, Peering.NEWS, ours, CALL_MILLIS));
     }
   }
 
-  private void fetch(CompletableFuture<Reading.News> news) {
+  private void fetch(Node peer, Reading.Seen asked, CompletableFuture<Reading.News> news) {
     if (!fetching) {
       fetching = true;
       loop.when(
-          news.thenCompose(intake::adopt),
+          news.thenCompose(answer -> forks.adopt(peer, asked, answer)),
           adopted -> fetching = false,
           failure -> fetching = false);
     }

@@ -5,19 +5,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Predicate;
 import throng.index.Segment;
+import throng.index.SegmentCheck;
+import throng.model.Digest;
+import throng.model.Manifest;
+import throng.model.ManifestId;
 
-/** A compacted copy. It is written only when it has every block, so it covers its whole span. */
+/**
+ * A compacted copy. It is written only when it has every block, so it covers its whole span. It is
+ * used only if it names the span's last manifest. One of version 1 names none, so its blocks are
+ * compared with the manifests first.
+ */
 final class SegmentCopy implements Copy {
   private final Indexes indexes;
   private final Folder folder;
+  private final ManifestFiles manifests;
   private final long span;
   private final int partition;
 
-  SegmentCopy(Indexes indexes, Folder folder, long span, int partition) {
+  /** The manifest that the blocks of a segment of version 1 were last found to match. */
+  private volatile Digest comparedWith = Digest.NONE;
+
+  SegmentCopy(Indexes indexes, Folder folder, ManifestFiles manifests, long span, int partition) {
     this.indexes = indexes;
     this.folder = folder;
+    this.manifests = manifests;
     this.span = span;
     this.partition = partition;
   }
@@ -26,10 +40,15 @@ final class SegmentCopy implements Copy {
     return folder.segment(span, partition);
   }
 
+  /** Whether there are manifests to check it against. Until there are, it answers for nothing. */
+  boolean canBeChecked() {
+    return manifests.lastOfSealed(span) != null;
+  }
+
   @Override
   public BitSet covered() {
     BitSet all = new BitSet();
-    all.set(0, indexes.frame().epochsPerSpan());
+    all.set(0, indexes.frame().epochsPerSpan(), canBeChecked());
     return all;
   }
 
@@ -39,12 +58,14 @@ final class SegmentCopy implements Copy {
   }
 
   @Override
-  public Segment history(BitSet epochs) {
-    return indexes.segment(this, file()).require(span, partition);
+  public Segment history(BitSet epochs) throws IOException {
+    Segment segment = indexes.segment(this, file());
+    requireMatch(segment);
+    return segment;
   }
 
   @Override
-  public void blocks(BitSet epochs, Predicate<Encoded> visitor) {
+  public void blocks(BitSet epochs, Predicate<Encoded> visitor) throws IOException {
     long first = span * indexes.frame().epochsPerSpan();
     int from = epochs.nextSetBit(0);
     Iterator<Segment.EncodedBlock> blocks =
@@ -62,14 +83,51 @@ final class SegmentCopy implements Copy {
     return Math.toIntExact(Files.size(file()));
   }
 
+  /** Whether it is of the current version. If so, its head is checked too. */
+  boolean isCurrent() throws IOException {
+    Segment segment = indexes.segment(this, file());
+    if (segment.lastManifest().isPresent()) {
+      requireMatch(segment);
+    }
+    return segment.lastManifest().isPresent();
+  }
+
+  /** The whole segment, in the current version. */
   byte[] bytes() throws IOException {
-    return Disk.read(file(), 0, size());
+    byte[] bytes = Disk.read(file(), 0, size());
+    Segment segment = Segment.of(indexes.frame(), bytes);
+    if (segment.lastManifest().isPresent()) {
+      requireMatch(segment);
+      return bytes;
+    }
+    segment.verify();
+    return segment.upgrade(compareBlocks(segment.require(span, partition)));
   }
 
   /** Checks every byte on disk, and returns their number. */
   long verify() throws IOException {
-    byte[] bytes = bytes();
+    byte[] bytes = canBeChecked() ? bytes() : Disk.read(file(), 0, size());
     Segment.of(indexes.frame(), bytes).require(span, partition).verify();
     return bytes.length;
+  }
+
+  private void requireMatch(Segment segment) throws IOException {
+    ManifestId last = manifests.lastOfSealed(span);
+    Digest named = segment.require(span, partition).lastManifest().orElse(comparedWith);
+    if (last == null || !named.equals(last.digest())) {
+      if (segment.lastManifest().isPresent()) {
+        throw new Mismatch(file());
+      }
+      comparedWith = compareBlocks(segment);
+    }
+  }
+
+  /** Gives the digest of the span's last manifest, if the segment has the blocks that it should. */
+  private Digest compareBlocks(Segment segment) throws IOException {
+    List<Manifest> all = manifests.readSealed(span).stream().map(Link::manifest).toList();
+    if (!SegmentCheck.matches(segment, partition, all)) {
+      throw new Mismatch(file());
+    }
+    return all.get(all.size() - 1).id().digest();
   }
 }

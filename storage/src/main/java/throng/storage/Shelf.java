@@ -222,6 +222,10 @@ final class Shelf {
 
   void expire(long span) {
     dropLog(span);
+    dropSegments(span);
+  }
+
+  void dropSegments(long span) {
     for (int partition = 0; partition < Partitions.COUNT; partition++) {
       dropSegment(span, partition);
     }
@@ -246,6 +250,9 @@ final class Shelf {
         failure -> {
           if (failure != null && segment.equals(segment(span, partition))) {
             damage.found(segment.file(), failure);
+            if (failure instanceof Mismatch) {
+              disk.quarantine(segment.file());
+            }
             segments.remove(span, partition);
             damaged.put(span, partition);
             listeners.forEach(listener -> listener.accept(span));
@@ -255,7 +262,7 @@ final class Shelf {
 
   private Scrubber.Check recheckSegment(long span, int partition) {
     return new Scrubber.Check(
-        new SegmentCopy(indexes, folder, span, partition)::verify,
+        new SegmentCopy(indexes, folder, chain.files(), span, partition)::verify,
         failure -> {
           if (failure == null && hasDamagedSegment(span, partition)) {
             addSegment(span, partition);
@@ -315,7 +322,7 @@ final class Shelf {
 
   private void addSegment(long span, int partition) {
     damaged.remove(span, partition);
-    segments.put(span, partition, new SegmentCopy(indexes, folder, span, partition));
+    segments.put(span, partition, new SegmentCopy(indexes, folder, chain.files(), span, partition));
   }
 
   private void changed(long span, Log log) {

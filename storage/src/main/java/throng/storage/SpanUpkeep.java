@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import throng.model.Node;
 import throng.model.Placement;
 import throng.net.NodeContext;
+import throng.protocol.Anchored;
 import throng.protocol.Held;
 import throng.protocol.Peering;
 import throng.protocol.Reading;
@@ -78,7 +79,7 @@ final class SpanUpkeep {
     return tools
         .context
         .network()
-        .call(peer, Reading.BLOCKS, slices, CALL_MILLIS)
+        .call(peer, Reading.BLOCKS, new Anchored<>(chain.anchorFor(slices), slices), CALL_MILLIS)
         .thenCompose(
             answers -> {
               List<byte[]> blocks =
@@ -162,7 +163,9 @@ final class SpanUpkeep {
     if (others.size() < Placement.COPIES) {
       return CompletableFuture.failedFuture(Refusals.unavailable("too few servers are left"));
     }
-    Peering.Spare spare = new Peering.Spare(slice, layout.catalog().version());
+    Anchored<Peering.Spare> spare =
+        new Anchored<>(
+            chain.anchorFor(List.of(slice)), new Peering.Spare(slice, layout.catalog().version()));
     return CompletableFuture.allOf(
         others.stream()
             .map(keeper -> tools.context.network().call(keeper, Peering.VOUCH, spare, CALL_MILLIS))

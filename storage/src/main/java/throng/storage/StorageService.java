@@ -7,27 +7,28 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import throng.index.Frame;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.ManifestId;
 import throng.model.Role;
 import throng.net.Credentials;
 import throng.net.Empty;
+import throng.net.Method;
 import throng.net.NodeContext;
 import throng.net.NodeStatus;
 import throng.net.Router;
 import throng.net.Service;
 import throng.net.http.Routes;
 import throng.protocol.Administration;
+import throng.protocol.Anchored;
 import throng.protocol.Counting;
 import throng.protocol.Peering;
 import throng.protocol.Publishing;
 import throng.protocol.Reading;
 import throng.protocol.Replicas;
 import throng.protocol.Slice;
-import throng.protocol.Summary;
 
 /**
  * A storage server. {@link Intake} puts what is published into the {@link Store}; {@link Reads},
@@ -44,6 +45,8 @@ public final class StorageService implements Service {
   private final Intake intake;
   private final Scrubber scrubber;
   private final FolderAudit audit;
+  private final SegmentUpgrade upgrade;
+  private final ForkResolver forks;
   private final CatchUp catchUp;
   private final RollCall roll;
   private final ChainRepair chainRepair;
@@ -60,14 +63,18 @@ public final class StorageService implements Service {
     store =
         Store.open(context, device, frame, new DamageLog(context.loop(), metrics.damagedFiles()));
     layout = layoutOf(store.catalogs().current(), Set.of());
-    intake = new Intake(context.loop(), frame, context.publisherKey(), store, metrics);
+    intake =
+        new Intake(
+            context.loop(), frame, context.publisherKey(), store, metrics, this::isConfirmed);
     scrubber = new Scrubber(context.loop(), store);
     audit = new FolderAudit(context.loop(), store, scrubber);
-    roll = new RollCall(context, store, intake, this::updateLayout);
-    chainRepair = new ChainRepair(context, store.chain(), () -> layout);
+    upgrade = new SegmentUpgrade(context.loop(), store.shelf(), scrubber);
+    forks = new ForkResolver(context, store, intake);
+    roll = new RollCall(context, store, forks, this::updateLayout);
+    chainRepair = new ChainRepair(context, store.chain(), forks, () -> layout);
     upkeep =
         new Upkeep(new SpanUpkeep.Tools(context, store, intake, scrubber, metrics), () -> layout);
-    catchUp = new CatchUp(context, store, intake, upkeep::takeStock);
+    catchUp = new CatchUp(context, store, forks, upkeep::takeStock);
     reads = new Reads(context.loop(), store, layout.replicas().placement(), scrubber);
     sums = new Sums(context.loop(), frame, reads);
   }
@@ -96,10 +103,12 @@ public final class StorageService implements Service {
     List<String> problems =
         Stream.of(
                 store.disk().problem(),
+                forks.problem(),
                 catchUp.problem(),
                 intake.problem(),
                 scrubber.problem(),
                 audit.problem(),
+                upgrade.problem(),
                 chainRepair.problem(),
                 upkeep.problem())
             .flatMap(Optional::stream)
@@ -123,13 +132,16 @@ public final class StorageService implements Service {
     router.answer(Publishing.CLOCK, any -> new Administration.Time(context.loop().wallMillis()));
     router.on(Publishing.BLOCKS, call -> confirm(intake.blocks(call.blocks())));
     router.on(Publishing.MANIFEST, manifest -> confirm(intake.manifest(manifest)));
-    router.on(Reading.RELAY, manifest -> confirm(intake.adoptManifest(manifest)));
+    router.on(Reading.RELAY, relay -> confirm(intake.relay(relay)));
     router.on(Publishing.CATALOG, catalog -> confirm(intake.catalog(catalog)));
     router.answer(
         Publishing.TIP,
         call ->
             new Publishing.Tip(
-                store.chain().head(), store.catalogs().after(-1), store.notices().newest()));
+                store.chain().head(),
+                store.catalogs().after(-1),
+                store.notices().newest(),
+                !forks.isConfirmed()));
   }
 
   private void answerReaders(Router router) {
@@ -144,20 +156,24 @@ public final class StorageService implements Service {
 
     // A reader may hear of an epoch a moment before this server does, and asks each server once.
     Watchers early = new Watchers(context.loop(), store);
-    BiFunction<Reading.Range, IntPredicate, CompletableFuture<List<Summary>>> summaries =
-        (range, places) -> early.onReaching(range.to() - 1, () -> reads.summaries(range, places));
-    router.on(Reading.SUMMARIES, range -> summaries.apply(range, id -> false));
-    router.on(Reading.FULL_SUMMARIES, range -> summaries.apply(range, id -> true));
-    router.on(
-        Reading.PLACE_SUMMARIES, call -> summaries.apply(call.range(), id -> id == call.place()));
-    router.on(Reading.BLOCKS, slices -> early.onReaching(last(slices), () -> reads.blocks(slices)));
-    router.on(
-        Counting.COUNTS, call -> early.onReaching(last(call.slices()), () -> sums.counts(call)));
-    router.on(
-        Counting.SUMS, call -> early.onReaching(last(call.slices()), () -> sums.spanSums(call)));
-    router.on(Reading.SEGMENTS, reads::segments);
-    router.on(Peering.VOUCH, reads::vouch);
-    router.answer(Peering.NEWS, seen -> store.newsSince(seen, context.loop().wallMillis()));
+    onRead(
+        router, early, Reading.SUMMARIES, (at, range) -> reads.summaries(at, range, id -> false));
+    onRead(
+        router,
+        early,
+        Reading.FULL_SUMMARIES,
+        (at, range) -> reads.summaries(at, range, id -> true));
+    onRead(
+        router,
+        early,
+        Reading.PLACE_SUMMARIES,
+        (at, call) -> reads.summaries(at, call.range(), id -> id == call.place()));
+    onRead(router, early, Reading.BLOCKS, reads::blocks);
+    onRead(router, early, Counting.COUNTS, sums::counts);
+    onRead(router, early, Counting.SUMS, sums::spanSums);
+    onRead(router, early, Reading.SEGMENTS, reads::segments);
+    onRead(router, early, Peering.VOUCH, reads::vouch);
+    router.answer(Peering.NEWS, forks::newsSince);
     router.answer(Peering.CHECK_IN, roll::answer);
     router.answer(Peering.MANIFESTS, chainRepair::manifests);
     new InventoryCalls(store, layout.replicas().placement(), upkeep, audit, this::doubts)
@@ -171,6 +187,28 @@ public final class StorageService implements Service {
         .toList();
   }
 
+  /** Reads once the anchor has had time to arrive, and not across a change of history. */
+  private <Q, R> void onRead(
+      Router router,
+      Watchers early,
+      Method<Anchored<Q>, R> method,
+      BiFunction<ManifestId, Q, CompletableFuture<R>> read) {
+    router.on(
+        method,
+        call -> {
+          int history = store.chain().history();
+          return early
+              .onReaching(call.anchor().epoch(), () -> read.apply(call.anchor(), call.request()))
+              .thenApply(
+                  answer -> {
+                    if (history != store.chain().history()) {
+                      throw Refusals.unavailable("it has left the history that it was reading");
+                    }
+                    return answer;
+                  });
+        });
+  }
+
   private void startUpkeep() {
     context.onCatalog().accept(layout.catalog());
     store.catalogs().onCatalog(context.onCatalog());
@@ -179,15 +217,19 @@ public final class StorageService implements Service {
     catchUp.start();
     roll.start();
     scrubber.start();
+    upgrade.start();
+    // Nothing before a hole can be read, so it does not wait for the next round.
+    store.chain().onChange(span -> context.loop().execute(chainRepair::run));
     context.loop().repeat(ROUND_MILLIS, this::round);
   }
 
   private void round() {
     store.disk().retry();
     audit.round();
+    forks.round();
+    chainRepair.run();
     // Until it has caught up, its catalog may be too old to say where anything belongs.
     if (catchUp.problem().isEmpty()) {
-      chainRepair.run();
       upkeep.round();
       if (!rehearsed) {
         store.shelf().anySegment().ifPresent(this::rehearse);
@@ -203,9 +245,13 @@ public final class StorageService implements Service {
     metrics.diskFailed().set(store.disk().problem().isPresent() ? 1 : 0);
   }
 
+  private boolean isConfirmed() {
+    return forks.isConfirmed();
+  }
+
   private void rehearse(Slice slice) {
     rehearsed = true;
-    sums.rehearse(slice, context.settings().parameters().bounds());
+    sums.rehearse(store.chain().headId(), slice, context.settings().parameters().bounds());
   }
 
   private void updateLayout() {
@@ -220,14 +266,6 @@ public final class StorageService implements Service {
       upkeep.layoutChanged(shareMayGrow);
       metrics.hoursPending().set(upkeep.spansPending());
     }
-  }
-
-  private long last(List<Slice> slices) {
-    long last = Epochs.NONE;
-    for (Slice slice : slices) {
-      last = Math.max(last, slice.span() * frame.epochsPerSpan() + slice.epochs().length() - 1);
-    }
-    return last;
   }
 
   private Layout layoutOf(Catalog catalog, Set<String> absent) {

@@ -2,10 +2,13 @@ package throng.storage;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import throng.index.Frame;
 import throng.model.Placement;
@@ -15,7 +18,7 @@ import throng.protocol.Reading;
 
 /** All that a server keeps on its disk. */
 record Store(Disk disk, Catalogs catalogs, Notices notices, Chain chain, Shelf shelf) {
-  /** Reads the catalog and the logs of unfinished spans, however long the history. */
+  /** Reads the catalog, the manifests, and the blocks of unfinished spans. */
   static Store open(NodeContext context, Device device, Frame frame, DamageLog damage)
       throws IOException {
     Folder folder = new Folder(context.data());
@@ -43,7 +46,7 @@ record Store(Disk disk, Catalogs catalogs, Notices notices, Chain chain, Shelf s
   }
 
   Reading.Seen seen() {
-    return new Reading.Seen(chain.newest(), catalogs.published());
+    return new Reading.Seen(chain.newest(), catalogs.published(), chain.headId());
   }
 
   boolean isAheadOf(Reading.Seen seen) {
@@ -55,7 +58,38 @@ record Store(Disk disk, Catalogs catalogs, Notices notices, Chain chain, Shelf s
         chain.newest() > seen.epoch() ? chain.head() : null,
         catalogs.after(seen.catalog()),
         chain.oldest(),
-        wallMillis);
+        wallMillis,
+        chain.headId(),
+        chain.ancestry(seen.head()));
+  }
+
+  Quarantine quarantine() {
+    return new Quarantine(disk.folder(), disk);
+  }
+
+  /**
+   * Gives up what conflicts with a manifest, once its files are in the quarantine. Block logs stay
+   * in use too, since manifests pick the blocks that count.
+   */
+  CompletableFuture<?> abandon(Link link) {
+    if (chain.fits(link)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Folder folder = disk.folder();
+    Range<Long> epochs = chain.conflictsWith(link);
+    List<Long> spans = chain.files().spansIn(epochs);
+    List<CompletableFuture<?>> kept = new ArrayList<>();
+    spans.forEach(span -> folder.filesOf(span).forEach(file -> kept.add(disk.quarantine(file))));
+    int history = chain.history();
+    return CompletableFuture.allOf(kept.toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              if (history != chain.history() || !epochs.equals(chain.conflictsWith(link))) {
+                throw Refusals.unavailable("its manifests have changed meanwhile");
+              }
+              spans.forEach(shelf::dropSegments);
+              chain.abandon(epochs);
+            });
   }
 
   /** A killed process leaves what it wrote in the kernel's cache, where a power cut can lose it. */

@@ -16,6 +16,7 @@ import throng.index.Frame;
 import throng.index.History;
 import throng.index.SpanSum;
 import throng.model.Bounds;
+import throng.model.ManifestId;
 import throng.net.Loop;
 import throng.protocol.Counting;
 import throng.protocol.Held;
@@ -66,19 +67,19 @@ final class Sums {
     this.workers = new Workers(loop, 2);
   }
 
-  CompletableFuture<List<Held<Counts>>> counts(Counting.Question question) {
-    return answer(question, slice -> new Counts(first(slice), 0), this::count);
+  CompletableFuture<List<Held<Counts>>> counts(ManifestId anchor, Counting.Question question) {
+    return answer(anchor, question, slice -> new Counts(first(slice), 0), this::count);
   }
 
-  CompletableFuture<List<Held<SpanSum>>> spanSums(Counting.Question question) {
-    return answer(question, slice -> SpanSum.ZERO, this::spanSum);
+  CompletableFuture<List<Held<SpanSum>>> spanSums(ManifestId anchor, Counting.Question question) {
+    return answer(anchor, question, slice -> SpanSum.ZERO, this::spanSum);
   }
 
   /**
    * Asks about a slice and drops the answers. A long question meets every server, and would
    * otherwise wait while each loads the code for its first.
    */
-  void rehearse(Slice slice, Bounds served) {
+  void rehearse(ManifestId anchor, Slice slice, Bounds served) {
     workers
         .run(
             () ->
@@ -90,12 +91,14 @@ final class Sums {
                         "area")
                     .encode())
         .thenApply(area -> new Counting.Question(area, List.of(slice)))
-        .thenCompose(question -> CompletableFuture.allOf(counts(question), spanSums(question)));
+        .thenCompose(
+            question ->
+                CompletableFuture.allOf(counts(anchor, question), spanSums(anchor, question)));
   }
 
   private <R> CompletableFuture<List<Held<R>>> answer(
-      Counting.Question question, Function<Slice, R> nothing, Summer<R> summer) {
-    List<Reads.Part> parts = reads.parts(question.slices());
+      ManifestId anchor, Counting.Question question, Function<Slice, R> nothing, Summer<R> summer) {
+    List<Reads.Part> parts = reads.parts(anchor, question.slices());
     Function<Area, List<Held<R>>> work =
         area ->
             reads.readEach(

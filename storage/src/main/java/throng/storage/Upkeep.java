@@ -233,6 +233,7 @@ final class Upkeep {
     if (firstKept > expiredBefore) {
       expiredBefore = firstKept;
       store.chain().expire();
+      store.quarantine().deleteBefore(firstKept);
       List.copyOf(store.shelf().spans().headSet(firstKept)).forEach(this::forget);
     }
   }

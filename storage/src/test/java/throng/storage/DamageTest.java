@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import throng.model.Format;
 import throng.model.Partitions;
 import throng.model.Signed;
+import throng.protocol.Anchored;
 import throng.protocol.Publishing;
 import throng.protocol.Reading;
 import throng.protocol.Slice;
@@ -80,7 +81,8 @@ class DamageTest {
   @ParameterizedTest
   @EnumSource(names = {"FULL", "FAILING_SYNC"})
   void aFailingDiskConfirmsNothingSaysWhyAndStillServes(FaultyDevice.Fault fault) {
-    List<Slice> old = Slice.covering(rig.placement(), Partitions.ALL, Rig.FIRST, rig.nextEpoch());
+    Anchored<List<Slice>> old =
+        rig.anchored(Slice.covering(rig.placement(), Partitions.ALL, Rig.FIRST, rig.nextEpoch()));
     rig.device(server).set(fault);
     rig.publish(rig.releases.decide(rig.nextEpoch(), false));
     rig.skip(1);
@@ -199,7 +201,7 @@ class DamageTest {
     server.start();
     assertThat(server.service().status().catalog()).isEqualTo(2);
     Reading.Range all = new Reading.Range(Rig.FIRST, rig.nextEpoch());
-    assertThat(rig.world.await(rig.ask(server.node(), Reading.SUMMARIES, all)))
+    assertThat(rig.world.await(rig.ask(server.node(), Reading.SUMMARIES, rig.anchored(all))))
         .hasSameSizeAs(rig.releases.all().keySet());
     rig.checkCopies();
   }

@@ -109,7 +109,7 @@ class PublishingTest {
     Release decided = rig.releases.decide(FIRST, false);
     List<Slice> all = Slice.covering(rig.placement(), Partitions.ALL, FIRST, FIRST + 1);
     send(abandoned.blocks());
-    assertThat(rig.world.await(rig.ask(server.node(), Reading.BLOCKS, all)))
+    assertThat(rig.world.await(rig.ask(server.node(), Reading.BLOCKS, rig.anchored(all))))
         .allMatch(held -> held.slice().isEmpty());
 
     rig.publish(decided);

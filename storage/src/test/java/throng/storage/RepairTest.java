@@ -47,7 +47,7 @@ class RepairTest {
     settleAndCheck();
     assertThat(server.service().status().catalog()).isEqualTo(2);
     Reading.Range all = new Reading.Range(FIRST - 1, rig.nextEpoch());
-    assertThat(rig.world.await(rig.ask(server.node(), Reading.SUMMARIES, all)))
+    assertThat(rig.world.await(rig.ask(server.node(), Reading.SUMMARIES, rig.anchored(all))))
         .hasSameSizeAs(rig.releases.all().keySet());
   }
 

@@ -20,6 +20,7 @@ import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -30,6 +31,7 @@ import throng.net.CallException;
 import throng.net.Empty;
 import throng.net.Method;
 import throng.net.Service;
+import throng.protocol.Anchored;
 import throng.protocol.BlockReader;
 import throng.protocol.Counting;
 import throng.protocol.Held;
@@ -130,6 +132,17 @@ final class Rig {
     return next;
   }
 
+  /** Gives a way to take the proxies back to now, as a restore does. */
+  Runnable checkpoint() {
+    long then = next;
+    Catalog catalogThen = catalog;
+    return () -> {
+      next = then;
+      catalog = catalogThen;
+      releases.all().tailMap(then).clear();
+    };
+  }
+
   void skip(int epochs) {
     next += epochs;
   }
@@ -173,10 +186,16 @@ final class Rig {
     return gateway.network().call(to, method, request, CALL_MILLIS);
   }
 
+  /** A read of the history that has been decided. */
+  <Q> Anchored<Q> anchored(Q request) {
+    return new Anchored<>(releases.all().lastEntry().getValue().manifest().id(), request);
+  }
+
   /** Shows that blocks, summaries, counts and span sums of {@code [from, to)} are the truth. */
   void checkReads(long from, long to) {
     Replicas replicas = new Replicas(gateway.loop(), catalog, FRAME.epochs());
-    assertThat(world.await(new BlockReader(gateway.network(), replicas).read(from, to)))
+    ManifestId anchor = releases.all().ceilingEntry(to - 1).getValue().manifest().id();
+    assertThat(world.await(new BlockReader(gateway.network(), replicas, anchor).read(from, to)))
         .containsExactlyElementsOf(
             releases.all().subMap(from, to).values().stream()
                 .map(at -> new BlockReader.StoredEpoch(Summary.of(at.manifest()), at.blocks()))
@@ -188,11 +207,14 @@ final class Rig {
     world.await(
         CompletableFuture.allOf(
             replicas.gather(
-                slices, PATIENCE, source(Counting.COUNTS, area), held -> addTo(counts, held)),
+                slices,
+                PATIENCE,
+                source(Counting.COUNTS, anchor, area),
+                held -> addTo(counts, held)),
             replicas.gather(
                 slices,
                 PATIENCE,
-                source(Counting.SUMS, area),
+                source(Counting.SUMS, anchor, area),
                 held -> sums.merge(held.slice().span(), held.value(), SpanSum::plus))));
     for (long epoch = from; epoch < to; epoch++) {
       assertThat(List.of(counts.fixedCount(epoch), counts.min(epoch), counts.max(epoch)))
@@ -215,7 +237,7 @@ final class Rig {
         .filter(Machine::isUp)
         .filter(
             server ->
-                world.await(ask(server.node(), Reading.BLOCKS, wanted)).stream()
+                world.await(ask(server.node(), Reading.BLOCKS, anchored(wanted))).stream()
                     .allMatch(held -> held.slice().equals(wanted.get(0))))
         .map(Machine::name)
         .toList();
@@ -272,8 +294,9 @@ final class Rig {
   }
 
   private <R> Replicas.Source<R> source(
-      Method<Counting.Question, List<Held<R>>> method, Area area) {
-    return (server, slices) -> ask(server, method, new Counting.Question(area.encode(), slices));
+      Method<Anchored<Counting.Question>, List<Held<R>>> method, ManifestId anchor, Area area) {
+    return (server, slices) ->
+        ask(server, method, new Anchored<>(anchor, new Counting.Question(area.encode(), slices)));
   }
 
   private void start(Node node) {

@@ -42,16 +42,23 @@ class WatchTest {
   @Test
   void aReadThatIsAheadOfTheManifestWaitsForIt() {
     Rig rig = new Rig(1, 4);
-    CompletableFuture<List<Summary>> early =
-        rig.ask(rig.server(0).node(), Reading.SUMMARIES, new Reading.Range(FIRST, FIRST + 1));
-    rig.world.runFor(200);
     byte[] manifest = rig.releases.decide(FIRST, true).manifest().encode();
-    Signed forged = new Signed(manifest, new byte[64]);
+    CompletableFuture<List<Summary>> early =
+        rig.ask(
+            rig.server(0).node(),
+            Reading.SUMMARIES,
+            rig.anchored(new Reading.Range(FIRST, FIRST + 1)));
+    rig.world.runFor(200);
+    Reading.Relay forged = new Reading.Relay(new Signed(manifest, new byte[64]), List.of());
 
     assertThatThrownBy(() -> rig.world.await(rig.ask(rig.server(0).node(), Reading.RELAY, forged)))
         .hasMessageContaining("not signed");
     assertThat(early).isNotDone();
-    rig.world.await(rig.ask(rig.server(0).node(), Reading.RELAY, rig.releases.sign(manifest)));
+    rig.world.await(
+        rig.ask(
+            rig.server(0).node(),
+            Reading.RELAY,
+            new Reading.Relay(rig.releases.sign(manifest), List.of())));
 
     assertThat(rig.world.await(early)).hasSize(1);
   }

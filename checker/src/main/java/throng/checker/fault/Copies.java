@@ -12,10 +12,13 @@ import java.util.Optional;
 import throng.checker.evidence.OldHours;
 import throng.cluster.Operator;
 import throng.model.Block;
+import throng.model.Epochs;
+import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
+import throng.protocol.Anchored;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.Held;
 import throng.protocol.Reading;
@@ -79,21 +82,31 @@ public final class Copies {
 
   private Copies read() {
     for (Node server : operator.knownCatalog().nodes(Role.STORAGE)) {
+      ManifestId anchor = newestOf(server);
       for (List<Slice> batch : Lists.partition(slices, Reading.MAX_SLICES)) {
         List<Slice> unread = batch;
         while (!unread.isEmpty()) {
-          unread = readSome(server, unread);
+          unread = readSome(server, anchor, unread);
         }
       }
     }
     return this;
   }
 
+  /** Each server is read in its own history, so that one which holds another shows it. */
+  private ManifestId newestOf(Node server) {
+    try {
+      return operator.call(server, Reading.WATCH, new Reading.Seen(Epochs.NONE, -1)).head();
+    } catch (IOException holdsNothingNow) {
+      return ManifestId.NONE;
+    }
+  }
+
   /** Returns what is still to be asked for, since a server stops after a few megabytes. */
-  private List<Slice> readSome(Node server, List<Slice> wanted) {
+  private List<Slice> readSome(Node server, ManifestId anchor, List<Slice> wanted) {
     List<Held<List<byte[]>>> answers;
     try {
-      answers = operator.call(server, Reading.BLOCKS, wanted);
+      answers = operator.call(server, Reading.BLOCKS, new Anchored<>(anchor, wanted));
     } catch (IOException holdsNothingNow) {
       return List.of();
     }

@@ -1,5 +1,6 @@
 package throng.gateway.partner;
 
+import com.google.common.base.Equivalence;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import throng.gateway.answer.Decimals;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Worker;
 import throng.gateway.read.Follower;
+import throng.model.Catalog;
 import throng.model.PartnerKey;
 import throng.net.Loop;
 
@@ -32,7 +34,7 @@ public final class Partners {
   private final Scheduler scheduler;
   private final Map<String, Usage> usage = new HashMap<>();
   private final Map<String, PartnerKey> byHash = new HashMap<>();
-  private long indexedVersion = -1;
+  private @Nullable Catalog indexed;
   private int inFlight;
   private long admitted;
 
@@ -140,8 +142,8 @@ public final class Partners {
     if (!follower.majority().everHeard()) {
       throw Problem.unavailable("this gateway has yet to read the list of keys from storage");
     }
-    if (indexedVersion != follower.catalog().version()) {
-      indexedVersion = follower.catalog().version();
+    if (!Equivalence.identity().equivalent(indexed, follower.catalog())) {
+      indexed = follower.catalog();
       List<PartnerKey> keys = follower.catalog().keys();
       byHash.clear();
       keys.forEach(key -> byHash.put(key.hash(), key));

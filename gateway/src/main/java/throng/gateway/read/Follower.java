@@ -2,30 +2,50 @@ package throng.gateway.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.gateway.question.Problem;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.FormatException;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.NodeContext;
+import throng.protocol.Ancestry;
+import throng.protocol.Anchored;
 import throng.protocol.Reading;
 import throng.protocol.Replicas;
+import throng.protocol.Slice;
 
 /**
  * Keeps the newest manifest and catalog. What the proxies signed is final wherever it is seen, so
  * the first server to show it is believed; it takes the {@link Majority} to know that there is
  * nothing newer.
+ *
+ * <p>It follows one history: a manifest is taken only if it descends from the last. If storage
+ * leaves that history, as in a restore, the gateway forgets all that it has read and starts anew.
  */
 public final class Follower {
   private static final long RELAY_AFTER_MILLIS = 150;
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
   private final NodeContext context;
   private final Majority majority;
   private final Spread spread;
   private final List<Consumer<Manifest>> listeners = new ArrayList<>();
+  private final List<Runnable> caches = new ArrayList<>();
+  private Lineage lineage;
+  private int history;
+
+  /** The catalog's version, or -1 until a new history's own catalog has come. */
+  private long catalogSeen;
+
   private Catalog catalog;
   private Replicas replicas;
   private Tip tip = Tip.EMPTY;
@@ -33,7 +53,9 @@ public final class Follower {
   Follower(NodeContext context) {
     this.context = context;
     catalog = context.settings().catalog();
+    catalogSeen = catalog.version();
     replicas = replicasOf(catalog);
+    lineage = new Lineage(replicas.placement());
     spread = new Spread(context.loop());
     majority = new Majority(context, this::seenFrom, this::take);
     majority.follow(catalog.nodes(Role.STORAGE));
@@ -42,6 +64,39 @@ public final class Follower {
   /** Tells a listener of each newer manifest. It may skip some. */
   void onManifest(Consumer<Manifest> listener) {
     listeners.add(listener);
+  }
+
+  /** Has a cache emptied whenever the history changes. */
+  void onNewHistory(Runnable clear) {
+    caches.add(clear);
+  }
+
+  /** A number that changes whenever the history does. */
+  public int history() {
+    return history;
+  }
+
+  /** Starts work that reads storage, and fails it if the history changes before it is done. */
+  public <T> CompletableFuture<T> inOneHistory(Supplier<CompletableFuture<T>> work) {
+    int began = history;
+    return work.get()
+        .thenApply(
+            result -> {
+              if (history != began) {
+                throw Problem.unavailable("storage was restored while this was being answered");
+              }
+              return result;
+            });
+  }
+
+  /** Ties a read of epochs before {@code end} to this history. */
+  <Q> Anchored<Q> anchored(long end, Q request) {
+    return new Anchored<>(lineage.anchorFor(end - 1), request);
+  }
+
+  /** Ties a read of some slices to this history. */
+  <Q> Anchored<Q> anchored(List<Slice> slices, Q request) {
+    return anchored(Slice.end(replicas.placement(), slices), request);
   }
 
   public Tip tip() {
@@ -65,11 +120,23 @@ public final class Follower {
   }
 
   private Reading.Seen seenFrom(Node server) {
-    return new Reading.Seen(spread.shownBy(server), catalog.version());
+    return new Reading.Seen(spread.shownBy(server), catalogSeen, lineage.newest());
   }
 
-  /** Throws if the news is forged or damaged. */
-  private void take(Node server, Reading.News news) {
+  /** As {@link Majority.Sink}. It throws if the news is forged, damaged or of another history. */
+  private boolean take(Node server, Reading.Seen asked, Reading.News news) {
+    boolean conflicts = news.ancestry() == Ancestry.CONFLICTING;
+    boolean disowns = conflicts || news.head().epoch() < asked.epoch();
+    lineage.note(server, disowns);
+    if (disowns
+        && lineage.isAbandoned(
+            catalog.nodes(Role.STORAGE), each -> spread.shownBy(each) >= tip.newest())) {
+      startAnew();
+      return false;
+    }
+    if (conflicts) {
+      throw new IllegalStateException(server.name() + " holds another history");
+    }
     if (news.catalog() != null) {
       takeCatalog(news.catalog());
     }
@@ -78,41 +145,62 @@ public final class Follower {
       tip = new Tip(tip.newest(), news.oldest(), tip.expiredBefore());
     }
     if (news.manifest() != null) {
-      takeManifest(server, news.manifest());
+      takeManifest(server, news.manifest(), asked, news);
     }
+    if (news.head().epoch() > tip.newest() && asked.head().equals(lineage.newest())) {
+      throw new IllegalStateException(server.name() + " can't yet tell which history it holds");
+    }
+    return news.head().epoch() <= tip.newest();
+  }
+
+  private void startAnew() {
+    LOG.warn("storage no longer holds the history that this gateway followed; following the new");
+    history++;
+    lineage = new Lineage(replicas.placement());
+    tip = Tip.EMPTY;
+    catalogSeen = -1;
+    spread.clear();
+    majority.forget();
+    caches.forEach(Runnable::run);
   }
 
   private void takeCatalog(Signed signed) {
     Catalog newer = Catalog.decode(signed.content());
-    if (newer.version() > catalog.version()) {
+    if (newer.version() > catalogSeen) {
       verify(signed);
       if (!newer.nodes().equals(catalog.nodes())) {
         replicas = replicasOf(newer);
       }
       catalog = newer;
+      catalogSeen = newer.version();
       context.onCatalog().accept(newer);
       majority.follow(newer.nodes(Role.STORAGE));
     }
   }
 
-  private void takeManifest(Node server, Signed signed) {
+  private void takeManifest(Node server, Signed signed, Reading.Seen asked, Reading.News news) {
     Manifest manifest = Manifest.decode(signed.content());
     if (manifest.epoch() > tip.newest()) {
+      if (!news.continues(manifest, asked, lineage.newest())) {
+        return;
+      }
       verify(signed);
+      lineage.add(manifest);
       tip = new Tip(manifest.epoch(), tip.first(), manifest.expiredBefore());
       spread.expect(manifest.epoch(), replicas.placement());
-      context.loop().schedule(RELAY_AFTER_MILLIS, () -> relay(manifest.epoch(), signed));
+      context.loop().schedule(RELAY_AFTER_MILLIS, () -> relay(manifest.id(), signed));
       listeners.forEach(listener -> listener.accept(manifest));
     }
     spread.show(server, manifest.epoch());
   }
 
   /** Finishes the job of a proxy that failed with a manifest half sent. */
-  private void relay(long epoch, Signed manifest) {
-    if (epoch == tip.newest()) {
+  private void relay(ManifestId id, Signed manifest) {
+    if (id.equals(lineage.newest())) {
       for (Node server : catalog.nodes(Role.STORAGE)) {
-        if (spread.shownBy(server) < epoch) {
-          context.network().call(server, Reading.RELAY, manifest, Reading.WATCH_MILLIS);
+        if (spread.shownBy(server) < id.epoch()) {
+          Reading.Relay relay = new Reading.Relay(manifest, lineage.latest());
+          context.network().call(server, Reading.RELAY, relay, Reading.WATCH_MILLIS);
         }
       }
     }

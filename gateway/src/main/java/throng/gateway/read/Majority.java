@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import throng.model.Epochs;
@@ -28,6 +27,12 @@ public final class Majority implements AutoCloseable {
   private static final long RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 500;
   private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** Takes each answer, and throws if it is not to be believed. */
+  interface Sink {
+    /** False if the question was out of date, so that the answer counts for nothing. */
+    boolean take(Node server, Reading.Seen asked, Reading.News news);
+  }
 
   private static final class Server {
     final Node node;
@@ -55,18 +60,17 @@ public final class Majority implements AutoCloseable {
   private final NodeContext context;
   private final Loop loop;
   private final Function<Node, Reading.Seen> seen;
-  private final BiConsumer<Node, Reading.News> sink;
+  private final Sink sink;
   private final Map<Node, Server> servers = new LinkedHashMap<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private long calls;
+  private long forgottenThrough;
   private long leaseEnd = NEVER;
   private long lastRoundBegan = NEVER;
   private long clockOffset;
   private boolean closed;
 
-  /** {@code sink} gets each answer, and throws if it is not to be believed. */
-  Majority(
-      NodeContext context, Function<Node, Reading.Seen> seen, BiConsumer<Node, Reading.News> sink) {
+  Majority(NodeContext context, Function<Node, Reading.Seen> seen, Sink sink) {
     this.context = context;
     this.seen = seen;
     this.sink = sink;
@@ -83,6 +87,14 @@ public final class Majority implements AutoCloseable {
         loop.execute(() -> poll(server));
       }
     }
+  }
+
+  /** Counts only answers to calls that are yet to be made. */
+  void forget() {
+    forgottenThrough = calls;
+    servers.values().forEach(server -> server.spokeAt = NEVER);
+    leaseEnd = Math.min(leaseEnd, loop.elapsedMillis() - 1);
+    lastRoundBegan = NEVER;
   }
 
   /** Whether a majority has spoken within the last {@value #LEASE_MILLIS} ms. */
@@ -158,7 +170,7 @@ public final class Majority implements AutoCloseable {
 
   private void poll(Server server) {
     if (follows(server)) {
-      ask(server, seen.apply(server.node), () -> poll(server));
+      ask(server, /* atOnce= */ false, () -> poll(server));
     }
   }
 
@@ -173,7 +185,7 @@ public final class Majority implements AutoCloseable {
       server.prompted = true;
       ask(
           server,
-          new Reading.Seen(Epochs.NONE, seen.apply(server.node).catalog()),
+          /* atOnce= */ true,
           () -> {
             server.prompted = false;
             prompt(server);
@@ -186,34 +198,38 @@ public final class Majority implements AutoCloseable {
   }
 
   /** Makes one call, then runs {@code next}: at once after an answer, later after a failure. */
-  private void ask(Server server, Reading.Seen known, Runnable next) {
+  private void ask(Server server, boolean atOnce, Runnable next) {
+    Reading.Seen known = seen.apply(server.node);
+    Reading.Seen sent =
+        atOnce ? new Reading.Seen(Epochs.NONE, known.catalog(), known.head()) : known;
     long askedAt = loop.elapsedMillis();
     long call = ++calls;
     loop.when(
         context
             .network()
-            .call(server.node, Reading.WATCH, known, CALL_MILLIS)
-            .thenApply(news -> pass(server, news)),
-        news -> {
-          long now = loop.elapsedMillis();
-          boolean waitedOut = news.manifest() == null && news.catalog() == null;
-          long spokeAt = Math.min(now, askedAt + (waitedOut ? Reading.WATCH_MILLIS : 0));
-          server.spokeAt = Math.max(server.spokeAt, spokeAt);
-          server.answeredCall = Math.max(server.answeredCall, call);
-          server.clockOffset = news.wallMillis() - now;
-          server.retryMillis = RETRY_MILLIS;
-          release();
-          next.run();
-        },
+            .call(server.node, Reading.WATCH, sent, CALL_MILLIS)
+            .thenAccept(
+                news -> {
+                  if (call > forgottenThrough && sink.take(server.node, known, news)) {
+                    heard(server, call, askedAt, news);
+                  }
+                }),
+        taken -> next.run(),
         failure -> {
           loop.schedule(server.retryMillis, next);
           server.retryMillis = Math.min(MAX_RETRY_MILLIS, 2 * server.retryMillis);
         });
   }
 
-  private Reading.News pass(Server server, Reading.News news) {
-    sink.accept(server.node, news);
-    return news;
+  private void heard(Server server, long call, long askedAt, Reading.News news) {
+    long now = loop.elapsedMillis();
+    boolean waitedOut = news.manifest() == null && news.catalog() == null;
+    long spokeAt = Math.min(now, askedAt + (waitedOut ? Reading.WATCH_MILLIS : 0));
+    server.spokeAt = Math.max(server.spokeAt, spokeAt);
+    server.answeredCall = Math.max(server.answeredCall, call);
+    server.clockOffset = news.wallMillis() - now;
+    server.retryMillis = RETRY_MILLIS;
+    release();
   }
 
   private void release() {

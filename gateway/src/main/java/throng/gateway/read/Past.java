@@ -187,7 +187,7 @@ public final class Past {
               network.call(
                   server,
                   Counting.COUNTS,
-                  new Counting.Question(encoded, some),
+                  follower.anchored(some, new Counting.Question(encoded, some)),
                   patience.deadlineMillis()),
           held -> requireNonNull(counts.get(held.slice().span())).add(held.value()));
     }

@@ -10,6 +10,7 @@ import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.PlaceCount;
 import throng.net.Network;
+import throng.protocol.Anchored;
 import throng.protocol.Reading;
 import throng.protocol.Replicas;
 import throng.protocol.Summary;
@@ -41,6 +42,7 @@ public final class PlaceCounts {
     this.epochs = epochs;
     this.follower = follower;
     follower.onManifest(this::keep);
+    follower.onNewHistory(cache::invalidateAll);
   }
 
   /**
@@ -60,13 +62,18 @@ public final class PlaceCounts {
   }
 
   private CompletableFuture<List<PlaceCount>> fetch(int place, long from, long to) {
-    Reading.PlaceRange asked = new Reading.PlaceRange(place, new Reading.Range(from, to));
+    Anchored<Reading.PlaceRange> asked =
+        follower.anchored(to, new Reading.PlaceRange(place, new Reading.Range(from, to)));
     return follower
-        .replicas()
-        .any(
-            PATIENCE,
-            server ->
-                network.call(server, Reading.PLACE_SUMMARIES, asked, PATIENCE.deadlineMillis()))
+        .inOneHistory(
+            () ->
+                follower
+                    .replicas()
+                    .any(
+                        PATIENCE,
+                        server ->
+                            network.call(
+                                server, Reading.PLACE_SUMMARIES, asked, PATIENCE.deadlineMillis())))
         .thenApply(found -> keep(place, epochs.slot(from), epochs.slot(to), found));
   }
 

@@ -77,6 +77,7 @@ final class Recent {
     this.snapshots = snapshots;
     this.maxObjects = maxObjects;
     follower.onManifest(manifest -> advance(manifest.previous()));
+    follower.onNewHistory(this::clear);
   }
 
   /** Takes note of a question about epochs before {@code end}. */
@@ -118,6 +119,12 @@ final class Recent {
     return spans.values().stream().mapToLong(HeldSpan::objects).sum();
   }
 
+  private void clear() {
+    spans.clear();
+    firstSpan = Long.MIN_VALUE;
+    lagUntil = 0;
+  }
+
   private boolean isBusy() {
     return questions >= QUESTIONS_TO_START;
   }
@@ -155,7 +162,9 @@ final class Recent {
           arrived.complete(null);
         };
     loop.when(
-        snapshots.read(newest).thenCompose(snapshot -> keep(spanOf(newest), snapshot)),
+        follower
+            .inOneHistory(() -> snapshots.read(newest))
+            .thenCompose(snapshot -> keep(spanOf(newest), snapshot)),
         added -> done.run(),
         failure -> done.run());
   }

@@ -53,6 +53,7 @@ final class Segments {
         new SegmentFiles(
             context.loop(), frame, context.data().resolve("segments"), SegmentFiles.MAX_BYTES);
     follower.onManifest(manifest -> files.dropBefore(spans().span(manifest.expiredBefore())));
+    follower.onNewHistory(() -> files.dropBefore(Long.MAX_VALUE));
   }
 
   /** The segment that a question needs, if it is here. If not, it may be for a later one. */
@@ -88,13 +89,20 @@ final class Segments {
             spans().firstEpoch(key.span()),
             spans().firstEpoch(key.span() + 1));
     List<Held<byte[]>> found = new ArrayList<>();
+    int history = follower.history();
     context
         .loop()
         .when(
             follower
                 .replicas()
                 .gather(whole, PATIENCE, this::read, found::add)
-                .thenCompose(done -> files.add(key, found.get(0).value())),
+                .thenCompose(done -> files.add(key, found.get(0).value()))
+                .thenRun(
+                    () -> {
+                      if (history != follower.history()) {
+                        files.drop(key);
+                      }
+                    }),
             done -> fetching = false,
             failure -> context.loop().schedule(RETRY_MILLIS, () -> fetching = false));
   }
@@ -103,7 +111,8 @@ final class Segments {
   private CompletableFuture<List<Held<byte[]>>> read(Node server, List<Slice> slices) {
     return context
         .network()
-        .call(server, Reading.SEGMENTS, slices, PATIENCE.deadlineMillis())
+        .call(
+            server, Reading.SEGMENTS, follower.anchored(slices, slices), PATIENCE.deadlineMillis())
         .thenCompose(answers -> context.loop().offload(() -> verified(answers)));
   }
 

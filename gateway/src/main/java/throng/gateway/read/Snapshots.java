@@ -42,6 +42,7 @@ public final class Snapshots {
     this.frame = frame;
     this.follower = follower;
     this.summaries = summaries;
+    follower.onNewHistory(cache::invalidateAll);
   }
 
   /** A published epoch, or nothing if it is a gap. */
@@ -63,7 +64,13 @@ public final class Snapshots {
             slices,
             patience,
             (server, some) ->
-                context.network().call(server, Reading.BLOCKS, some, patience.deadlineMillis()),
+                context
+                    .network()
+                    .call(
+                        server,
+                        Reading.BLOCKS,
+                        follower.anchored(some, some),
+                        patience.deadlineMillis()),
             held -> encoded.addAll(held.value()))
         .thenApply(done -> encoded);
   }

@@ -33,6 +33,7 @@ final class Spread {
   private final Loop loop;
   private final Map<String, Long> shown = new HashMap<>();
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
+  private long expected = Epochs.NONE;
   private long readableThrough = Epochs.NONE;
 
   /** Later epochs may still be on their way to some servers. */
@@ -54,13 +55,26 @@ final class Spread {
             .mapToObj(partition -> placement.rank(partition, placement.span(epoch)))
             .map(ranking -> ranking.subList(0, Math.min(Placement.COPIES, ranking.size())))
             .toList();
+    // Neither is this far unless the history has changed.
+    readableThrough = Math.min(readableThrough, epoch - 1);
+    spreadThrough = Math.min(spreadThrough, epoch - 1);
+    expected = epoch;
     pending.put(epoch, new Pending(homes, new CompletableFuture<>()));
     loop.schedule(MAX_WAIT_MILLIS, () -> release(epoch));
     loop.schedule(SPREADING_MILLIS, () -> spreadThrough = Math.max(spreadThrough, epoch));
   }
 
+  /** Forgets the history, and lets the reads that wait for it go on. */
+  void clear() {
+    shown.clear();
+    expected = Epochs.NONE;
+    List<Pending> waiting = List.copyOf(pending.values());
+    pending.clear();
+    waiting.forEach(epoch -> epoch.readable.complete(null));
+  }
+
   void show(Node server, long epoch) {
-    shown.put(server.name(), epoch);
+    shown.merge(server.name(), epoch, Math::max);
     for (var entry : pending.headMap(epoch, true).descendingMap().entrySet()) {
       if (entry.getValue().homes.stream().allMatch(homes -> anyShown(homes, entry.getKey()))) {
         release(entry.getKey());
@@ -77,7 +91,7 @@ final class Spread {
     return readable(last)
         .thenCompose(
             ready -> {
-              if (last <= spreadThrough) {
+              if (last <= spreadThrough || last > expected) {
                 return read.get();
               }
               return read.get()

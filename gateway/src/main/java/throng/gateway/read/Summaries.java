@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import throng.model.Manifest;
 import throng.model.Placement;
 import throng.net.Network;
+import throng.protocol.Anchored;
 import throng.protocol.Reading;
 import throng.protocol.Replicas;
 import throng.protocol.Summary;
@@ -52,6 +53,7 @@ public final class Summaries {
             .weigher((Long span, Known known) -> BYTES_PER_EPOCH * (int) spans.firstEpoch(1))
             .build();
     follower.onManifest(this::append);
+    follower.onNewHistory(cache::invalidateAll);
   }
 
   /** The summaries of the published epochs {@code [from, to)}; an epoch with none is a gap. */
@@ -109,12 +111,13 @@ public final class Summaries {
     // Expired epochs are read too. Left out, they would pass for gaps in a question under way.
     Reading.Range range =
         new Reading.Range(spans.firstEpoch(firstSpan), Math.min(end, spans.firstEpoch(endSpan)));
+    Anchored<Reading.Range> asked = follower.anchored(range.to(), range);
     CompletableFuture<List<Summary>> call =
         follower
             .replicas()
             .any(
                 new Replicas.Patience(HEDGE_MILLIS * (endSpan - firstSpan), DEADLINE_MILLIS),
-                server -> network.call(server, Reading.SUMMARIES, range, DEADLINE_MILLIS));
+                server -> network.call(server, Reading.SUMMARIES, asked, DEADLINE_MILLIS));
     for (long span = firstSpan + 1; span < endSpan; span++) {
       keep(span, range, call);
     }

@@ -1,0 +1,128 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.Cluster.START;
+import static throng.gateway.Cluster.question;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.ClockSource;
+import throng.model.ManifestId;
+import throng.testkit.Disk;
+import throng.testkit.Machine;
+
+/** Storage is restored from a backup and fed otherwise, while gateways run and remember. */
+class RestoreTest {
+  private static final long FIRST = START - 8;
+  private static final long FORK = START - 4;
+  private static final long OLD_END = START + 6;
+
+  private final Cluster cluster = new Cluster(3, ClockSource.FEED);
+  private final Publisher publisher = cluster.publisher;
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 0, 5})
+  void aGatewayThatWasLeftRunningFollowsTheRestoredHistory(int furtherThanTheOld) {
+    long end = OLD_END + furtherThanTheOld;
+    restoreAfterMuchAsking();
+    publisher.publish(FORK, end);
+    cluster.world.runFor(10_000);
+
+    for (int i = 0; i < 6; i++) {
+      check(cluster.count(i % 2, series(Math.min(end, OLD_END))), Math.min(end, OLD_END));
+    }
+    assertThat(cluster.gateways).allMatch(at -> at.service().status().newest() == end - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 0, 5})
+  void aServerOnItsOldDiskAddsNothingToAnyAnswer(int furtherThanTheOld) {
+    long end = OLD_END + furtherThanTheOld;
+    List<Disk> old = restoreAfterMuchAsking();
+    publisher.publish(FORK, end);
+    cluster.gateways.forEach(Machine::restart);
+    Machine<?> server = cluster.servers.get(0);
+    server.crash();
+    server.disk().restore(old.get(0));
+    // It can't heal while it hears no peer.
+    cluster.servers.stream().skip(1).forEach(peer -> cutBothWays(server, peer));
+    server.start();
+    cluster.world.runFor(10_000);
+
+    for (int i = 0; i < 12; i++) {
+      check(
+          cluster.count(i % 2, question(Cluster.BOUNDS, FIRST - i, end, ",'step':'10s'")),
+          FIRST - i,
+          end);
+    }
+  }
+
+  @Test
+  void aQuestionThatIsUnderWayIsRefusedOrAnsweredFromOneHistory() {
+    restoreAfterMuchAsking();
+    cluster.world.isolate(List.of(cluster.gateways.get(1).name()));
+    publisher.publish(FORK, OLD_END);
+    cluster.world.runFor(10_000);
+    CompletableFuture<Cluster.Reply> underWay =
+        cluster.send(1, Cluster.request(Cluster.KEY, "POST", "/v1/count", series(OLD_END)));
+    cluster.world.heal();
+
+    Cluster.Reply reply = cluster.world.await(underWay);
+    if (reply.status() != 503) {
+      check(reply, OLD_END);
+    }
+    cluster.world.runFor(5000);
+    check(cluster.count(1, series(OLD_END)), OLD_END);
+  }
+
+  /** Fills every cache of gateway 0, and gives the disks of the history that is left behind. */
+  private List<Disk> restoreAfterMuchAsking() {
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(1000);
+    ManifestId backedUp = publisher.head();
+    List<Disk> backup = disks();
+    publisher.publish(FORK, OLD_END);
+    cluster.world.runFor(10_000);
+    for (int i = 0; i < 130; i++) {
+      long first = i < 30 ? START - 1 - i % 9 : FIRST - i;
+      cluster.count(question(Cluster.BOUNDS, first, OLD_END - i % 2, ""));
+      cluster.world.runFor(100);
+    }
+    for (long end : new long[] {OLD_END, OLD_END, OLD_END - 2, OLD_END - 2}) {
+      check(cluster.count(series(end)), end);
+    }
+    List<Disk> old = disks();
+    cluster.servers.forEach(Machine::crash);
+    for (int i = 0; i < backup.size(); i++) {
+      cluster.servers.get(i).disk().restore(backup.get(i));
+    }
+    cluster.servers.forEach(Machine::start);
+    publisher.resumeFrom(backedUp);
+    return old;
+  }
+
+  private List<Disk> disks() {
+    return cluster.servers.stream().map(server -> server.disk().snapshot()).toList();
+  }
+
+  private void cutBothWays(Machine<?> one, Machine<?> other) {
+    cluster.world.cut(one.name(), other.name());
+    cluster.world.cut(other.name(), one.name());
+  }
+
+  private static String series(long end) {
+    return question(Cluster.BOUNDS, FIRST, end, ",'step':'10s'");
+  }
+
+  private void check(Cluster.Reply reply, long end) {
+    check(reply, FIRST, end);
+  }
+
+  private void check(Cluster.Reply reply, long first, long end) {
+    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+    new Scan(cluster, Cluster.BOUNDS).check(reply.json(), first, end, 1);
+  }
+}
