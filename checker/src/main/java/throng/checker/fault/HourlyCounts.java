@@ -23,7 +23,7 @@ import throng.model.Role;
 
 /**
  * Asks the gateways how many were in the whole service area in each of the {@link OldHours}. The
- * truth is a sum of weights, so this checks windows that are too long for a scan.
+ * truth is a sum of weights, so each answer is judged at once, also while an hour is lost.
  */
 final class HourlyCounts {
   private static final double ROUNDING = 0.001;

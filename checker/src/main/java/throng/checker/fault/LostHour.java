@@ -48,7 +48,8 @@ final class LostHour extends ProcessFaults.Kill {
     if (rig.cluster().status().healthy()) {
       throw new IOException("status says that all is well, and " + name() + " is lost");
     }
-    notes.accept(Shell.throng(rig, "gap", "declare", HourlyCounts.start(hour).toString()));
+    Shell.throng(rig, "gap", "declare", HourlyCounts.start(hour).toString());
+    notes.accept(name() + " was named as lost, and is declared a gap");
     hours.lose(hour);
   }
 

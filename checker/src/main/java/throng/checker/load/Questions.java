@@ -28,7 +28,9 @@ public final class Questions {
   private static final int MAX_FUTURE_EPOCHS = 90;
 
   /** Gateways answer up to eight from their own copies, and leave more to storage. */
-  private static final int MAX_OLD_HOURS = 16;
+  private static final int FEW_HOURS = 8;
+
+  private static final int MANY_HOURS = 36;
 
   private final SplittableRandom random;
   private final Simulation simulation;
@@ -125,7 +127,10 @@ public final class Questions {
     if (random.nextBoolean()) {
       return question.put("from", time(hours.firstEpoch(hour) + random.nextInt(3), 0));
     }
-    long end = Math.min(hours.endHour(), hour + 1 + random.nextInt(MAX_OLD_HOURS));
+    long end =
+        Math.min(
+            hours.endHour(),
+            hour + 1 + random.nextInt(random.nextBoolean() ? FEW_HOURS : MANY_HOURS));
     return question
         .put("from", time(hours.firstEpoch(hour), 0))
         .put("to", time(hours.firstEpoch(end), 0))

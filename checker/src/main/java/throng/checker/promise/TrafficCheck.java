@@ -159,6 +159,8 @@ public final class TrafficCheck implements Consumer<Message> {
       notices.onNotice(message, notice.epoch());
     } else if (method == Publishing.TIP.id()) {
       request(Publishing.TIP, message);
+    } else if (method == Publishing.CLOCK.id()) {
+      request(Publishing.CLOCK, message);
     } else {
       throw new IllegalArgumentException("a call of method " + method);
     }
