@@ -9,6 +9,7 @@ import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.model.Epochs;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.net.Loop;
 
 /** Tells every proxy how far this feed has got, and how much it has sent. */
@@ -69,8 +70,8 @@ final class Pacer {
       informed.add(proxy.name());
     }
     List<Node> voters = proxies.all().stream().filter(Node::voter).toList();
-    if (2 * voters.stream().filter(each -> informed.contains(each.name())).count()
-        > voters.size()) {
+    if (Quorum.reached(
+        voters.stream().filter(each -> informed.contains(each.name())).count(), voters.size())) {
       joined.complete(null);
     }
   }

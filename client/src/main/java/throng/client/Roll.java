@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import throng.client.wire.FeedProtocol.View;
 import throng.model.Node;
+import throng.model.Quorum;
 
 /**
  * Who the proxies are, in one version of the catalog.
@@ -38,7 +39,7 @@ record Roll(long version, List<Node> proxies) {
         .stream()
         .max(byVoices.thenComparingLong(voices -> voices.getKey().version))
         .filter(voices -> voices.getValue() >= FEWEST_VOICES)
-        .filter(voices -> allTried || 2 * voices.getValue() > proxies.size())
+        .filter(voices -> allTried || Quorum.reached(voices.getValue(), proxies.size()))
         .map(Map.Entry::getKey);
   }
 

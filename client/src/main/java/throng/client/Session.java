@@ -11,6 +11,7 @@ import throng.model.Parameters;
 import throng.net.Loop;
 import throng.net.Network;
 import throng.net.Settings;
+import throng.net.StallDetector;
 
 /** The part of a {@link Feed} that runs on its loop: it drives sending, pacing and collecting. */
 final class Session {
@@ -39,7 +40,7 @@ final class Session {
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
   private Outbox.Contents taken = new Outbox.Contents(List.of(), Epochs.NONE, false);
   private long takenAt;
-  private long drivenAt;
+  private final StallDetector stalls;
 
   /** Under the wall clock, a feed that ends with its first rows never tells its progress. */
   private boolean pacing;
@@ -50,7 +51,7 @@ final class Session {
   @SuppressWarnings("NullAway.Init") // The callbacks first run on the loop, after start().
   Session(long feed, Settings settings, Loop loop, Network network, VerdictListener listener) {
     this.loop = loop;
-    drivenAt = loop.elapsedMillis();
+    stalls = new StallDetector(loop, STALL_MILLIS);
     parameters = settings.parameters();
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
@@ -146,9 +147,8 @@ final class Session {
       }
     }
     if (!feedClock) {
-      boolean heldUp = !outbox.hasRoom() || loop.elapsedMillis() - drivenAt >= STALL_MILLIS;
+      boolean heldUp = stalls.check() > 0 || !outbox.hasRoom();
       docket.advance(clockEpoch(), heldUp && !taken.ended());
-      drivenAt = loop.elapsedMillis();
     }
     pacing |= !docket.isEmpty() && !taken.ended();
     courier.send(parcels, closed);

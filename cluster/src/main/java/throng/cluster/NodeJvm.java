@@ -2,6 +2,9 @@ package throng.cluster;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,11 +33,10 @@ public final class NodeJvm {
           "-Dorg.slf4j.simpleLogger.showShortLogName=true",
           "-Dorg.slf4j.simpleLogger.log.org.apache.ratis=off");
 
-  /** The heap grows with the phones. It holds their reports, so nothing may write it to a disk. */
+  /** A proxy's memory holds reports, so nothing may write it to a disk. */
   private static final List<String> PROXY =
       List.of(
           "-XX:+UseSerialGC",
-          "-Xms256m",
           "-Xmn128m",
           "-XX:MaxRAMPercentage=50",
           // A percentage would turn these off on a large machine, and double every reference.
@@ -73,6 +75,12 @@ public final class NodeJvm {
           "-XX:MaxTenuringThreshold=1",
           "-XX:MetaspaceSize=96m");
 
+  /** A proxy's heap at its start; under {@code serve}, up to a share of the machine's memory. */
+  private static final long MIN_HEAP_BYTES = 256L << 20;
+
+  private static final long MAX_SERVING_BYTES = 1L << 30;
+  private static final int SERVING_SHARE = 12;
+
   /** On so few cores, a local cluster's optimizing compilers would starve the nodes themselves. */
   private static final int FEW_CORES = 4;
 
@@ -102,7 +110,26 @@ public final class NodeJvm {
 
   /** The command that runs the node in {@code folder}, in the foreground. */
   public static ProcessBuilder foreground(Path folder, Role role) {
-    return command(WITHOUT_CORE_DUMPS, folder, role, Launch.USUAL, List.of());
+    return command(
+        WITHOUT_CORE_DUMPS,
+        folder,
+        role,
+        Launch.USUAL,
+        role == Role.PROXY ? servingHeap() : List.of());
+  }
+
+  /**
+   * A collection that is the first to touch some memory can stop a virtual machine's proxy for a
+   * third of a second. So it starts with the heap that a large load needs, and touches all of it.
+   * As a percentage, that gives way to a smaller {@code -Xmx}. See {@code journal/large-epochs.md}.
+   */
+  private static List<String> servingHeap() {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long heap = Longs.constrainToRange(memory / SERVING_SHARE, MIN_HEAP_BYTES, MAX_SERVING_BYTES);
+    return List.of(
+        String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.3f", 100.0 * heap / memory),
+        "-XX:+AlwaysPreTouch");
   }
 
   /** {@code servers} is the number of storage servers that share this machine. */
@@ -110,7 +137,9 @@ public final class NodeJvm {
       Path folder, Role role, int servers, Launch launch, List<String> options) {
     int nice = role == Role.STORAGE ? storageNice(servers) : 0;
     String detach = DETACHED.formatted(nice > 0 ? YIELDING.formatted(nice) : "");
-    List<String> all = new ArrayList<>(options);
+    List<String> all =
+        new ArrayList<>(role == Role.PROXY ? List.of("-Xms" + MIN_HEAP_BYTES) : List.of());
+    all.addAll(options);
     if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
       all.add("-XX:TieredStopAtLevel=1");
     }

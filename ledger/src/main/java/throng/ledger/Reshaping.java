@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.ledger.Standing.State;
 import throng.model.Node;
+import throng.model.Quorum;
 
 /** On the leader, moves the ledger's members toward the catalog's proxies, one at a time. */
 final class Reshaping {
@@ -147,7 +148,8 @@ final class Reshaping {
     if (!listeners.keySet().retainAll(goal.everyone().keySet()) && newVoters.isEmpty()) {
       for (String leaver : Sets.difference(now.voters().keySet(), goal.voters().keySet())) {
         Set<String> rest = Sets.difference(now.voters().keySet(), Set.of(leaver));
-        if (!leaver.equals(leader) && rest.stream().filter(up).count() >= Roster.majority(rest)) {
+        if (!leaver.equals(leader)
+            && Quorum.reached(rest.stream().filter(up).count(), rest.size())) {
           voters.remove(leaver);
           break;
         }

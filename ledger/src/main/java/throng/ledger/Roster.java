@@ -16,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import throng.model.Node;
+import throng.model.Quorum;
 
 /**
  * The ledger's members, each as a name and an unrouted {@code host:port}.
@@ -55,7 +56,8 @@ record Roster(
   boolean hasMajorityIn(Set<String> names) {
     return electorates().stream()
         .allMatch(
-            electorate -> Sets.intersection(electorate, names).size() >= majority(electorate));
+            electorate ->
+                Quorum.reached(Sets.intersection(electorate, names).size(), electorate.size()));
   }
 
   boolean votes(String name) {
@@ -80,10 +82,6 @@ record Roster(
                         .setStartupRole(role)
                         .build())
             .toList();
-  }
-
-  static int majority(Collection<String> electorate) {
-    return electorate.size() / 2 + 1;
   }
 
   private static Map<String, String> addresses(Collection<RaftPeer> peers) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import throng.ledger.Standing.State;
+import throng.model.Quorum;
 
 /**
  * One round of answers to a starting member, and what they prove.
@@ -72,7 +73,7 @@ final class Survey {
     for (Set<String> electorate : roster().electorates()) {
       List<String> others = electorate.stream().filter(name -> !name.equals(self.name())).toList();
       List<String> missing = others.stream().filter(name -> !vouches(name)).toList();
-      int majority = Roster.majority(electorate);
+      int majority = Quorum.of(electorate.size());
       int needed =
           recovering()
               ? majority - (electorate.size() - others.size())

@@ -1,5 +1,7 @@
 package throng.model;
 
+import java.util.stream.LongStream;
+
 /** The arithmetic of majorities. Any two majorities of the same members share one. */
 public final class Quorum {
   private Quorum() {}
@@ -12,6 +14,12 @@ public final class Quorum {
   /** Whether so many are a majority. */
   public static boolean reached(long count, int members) {
     return count >= of(members);
+  }
+
+  /** The highest value that a majority have reached, given each of one or more members' values. */
+  public static long highestReached(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted[sorted.length - of(sorted.length)];
   }
 
   /** Whether so many leave no majority among the rest, and so share one with every majority. */

@@ -35,6 +35,16 @@ public interface Loop extends Executor {
   <T> CompletableFuture<T> offload(Callable<T> work);
 
   /**
+   * Hedges a call: runs a task, such as a second call elsewhere, if the call has not ended within a
+   * delay. The call must end on this loop.
+   */
+  default <T> CompletableFuture<T> hedged(
+      CompletableFuture<T> call, long delayMillis, Runnable onSlow) {
+    Timer timer = schedule(delayMillis, onSlow);
+    return call.whenComplete((value, failure) -> timer.cancel());
+  }
+
+  /**
    * Runs one of two tasks on this loop when a future ends, on whatever thread. Unlike a future's
    * own callbacks, a task that throws is not swallowed.
    */

@@ -136,12 +136,9 @@ final class Walk<R> {
       return;
     }
     lane.asked = searches;
-    Loop.Timer hedge = loop.schedule(patience.hedgeMillis(), () -> hedge(server, lane));
-    source
-        .ask(server, slices)
+    loop.hedged(source.ask(server, slices), patience.hedgeMillis(), () -> hedge(server, lane))
         .handleAsync(
             (answers, failure) -> {
-              hedge.cancel();
               ended(server, lane, answers, failure);
               return true;
             },

@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
+import throng.net.Loop;
 
 /**
  * Memory for held rows, off the heap and used again and again. Rows live for an epoch, which is
@@ -14,7 +16,19 @@ import java.util.List;
 final class BufferPool {
   static final int SLAB_BYTES = 256 << 10;
 
+  /** The most slabs that are made ahead of need. A small pool keeps as many as it has in use. */
+  private static final int RESERVE = 128;
+
+  private static final int BATCH = 16;
+
+  private final Loop loop;
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
+  private int used;
+  private boolean growing;
+
+  BufferPool(Loop loop) {
+    this.loop = loop;
+  }
 
   /** Memory that is all given back at once. */
   final class Arena {
@@ -27,7 +41,7 @@ final class BufferPool {
         return ByteBuffer.wrap(bytes);
       }
       if (bytes.length > filling.remaining()) {
-        filling = free.isEmpty() ? ByteBuffer.allocateDirect(SLAB_BYTES) : free.pop().clear();
+        filling = take();
         slabs.add(filling);
       }
       ByteBuffer kept = filling.slice(filling.position(), bytes.length);
@@ -36,6 +50,7 @@ final class BufferPool {
     }
 
     void release() {
+      used -= slabs.size();
       slabs.forEach(free::push);
       slabs.clear();
       filling = ByteBuffer.allocate(0);
@@ -44,5 +59,33 @@ final class BufferPool {
 
   Arena arena() {
     return new Arena();
+  }
+
+  private ByteBuffer take() {
+    ByteBuffer slab = free.isEmpty() ? newSlab() : free.pop().clear();
+    used++;
+    growAhead();
+    return slab;
+  }
+
+  /**
+   * A virtual machine may take 5 ms to give a megabyte that it has never used, so not on the loop.
+   */
+  private void growAhead() {
+    if (!growing && free.size() + BATCH <= Math.min(used, RESERVE)) {
+      growing = true;
+      loop.when(
+          loop.offload(() -> Stream.generate(BufferPool::newSlab).limit(BATCH).toList()),
+          slabs -> {
+            growing = false;
+            free.addAll(slabs);
+            growAhead();
+          },
+          failure -> growing = false);
+    }
+  }
+
+  private static ByteBuffer newSlab() {
+    return ByteBuffer.allocateDirect(SLAB_BYTES);
   }
 }

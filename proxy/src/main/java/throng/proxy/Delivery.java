@@ -87,22 +87,16 @@ final class Delivery {
   }
 
   private void send(Node server, List<Target> sent) {
-    Loop.Timer hedge =
-        loop.schedule(
-            HEDGE_MILLIS,
-            () -> {
-              storage.slow(server);
-              mark(server, sent, State.SLOW);
-            });
+    Runnable onSlow =
+        () -> {
+          storage.slow(server);
+          mark(server, sent, State.SLOW);
+        };
     Publishing.Blocks blocks = new Publishing.Blocks(sent.stream().map(Target::block).toList());
     loop.when(
-        storage.call(server, Publishing.BLOCKS, blocks),
-        stored -> {
-          hedge.cancel();
-          mark(server, sent, State.STORED);
-        },
+        loop.hedged(storage.call(server, Publishing.BLOCKS, blocks), HEDGE_MILLIS, onSlow),
+        stored -> mark(server, sent, State.STORED),
         failure -> {
-          hedge.cancel();
           lastFailure = server.name() + ": " + failure.getMessage();
           mark(server, sent, State.FAILED);
         });

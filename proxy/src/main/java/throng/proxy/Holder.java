@@ -4,11 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import throng.client.wire.Batch;
-import throng.client.wire.FeedProtocol.Ask;
-import throng.client.wire.FeedProtocol.Ruling;
-import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
 import throng.client.wire.Shards;
 import throng.model.Epochs;
@@ -18,17 +14,14 @@ import throng.net.Empty;
 import throng.net.Loop;
 import throng.net.NodeContext;
 import throng.net.Router;
+import throng.net.StallDetector;
 import throng.proxy.ProxyProtocol.Copy;
 import throng.proxy.ProxyProtocol.Freeze;
 import throng.proxy.ProxyProtocol.Inventory;
 
-/** Holds reports until their epoch is decided, and their verdicts for a while after. */
+/** Holds reports until their epoch is decided, and then hands them to the {@link RulingStore}. */
 final class Holder {
   private static final int MAX_EPOCHS = 128;
-  private static final long RULINGS_MILLIS = 90_000;
-
-  /** Feeds have asked for their verdicts this long after they are ready. */
-  private static final long COLLECT_MILLIS = 3000;
 
   /** A process that stands still this long may miss all of an epoch's grace. */
   private static final long STALL_MILLIS = 1000;
@@ -40,26 +33,30 @@ final class Holder {
   private final Dockets dockets;
   private final long maxBytes;
   private final long startedAt;
-  private final BufferPool buffers = new BufferPool();
+  private final BufferPool buffers;
   private final NavigableMap<Long, HeldEpoch> held = new TreeMap<>();
-  private final NavigableMap<Long, Ruled> ruled = new TreeMap<>();
+  private final RulingStore rulings;
   private long frozenThrough = Epochs.NONE;
-  private long runningAt;
-
-  /** By shard, then by feed. */
-  private record Ruled(
-      long openedAt, long at, CompletableFuture<Map<Integer, Map<Long, Ruling>>> rulings) {}
+  private final StallDetector stalls;
 
   /** It refuses reports while it holds {@code maxBytes} of them. */
-  Holder(NodeContext context, ClusterClock clock, Peers peers, Dockets dockets, long maxBytes) {
+  Holder(
+      NodeContext context,
+      ClusterClock clock,
+      Peers peers,
+      Dockets dockets,
+      RulingStore rulings,
+      long maxBytes) {
     this.clock = clock;
     this.peers = peers;
     this.dockets = dockets;
+    this.rulings = rulings;
     this.maxBytes = maxBytes;
     loop = context.loop();
     grid = context.settings().parameters().grid();
+    buffers = new BufferPool(loop);
     startedAt = loop.elapsedMillis();
-    runningAt = startedAt;
+    stalls = new StallDetector(loop, STALL_MILLIS);
     Router router = context.router();
     router.answer(ProxyProtocol.HOLD, this::hold);
     router.answer(ProxyProtocol.FREEZE, this::freeze);
@@ -69,7 +66,6 @@ final class Holder {
     router.on(
         ProxyProtocol.UNITE,
         task -> frozen(task.epoch()).unite(task.duties()).thenApply(unreached -> Empty.VALUE));
-    router.on(ProxyProtocol.RULE, this::rule);
   }
 
   long rows() {
@@ -95,10 +91,8 @@ final class Holder {
 
   /** Whether an epoch that was opened by some moment could still be asked for. */
   private boolean needed(long openedBy) {
-    long collected = loop.elapsedMillis() - COLLECT_MILLIS;
     return held.values().stream().anyMatch(epoch -> epoch.openedAt() <= openedBy)
-        || ruled.values().stream()
-            .anyMatch(epoch -> epoch.openedAt <= openedBy && epoch.at >= collected);
+        || rulings.awaited(openedBy);
   }
 
   Receipt hold(Copy copy) {
@@ -125,9 +119,7 @@ final class Holder {
     for (Decision decision : decided.recent()) {
       HeldEpoch epoch = held.remove(decision.epoch());
       if (epoch != null) {
-        ruled.put(
-            decision.epoch(),
-            new Ruled(epoch.openedAt(), loop.elapsedMillis(), epoch.rule(decision)));
+        rulings.add(decision, epoch);
         epoch.release();
       }
     }
@@ -139,11 +131,7 @@ final class Holder {
     frozenThrough = Math.max(frozenThrough, epoch);
     held.headMap(epoch, true).values().forEach(HeldEpoch::release);
     held.headMap(epoch, true).clear();
-    while (ruled.size() > Decided.RECENT
-        || (!ruled.isEmpty()
-            && loop.elapsedMillis() - ruled.firstEntry().getValue().at > RULINGS_MILLIS)) {
-      ruled.pollFirstEntry();
-    }
+    rulings.forgetOld();
   }
 
   /**
@@ -151,8 +139,7 @@ final class Holder {
    * ended while this process stood still.
    */
   void noticeStall() {
-    long now = loop.elapsedMillis();
-    if (clock.hasDeadlines() && now - runningAt >= STALL_MILLIS) {
+    if (stalls.check() > 0 && clock.hasDeadlines()) {
       held.tailMap(frozenThrough, false)
           .forEach(
               (epoch, reports) -> {
@@ -161,26 +148,6 @@ final class Holder {
                 }
               });
     }
-    runningAt = now;
-  }
-
-  /** The rulings that this proxy can prove from what it held. */
-  CompletableFuture<Rulings> rule(Ask ask) {
-    Ruled epoch = ruled.get(ask.epoch());
-    if (epoch == null) {
-      return CompletableFuture.completedFuture(new Rulings(List.of()));
-    }
-    return epoch.rulings.thenApply(
-        shards ->
-            new Rulings(
-                ask.shards().stream()
-                    .filter(shards::containsKey)
-                    .map(
-                        shard ->
-                            shards
-                                .getOrDefault(shard, Map.of())
-                                .getOrDefault(ask.feed(), Ruling.nothing(shard)))
-                    .toList()));
   }
 
   /**

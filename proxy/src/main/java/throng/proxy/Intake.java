@@ -123,14 +123,10 @@ final class Intake {
     }
 
     CompletableFuture<Boolean> start() {
-      Loop.Timer hedge =
-          loop.schedule(parameters.clock().patienceMillis(HEDGE_MILLIS), this::substitute);
+      long patience = parameters.clock().patienceMillis(HEDGE_MILLIS);
       loop.when(
-          peers.call(to, ProxyProtocol.HOLD, copy),
-          receipt -> {
-            hedge.cancel();
-            end(receipt == Receipt.HELD);
-          },
+          loop.hedged(peers.call(to, ProxyProtocol.HOLD, copy), patience, this::substitute),
+          receipt -> end(receipt == Receipt.HELD),
           failure -> end(false));
       return copied;
     }

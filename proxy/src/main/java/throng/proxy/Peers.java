@@ -17,6 +17,7 @@ import throng.net.CallException;
 import throng.net.Loop;
 import throng.net.Method;
 import throng.net.NodeContext;
+import throng.net.StallDetector;
 import throng.proxy.ProxyProtocol.Pulse;
 
 /**
@@ -38,6 +39,7 @@ final class Peers {
   private final Set<Call> calls = new LinkedHashSet<>();
   private List<Node> nodes = List.of();
   private Shards shards = new Shards(nodes);
+  private final StallDetector stalls;
   private final long boot;
   private final Map<String, Long> boots = new HashMap<>();
   private long pulsedAt;
@@ -64,6 +66,7 @@ final class Peers {
     this.heldMillis = heldMillis;
     this.onTime = onTime;
     loop = context.loop();
+    stalls = new StallDetector(loop, 2 * PULSE_MILLIS);
     boot = context.random().nextLong(1, Long.MAX_VALUE);
     pulsedAt = loop.elapsedMillis();
     loop.repeat(PULSE_MILLIS, this::tick);
@@ -187,11 +190,11 @@ final class Peers {
 
   private void tick() {
     long now = loop.elapsedMillis();
-    long paused = now - pulsedAt - 2 * PULSE_MILLIS;
+    long paused = stalls.check();
     for (Node node : others()) {
       Peer peer = peer(node);
       if (paused > 0 && up(node)) {
-        peer.heardAt = Math.min(now, peer.heardAt + paused + PULSE_MILLIS);
+        peer.heardAt = Math.min(now, peer.heardAt + paused - PULSE_MILLIS);
       }
       if (peer.pulses == 0) {
         pulse(node);

@@ -88,13 +88,14 @@ public final class ProxyService implements Service {
     clock = ClusterClock.of(context, storage);
     peers = new Peers(context, clock, this::heldMillis, this::onTime);
     dockets = new Dockets(epochs);
-    holder = new Holder(context, clock, peers, dockets, maxHeldBytes);
+    RulingStore rulings = new RulingStore(context);
+    holder = new Holder(context, clock, peers, dockets, rulings, maxHeldBytes);
     intake = new Intake(context, clock, peers, holder, metrics);
     reconciler = new Reconciler(context, clock, decisions, storage);
     visitors = new Visitors(context, peers, decisions);
     sealer = new Sealer(context, clock, peers, decisions, reconciler, visitors, metrics);
     publisher = new Publisher(context, signingKey, clock, decisions, storage, reconciler);
-    new VerdictDesk(context, clock, peers, decisions, holder).serve(context.router());
+    new VerdictDesk(context, clock, peers, decisions, rulings).serve(context.router());
     new CatalogDesk(context, clock, decisions, reconciler, publisher.catalogs())
         .serve(context.router());
     context

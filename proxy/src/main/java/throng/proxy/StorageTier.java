@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
@@ -73,13 +74,13 @@ final class StorageTier {
           call.apply(server),
           response -> {
             successes.add(server.name());
-            if (2 * successes.size() > servers.size()) {
+            if (Quorum.reached(successes.size(), servers.size())) {
               result.complete(null);
             }
           },
           failure -> {
             failures.add(server.name());
-            if (2 * failures.size() >= servers.size()) {
+            if (Quorum.blocked(failures.size(), servers.size())) {
               result.completeExceptionally(
                   new CallException(
                       CallException.Code.UNAVAILABLE,

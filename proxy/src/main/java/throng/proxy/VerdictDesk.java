@@ -32,15 +32,19 @@ final class VerdictDesk {
   private final ClusterClock clock;
   private final Peers peers;
   private final Decisions decisions;
-  private final Holder holder;
+  private final RulingStore rulings;
 
   VerdictDesk(
-      NodeContext context, ClusterClock clock, Peers peers, Decisions decisions, Holder holder) {
+      NodeContext context,
+      ClusterClock clock,
+      Peers peers,
+      Decisions decisions,
+      RulingStore rulings) {
     this.context = context;
     this.clock = clock;
     this.peers = peers;
     this.decisions = decisions;
-    this.holder = holder;
+    this.rulings = rulings;
   }
 
   void serve(Router router) {
@@ -95,7 +99,7 @@ final class VerdictDesk {
     }
 
     CompletableFuture<Rulings> start() {
-      return holder.rule(unanswered()).thenCompose(this::askOthers);
+      return rulings.rule(unanswered()).thenCompose(this::askOthers);
     }
 
     private CompletableFuture<Rulings> askOthers(Rulings own) {

@@ -48,8 +48,7 @@ final class VoterReadings {
 
   /** The time, or {@link ClusterClock#NO_TIME} until a majority has been heard. */
   long majority() {
-    long[] sorted = all().sorted().toArray();
-    return sorted.length == 0 ? NO_TIME : sorted[sorted.length - Quorum.of(sorted.length)];
+    return voters.isEmpty() ? NO_TIME : Quorum.highestReached(all());
   }
 
   /** As {@link #majority}, once no voter that is yet to be heard could move it far. */

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import throng.model.ClockSource;
 
 class BufferPoolTest {
   private record Epoch(BufferPool.Arena arena, List<ByteBuffer> given, List<ByteBuffer> kept) {}
@@ -16,7 +17,8 @@ class BufferPoolTest {
   @Test
   void bytesStayAsTheyWereWhileOtherArenasComeAndGo() {
     Random random = new Random(1);
-    BufferPool pool = new BufferPool();
+    Town town = new Town(1, 3, 10_000, ClockSource.WALL);
+    BufferPool pool = new BufferPool(town.proxies.get(0).loop());
     Deque<Epoch> open = new ArrayDeque<>();
     for (int round = 0; round < 50; round++) {
       open.add(new Epoch(pool.arena(), new ArrayList<>(), new ArrayList<>()));
@@ -29,6 +31,7 @@ class BufferPoolTest {
           epoch.kept.add(epoch.arena.keep(bytes));
         }
       }
+      town.world.runFor(10);
       if (open.size() > 2) {
         Epoch oldest = open.remove();
         assertThat(oldest.kept).isEqualTo(oldest.given).anyMatch(ByteBuffer::isDirect);
