@@ -69,7 +69,8 @@ final class StatusCommand extends ClusterCommand {
             .put("voter", member.node().voter())
             .put("rack", member.node().rack())
             .put("newest", newest(member).orElse(null))
-            .set("problems", Json.MAPPER.valueToTree(member.problems()));
+            .<ObjectNode>set("problems", Json.MAPPER.valueToTree(member.problems()))
+            .set("notes", Json.MAPPER.valueToTree(notes(member)));
       }
       return json;
     }
@@ -91,7 +92,14 @@ final class StatusCommand extends ClusterCommand {
       }
       List<String> verdict = new ArrayList<>(List.of(headline()));
       verdict.addAll(status.troubles());
+      for (Member member : status.nodes()) {
+        notes(member).forEach(note -> verdict.add(member.name() + " " + note));
+      }
       return table + "\n\n" + String.join("\n  ", verdict);
+    }
+
+    private static List<String> notes(Member member) {
+      return member.answer() == null ? List.of() : member.answer().notes();
     }
 
     private String headline() {

@@ -65,7 +65,13 @@ final class Monitoring {
     List<String> problems = new ArrayList<>(own.problems());
     problems.add("its certificate must be renewed by " + expiry);
     return new NodeStatus(
-        own.ready(), own.leader(), own.newest(), own.catalog(), own.drained(), problems);
+        own.ready(),
+        own.leader(),
+        own.newest(),
+        own.catalog(),
+        own.drained(),
+        problems,
+        own.notes());
   }
 
   private boolean isTrusted(Request request) {

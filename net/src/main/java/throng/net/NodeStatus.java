@@ -12,6 +12,7 @@ import throng.model.Role;
  * @param catalog the version of its catalog
  * @param drained whether it is draining and nothing depends on it any more
  * @param problems what is wrong, in words for an operator
+ * @param notes what an operator should know, though the node is well
  */
 public record NodeStatus(
     boolean ready,
@@ -19,8 +20,19 @@ public record NodeStatus(
     long newest,
     long catalog,
     boolean drained,
-    List<String> problems) {
+    List<String> problems,
+    List<String> notes) {
   /** Every node answers this. */
   public static final Method<Empty, NodeStatus> METHOD =
       Method.of(1, "status", Empty.class, NodeStatus.class, Role.OPERATOR);
+
+  public NodeStatus(
+      boolean ready,
+      boolean leader,
+      long newest,
+      long catalog,
+      boolean drained,
+      List<String> problems) {
+    this(ready, leader, newest, catalog, drained, problems, List.of());
+  }
 }

@@ -48,6 +48,19 @@ class ReconcilingTest {
   }
 
   @Test
+  void aLedgerDoesNotGoOnFromTheDiskOfAServerThatItsPeersHaveYetToConfirm() {
+    Town town = new Town(1, 3, 10_000, ClockSource.WALL);
+    long later = town.world.nowMillis() / 10_000 + 1000;
+    byte[] forked =
+        new Manifest(later, later - 1, Digest.NONE, List.of(), null, 1, 1, 0, List.of()).encode();
+    Tip tip = new Tip(Signed.sign(forked, town.world.signingKey()), null, null, true);
+    town.archive.claim(town.storage.get(0).name(), tip);
+    town.proxies.forEach(Machine::restart);
+    town.awaitReady();
+    assertCounts(town, town.world.nowMillis());
+  }
+
+  @Test
   void aSignatureOfNothingIsAMalformedReply() {
     ByteBuf reply = Unpooled.buffer();
     Codec.cbor(Map.class).write(Map.of("manifest", Map.of()), reply);

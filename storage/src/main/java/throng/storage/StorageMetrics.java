@@ -15,6 +15,7 @@ record StorageMetrics(
     Gauge hoursPending,
     Gauge absent,
     Gauge diskFailed,
+    Gauge quarantined,
     Counter damagedFiles,
     Counter repairedBlocks,
     Counter contradictions) {
@@ -32,6 +33,7 @@ record StorageMetrics(
         gauge(registry, "hours_pending", "Hours of its share that it has yet to check or refill"),
         gauge(registry, "absent_servers", "Servers whose share is being kept by others"),
         gauge(registry, "disk_failed", "1 while the disk can't be written"),
+        gauge(registry, "quarantined_files", "Files of another history or cluster that are kept"),
         counter(registry, "damaged_files_total", "Times that a file was found damaged"),
         counter(registry, "repaired_blocks_total", "Blocks copied from other servers"),
         counter(registry, "contradictions_total", "Calls that contradicted what was published"));

@@ -120,7 +120,8 @@ public final class StorageService implements Service {
         layout.catalog().version(),
         // Without every manifest, a server can't tell which of its blocks count.
         upkeep.isDrained() && catchUp.problem().isEmpty() && chainRepair.problem().isEmpty(),
-        problems);
+        problems,
+        store.quarantine().note().stream().toList());
   }
 
   /** Nothing is open between calls, and nothing that was confirmed is left to write. */
@@ -241,6 +242,7 @@ public final class StorageService implements Service {
     }
     metrics.hoursPending().set(upkeep.spansPending());
     metrics.blocksShort().set(upkeep.blocksShort());
+    metrics.quarantined().set(store.quarantine().size());
     metrics.absent().set(layout.absent().size());
     metrics.diskFailed().set(store.disk().problem().isPresent() ? 1 : 0);
   }

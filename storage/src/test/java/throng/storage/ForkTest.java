@@ -62,7 +62,8 @@ class ForkTest {
         assertThat(holdersOf(rig, file)).as("%s", file).isPositive();
       }
     }
-    assertThat(quarantined(server)).isNotEmpty();
+    assertThat(server.service().status().notes().get(0))
+        .startsWith("keeps " + quarantined(server).size() + " files of another history");
     assertThat(rig.servers()).filteredOn(each -> !quarantined(each).isEmpty()).hasSize(1);
   }
 
