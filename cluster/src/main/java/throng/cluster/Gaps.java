@@ -11,9 +11,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
 import throng.model.Catalog;
-import throng.model.Epochs;
 import throng.model.Gap;
 import throng.model.Placement;
 import throng.model.Role;
@@ -87,7 +85,7 @@ public final class Gaps {
     }
     Catalog after = gaps.isEmpty() ? before : add(gaps, before);
     List<Gap> declared =
-        after.gaps().stream().filter(gap -> spansOf(gap).anyMatch(wanted::contains)).toList();
+        after.gaps().stream().filter(gap -> gap.spans(spans).anyMatch(wanted::contains)).toList();
     return new Listing(
         hours(declared, State.DECLARED), operator.awaitSpread(after, Topology.NODE_ROLES));
   }
@@ -135,19 +133,13 @@ public final class Gaps {
   }
 
   private boolean touches(Gap gap, long span) {
-    return spansOf(gap).anyMatch(each -> each == span);
+    return gap.spans(spans).anyMatch(each -> each == span);
   }
 
   private List<Hour> hours(List<Gap> gaps, State state) {
     return gaps.stream()
-        .flatMap(gap -> spansOf(gap).mapToObj(span -> new Hour(Placement.start(span), state, gap)))
+        .flatMap(
+            gap -> gap.spans(spans).mapToObj(span -> new Hour(Placement.start(span), state, gap)))
         .toList();
-  }
-
-  /** If the oldest manifests are lost, nothing says when they began, so one hour stands for all. */
-  private LongStream spansOf(Gap gap) {
-    long last = spans.span(gap.to() - 1);
-    return LongStream.rangeClosed(
-        gap.previous() == Epochs.NONE ? last : spans.span(gap.from()), last);
   }
 }

@@ -1,5 +1,6 @@
 package throng.cluster;
 
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ import throng.protocol.Reading;
 import throng.protocol.Replicas;
 import throng.protocol.Summary;
 
-/** Reads what storage holds. It needs no proxy and no gateway. */
+/** Reads what storage holds. It skips declared gaps, and needs no proxy and no gateway. */
 public final class StoredEpochs {
   /** Bounds the blocks in memory. */
   private static final int EPOCHS_AT_ONCE = 30;
@@ -131,7 +132,9 @@ public final class StoredEpochs {
         last,
         summary -> {
           if (summary.epoch() >= unread[0]) {
-            long to = 1 + Math.min(summary.epoch() + EPOCHS_AT_ONCE, Math.min(last, extent.newest));
+            long end =
+                1 + Math.min(summary.epoch() + EPOCHS_AT_ONCE, Math.min(last, extent.newest));
+            long to = catalog.outsideGaps(summary.epoch(), end).get(0).upperEndpoint();
             for (StoredEpoch epoch : onLoop(() -> reader.read(summary.epoch(), to))) {
               sink.accept(epoch);
             }
@@ -156,7 +159,20 @@ public final class StoredEpochs {
       return;
     }
     long end = Math.min(last, extent.newest) + 1;
-    for (long from = Math.max(first, extent.oldest); from < end; from += page) {
+    for (Range<Long> run :
+        catalog.outsideGaps(Math.min(end, Math.max(first, extent.oldest)), end)) {
+      summaries(method, page, run, sink);
+    }
+  }
+
+  private void summaries(
+      Method<Anchored<Reading.Range>, List<Summary>> method,
+      long page,
+      Range<Long> run,
+      Sink<Summary> sink)
+      throws IOException {
+    long end = run.upperEndpoint();
+    for (long from = run.lowerEndpoint(); from < end; from += page) {
       Anchored<Reading.Range> range =
           new Anchored<>(anchor, new Reading.Range(from, Math.min(end, from + page)));
       for (Summary summary :

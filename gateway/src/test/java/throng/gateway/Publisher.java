@@ -14,6 +14,7 @@ import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Digest;
 import throng.model.Epochs;
+import throng.model.Gap;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
@@ -149,7 +150,26 @@ public final class Publisher {
   }
 
   private void change(List<Node> nodes, List<Place> places, List<PartnerKey> keys) {
-    catalog = new Catalog(catalog.version() + 1, nodes, places, keys, List.of());
+    publish(new Catalog(catalog.version() + 1, nodes, places, keys, List.of(), catalog.gaps()));
+  }
+
+  /** Declares the epochs from one that was published up to {@code to} a gap. */
+  void declareGap(long from, long to) {
+    Manifest first = releases.get(from).manifest();
+    List<Gap> gaps = new ArrayList<>(catalog.gaps());
+    gaps.add(new Gap(from, to, first.previous(), first.previousDigest()));
+    publish(
+        new Catalog(
+            catalog.version() + 1,
+            catalog.nodes(),
+            catalog.places(),
+            catalog.keys(),
+            List.of(),
+            gaps));
+  }
+
+  private void publish(Catalog next) {
+    catalog = next;
     broadcast(Publishing.CATALOG, catalog.encode());
     world.runFor(100);
   }

@@ -1,6 +1,7 @@
 package throng.model;
 
 import com.google.common.collect.Range;
+import java.util.stream.LongStream;
 
 /**
  * The epochs {@code [from, to)}, whose data was lost and which an operator has declared a gap.
@@ -14,6 +15,12 @@ public record Gap(long from, long to, long previous, Digest previousDigest) {
     if (previous < Epochs.NONE || from <= previous || to <= from || !Epochs.isTime(to)) {
       throw new IllegalArgumentException("a gap must follow its manifest, and hold an epoch");
     }
+  }
+
+  /** If it holds the oldest epochs, nothing may say when they began, so the last stands for all. */
+  public LongStream spans(Placement placement) {
+    long last = placement.span(to - 1);
+    return LongStream.rangeClosed(previous == Epochs.NONE ? last : placement.span(from), last);
   }
 
   public Range<Long> epochs() {

@@ -117,7 +117,12 @@ final class Chain {
 
   /** What to name in a call about some slices: the oldest manifest that vouches for them. */
   ManifestId anchorFor(List<Slice> slices) {
+    RangeSet<Long> declared = catalog.get().gapEpochs();
     Link link = files.from(Slice.end(spans, slices) - 1);
+    // Other servers need not have the manifests of a declared gap.
+    while (link != null && declared.contains(link.epoch())) {
+      link = files.from(link.epoch() + 1);
+    }
     return link == null ? headId() : link.id();
   }
 
@@ -271,14 +276,27 @@ final class Chain {
     return null;
   }
 
+  /** The spans that have a hole at or after an epoch. */
+  List<Long> spansMissingFrom(long epoch) {
+    return holes().stream()
+        .filter(hole -> hole.to() > epoch)
+        .flatMap(hole -> hole.spans(spans).boxed())
+        .sorted()
+        .distinct()
+        .toList();
+  }
+
   /** Every hole, newest first, as the gap that it would be. */
   List<Gap> holes() {
     List<Gap> holes = new ArrayList<>();
     for (Hole hole = holeBefore(newest()); hole != null; hole = holeBefore(hole.from)) {
       Link before = files.before(hole.from);
+      // A sealed span was whole, so nothing followed its last manifest within it.
+      long span = spans.span(hole.from);
+      boolean afterSealed = files.isSealed(span) && span < spans.span(hole.last);
       holes.add(
           new Gap(
-              hole.from,
+              afterSealed ? spans.firstEpoch(span + 1) : hole.from,
               hole.last + 1,
               before == null ? Epochs.NONE : before.epoch(),
               before == null ? Digest.NONE : before.digest()));

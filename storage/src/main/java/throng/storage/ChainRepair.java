@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import throng.model.Digest;
+import throng.model.Epochs;
 import throng.model.Placement;
 import throng.net.Loop;
 import throng.net.NodeContext;
@@ -45,11 +46,12 @@ final class ChainRepair {
   }
 
   Optional<String> problem() {
-    Placement spans = layout.get().replicas().placement();
-    String problem =
-        "lacks manifests of %s, and is asking the other servers; if that lasts, see 'throng gap list'";
-    return Optional.ofNullable(chain.holeBefore(chain.newest()))
-        .map(hole -> problem.formatted(Placement.hours(List.of(spans.span(hole.last())))));
+    List<Long> missing = chain.spansMissingFrom(Epochs.NONE);
+    return missing.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "lacks manifests of %s, and is asking the other servers; if that lasts, see 'throng gap list'"
+                .formatted(Placement.hours(missing)));
   }
 
   /** Answers {@link Peering#MANIFESTS}. */

@@ -115,7 +115,10 @@ final class Reads {
     }
     if (!store.chain().knows(range.from(), range.to())
         || !store.chain().vouchedBy(anchor).encloses(Range.closedOpen(range.from(), range.to()))) {
-      throw Refusals.unavailable("it lacks the manifests of some of those epochs");
+      List<Long> missing = store.chain().spansMissingFrom(range.from());
+      throw Refusals.unavailable(
+          "it lacks the manifests of "
+              + (missing.isEmpty() ? "some of those epochs" : Placement.hours(missing)));
     }
     ManifestFiles files = store.chain().files();
     Map<Long, Callable<Collection<Link>>> readers = new TreeMap<>();

@@ -97,6 +97,7 @@ final class SpanUpkeep {
 
   private CompletableFuture<?> compact(int partition) {
     if (!shelf.hasLog(span)
+        || share.hasDeclaredGap()
         || shelf.segment(span, partition) != null
         || tools.store.disk().problem().isPresent()) {
       return CompletableFuture.completedFuture(null);

@@ -1,9 +1,13 @@
 package throng.gateway.read;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.RangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +26,7 @@ import throng.protocol.Anchored;
 import throng.protocol.Reading;
 import throng.protocol.Replicas;
 import throng.protocol.Slice;
+import throng.protocol.Summary;
 
 /**
  * Keeps the newest manifest and catalog. What the proxies signed is final wherever it is seen, so
@@ -29,7 +34,8 @@ import throng.protocol.Slice;
  * nothing newer.
  *
  * <p>It follows one history: a manifest is taken only if it descends from the last. If storage
- * leaves that history, as in a restore, the gateway forgets all that it has read and starts anew.
+ * leaves that history, as in a restore, the gateway forgets all that it has read and starts anew. A
+ * declared gap changes what the history says, so it too empties every cache.
  */
 public final class Follower {
   private static final long RELAY_AFTER_MILLIS = 150;
@@ -47,6 +53,7 @@ public final class Follower {
   private long catalogSeen;
 
   private Catalog catalog;
+  private RangeSet<Long> declared;
   private Replicas replicas;
   private Tip tip = Tip.EMPTY;
 
@@ -54,6 +61,7 @@ public final class Follower {
     this.context = context;
     catalog = context.settings().catalog();
     catalogSeen = catalog.version();
+    declared = catalog.gapEpochs();
     replicas = replicasOf(catalog);
     lineage = new Lineage(replicas.placement());
     spread = new Spread(context.loop());
@@ -83,7 +91,8 @@ public final class Follower {
         .thenApply(
             result -> {
               if (history != began) {
-                throw Problem.unavailable("storage was restored while this was being answered");
+                throw Problem.unavailable(
+                    "storage was restored, or a gap declared, while this was being answered");
               }
               return result;
             });
@@ -91,7 +100,28 @@ public final class Follower {
 
   /** Ties a read of epochs before {@code end} to this history. */
   <Q> Anchored<Q> anchored(long end, Q request) {
-    return new Anchored<>(lineage.anchorFor(end - 1), request);
+    ManifestId anchor = lineage.anchorFor(end - 1);
+    // The manifests of a declared gap may be on no server.
+    while (isDeclaredGap(anchor.epoch()) && !anchor.equals(lineage.newest())) {
+      anchor = lineage.anchorFor(anchor.epoch() + 1);
+    }
+    return new Anchored<>(anchor, request);
+  }
+
+  boolean isDeclaredGap(long epoch) {
+    return declared.contains(epoch);
+  }
+
+  /** The summaries of {@code [from, to)}, by one read for each run between declared gaps. */
+  CompletableFuture<List<Summary>> outsideGaps(
+      long from, long to, Function<Reading.Range, CompletableFuture<List<Summary>>> read) {
+    return catalog.outsideGaps(from, to).stream()
+        .map(run -> read.apply(new Reading.Range(run.lowerEndpoint(), run.upperEndpoint())))
+        .reduce(
+            (earlier, later) ->
+                earlier.thenCombine(
+                    later, (some, more) -> ImmutableList.copyOf(Iterables.concat(some, more))))
+        .orElseGet(() -> CompletableFuture.completedFuture(List.of()));
   }
 
   /** Ties a read of some slices to this history. */
@@ -155,12 +185,16 @@ public final class Follower {
 
   private void startAnew() {
     LOG.warn("storage no longer holds the history that this gateway followed; following the new");
-    history++;
     lineage = new Lineage(replicas.placement());
     tip = Tip.EMPTY;
     catalogSeen = -1;
     spread.clear();
     majority.forget();
+    forgetReads();
+  }
+
+  private void forgetReads() {
+    history++;
     caches.forEach(Runnable::run);
   }
 
@@ -173,6 +207,10 @@ public final class Follower {
       }
       catalog = newer;
       catalogSeen = newer.version();
+      if (!declared.equals(newer.gapEpochs())) {
+        declared = newer.gapEpochs();
+        forgetReads();
+      }
       context.onCatalog().accept(newer);
       majority.follow(newer.nodes(Role.STORAGE));
     }

@@ -62,19 +62,20 @@ public final class PlaceCounts {
   }
 
   private CompletableFuture<List<PlaceCount>> fetch(int place, long from, long to) {
-    Anchored<Reading.PlaceRange> asked =
-        follower.anchored(to, new Reading.PlaceRange(place, new Reading.Range(from, to)));
     return follower
-        .inOneHistory(
-            () ->
-                follower
-                    .replicas()
-                    .any(
-                        PATIENCE,
-                        server ->
-                            network.call(
-                                server, Reading.PLACE_SUMMARIES, asked, PATIENCE.deadlineMillis())))
+        .inOneHistory(() -> follower.outsideGaps(from, to, run -> ask(place, run)))
         .thenApply(found -> keep(place, epochs.slot(from), epochs.slot(to), found));
+  }
+
+  private CompletableFuture<List<Summary>> ask(int place, Reading.Range range) {
+    Anchored<Reading.PlaceRange> asked =
+        follower.anchored(range.to(), new Reading.PlaceRange(place, range));
+    return follower
+        .replicas()
+        .any(
+            PATIENCE,
+            server ->
+                network.call(server, Reading.PLACE_SUMMARIES, asked, PATIENCE.deadlineMillis()));
   }
 
   private List<PlaceCount> keep(int place, long firstSlot, long endSlot, List<Summary> found) {
@@ -92,6 +93,9 @@ public final class PlaceCounts {
   }
 
   private void keep(Manifest manifest) {
+    if (follower.isDeclaredGap(manifest.epoch())) {
+      return;
+    }
     long slot = epochs.slot(manifest.epoch());
     manifest.places().forEach(count -> cache.put(new Key(count.place(), slot), count));
   }

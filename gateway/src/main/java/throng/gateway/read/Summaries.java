@@ -111,17 +111,21 @@ public final class Summaries {
     // Expired epochs are read too. Left out, they would pass for gaps in a question under way.
     Reading.Range range =
         new Reading.Range(spans.firstEpoch(firstSpan), Math.min(end, spans.firstEpoch(endSpan)));
-    Anchored<Reading.Range> asked = follower.anchored(range.to(), range);
+    Replicas.Patience patience =
+        new Replicas.Patience(HEDGE_MILLIS * (endSpan - firstSpan), DEADLINE_MILLIS);
     CompletableFuture<List<Summary>> call =
-        follower
-            .replicas()
-            .any(
-                new Replicas.Patience(HEDGE_MILLIS * (endSpan - firstSpan), DEADLINE_MILLIS),
-                server -> network.call(server, Reading.SUMMARIES, asked, DEADLINE_MILLIS));
+        follower.outsideGaps(range.from(), range.to(), run -> ask(run, patience));
     for (long span = firstSpan + 1; span < endSpan; span++) {
       keep(span, range, call);
     }
     return keep(firstSpan, range, call);
+  }
+
+  private CompletableFuture<List<Summary>> ask(Reading.Range range, Replicas.Patience patience) {
+    Anchored<Reading.Range> asked = follower.anchored(range.to(), range);
+    return follower
+        .replicas()
+        .any(patience, server -> network.call(server, Reading.SUMMARIES, asked, DEADLINE_MILLIS));
   }
 
   private Known keep(long span, Reading.Range range, CompletableFuture<List<Summary>> call) {
@@ -133,6 +137,9 @@ public final class Summaries {
   }
 
   private void append(Manifest manifest) {
+    if (follower.isDeclaredGap(manifest.epoch())) {
+      return;
+    }
     long span = spans.span(manifest.epoch());
     Summary summary = Summary.of(manifest).withPlaces(id -> false);
     CompletableFuture<List<Summary>> before;
