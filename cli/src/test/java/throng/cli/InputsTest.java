@@ -60,6 +60,7 @@ class InputsTest {
         "'NAME':'Süd Hall','name':null",
         "'Name':'Hall 3','name':'Süd Hall'",
         "'name':'Su\\u0308d\\u00a0 Hall '",
+        "'name':'\\ufeffSüd Hall\\u200b'",
         "'name':'Süd Hall','floors':NaN",
       })
   void waysOfNamingAPlaceGiveOneName(String properties) throws IOException {
@@ -80,6 +81,7 @@ class InputsTest {
           'Name':'A','NAME':'B' | could be Name or NAME, which differ
           'title':'A','id':1    | the properties are title, id
           'name':'A','name':'B' | Duplicate field 'name'
+          'name':'A\\u0000'     | has the control character U+0000
           'name':NaN            | must be the place's name
           """)
   void anUnclearNameIsRefused(String properties, String cause) {

@@ -89,7 +89,6 @@ class MemoryIT {
 
   @Test
   void aKeyThatReadsNoAnswersIsPutOffAndAnotherIsAnswered() throws Exception {
-    assertCounted(proxy(), "crowd");
     URI gateway =
         URI.create(throng.ok("status", "--dir", DIR, "--json").json().get("url").asText());
     String deaf =

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,14 +83,20 @@ public final class GeoJson {
                   ? ""
                   : "; the properties are " + String.join(", ", all)));
     }
-    if (given.contains(NAME)) {
-      return text(properties.get(NAME));
-    }
-    if (given.stream().map(key -> text(properties.get(key))).distinct().count() > 1) {
+    if (!given.contains(NAME)
+        && given.stream().map(key -> text(properties.get(key))).distinct().count() > 1) {
       throw AreaException.invalid(
           field, "could be " + String.join(" or ", given) + ", which differ");
     }
-    return text(properties.get(given.get(0)));
+    String name = text(properties.get(given.contains(NAME) ? NAME : given.get(0)));
+    int control = CharMatcher.javaIsoControl().indexIn(name);
+    if (control >= 0) {
+      throw AreaException.invalid(
+          field,
+          "has the control character U+%04X, which nobody could type"
+              .formatted((int) name.charAt(control)));
+    }
+    return name;
   }
 
   private static String text(JsonNode name) {

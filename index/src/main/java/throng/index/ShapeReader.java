@@ -136,7 +136,12 @@ final class ShapeReader {
       default ->
           throw AreaException.invalid(
               field + ".type",
-              "must be Polygon, MultiPolygon, GeometryCollection, Feature or FeatureCollection");
+              "must be Polygon, MultiPolygon, GeometryCollection, Feature or FeatureCollection, not '%s'%s"
+                  .formatted(
+                      Ascii.truncate(type, MAX_QUOTED, "..."),
+                      type.strip().equalsIgnoreCase("Circle")
+                          ? "; a 'Circle' can only be the whole area of a question"
+                          : ""));
     }
   }
 

@@ -13,6 +13,9 @@ import java.util.List;
  * @param untilSlot the first slot in which it no longer is
  */
 public record Place(int id, String name, String shape, long fromSlot, long untilSlot) {
+  /** A soft hyphen, a zero-width space and a byte order mark, as pasted text has them. */
+  private static final CharMatcher INVISIBLE = CharMatcher.anyOf("\u00ad\u200b\ufeff");
+
   /** The {@code fromSlot} of a place that the cluster was created with. */
   public static final long ALWAYS = Integer.MIN_VALUE;
 
@@ -25,7 +28,8 @@ public record Place(int id, String name, String shape, long fromSlot, long until
    */
   public static String normalName(String name) {
     return CharMatcher.whitespace()
-        .trimAndCollapseFrom(Normalizer.normalize(name, Normalizer.Form.NFC), ' ');
+        .trimAndCollapseFrom(
+            Normalizer.normalize(INVISIBLE.removeFrom(name), Normalizer.Form.NFC), ' ');
   }
 
   /** How a name is spelled among some places, or the name itself if none has it. */
