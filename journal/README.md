@@ -44,6 +44,7 @@ of the time. [The manual](../README.md#docs) has today's.
 ## Running and measuring
 
 - [One loop for each node, and a small transport on it](one-loop-and-transport.md)
+- [Bounding memory by bytes, with a share for each client](bounding-memory.md)
 - [Running dozens of nodes on one machine](node-processes.md)
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
 - [How peak load grows with machines](scaling.md)
