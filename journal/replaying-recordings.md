@@ -28,6 +28,22 @@ two minutes late. Now a pause moves time only to an epoch that got a tenth as ma
 test at the end of a file was rejected, because it would also drop a real crowd that thins out; there, only single rows
 are doubted.
 
+## Thin days, and naming the ends
+
+A sorted file of one phone on three days got `late` for its first two, on a new cluster: they were thin, far from the rest and a
+minority. No count was lost, but the reason was false, and lateness fails the command.
+
+| Option | Why not, or why |
+|---|---|
+| Drop the rules, and ask for `--from` and `--to` | Without them, one row from next year would close every epoch until then. The default has to be safe. |
+| One rule: time crosses a hole only to reach k phones | Simpler, but thin recordings would no longer move time, which the manual promises. Nor does it stop k phones with one wrong clock. |
+| **Keep the doubt, mend its verdicts, and let `--from` and `--to` overrule it** | The guess is only a default, and a wrong one is put right by feeding again. |
+
+The two ends are not alike. Starting too early costs no other row, so early rows are doubted only if they would expire at once; that
+also saved a small crowd a few days before a large one, which had been refused. Ending too late closes epochs for good, so time still does not follow
+thin rows there. If they go on in the file's order they are `sparse`, as the cluster would have said. Only a single row, rows out of order, a
+crowd, or a jump past the retention are `future`.
+
 ## Speed
 
 Ten million rows (400,000 phones, 25 epochs) into a new 8-node cluster, on a 32-core machine that other work kept at a load
