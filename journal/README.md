@@ -27,6 +27,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Logs by the hour, then segments](storage-layout.md)
 - [Repair without a mesh or a coordinator](storage-repair.md)
 - [Backing up servers that are running](backups.md)
+- [Holding every node to the same parameters](fixed-parameters.md)
+- [Noticing that the feeds have stopped](silent-feeds.md)
 - [History as changes to subtree sums](history-segments.md)
 - [The moving-object index: dual space against a TPR-tree](moving-object-index.md)
 
