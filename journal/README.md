@@ -26,6 +26,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Placement by space and time](placement.md)
 - [Logs by the hour, then segments](storage-layout.md)
 - [Repair without a mesh or a coordinator](storage-repair.md)
+- [What "all is well" means, and errors that pass](storage-health.md)
+- [Declaring lost data a gap](declared-gaps.md)
 - [Backing up servers that are running](backups.md)
 - [Holding every node to the same parameters](fixed-parameters.md)
 - [Noticing that the feeds have stopped](silent-feeds.md)
