@@ -56,7 +56,9 @@ final class Applier {
 
   /** Goes back to before the first entry. */
   synchronized void forget() {
-    jump(Position.NONE, initial);
+    if (!applied.equals(Position.NONE)) {
+      jump(Position.NONE, initial);
+    }
   }
 
   private void jump(Position at, byte[] state) {

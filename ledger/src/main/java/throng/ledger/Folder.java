@@ -82,6 +82,11 @@ final class Folder {
     return group.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
   }
 
+  /** Whether there is no log. Ratis would go on writing to the open files of a deleted one. */
+  boolean isEmpty() {
+    return Files.notExists(log());
+  }
+
   boolean hasSetAside() {
     return Files.exists(aside());
   }
@@ -103,6 +108,7 @@ final class Folder {
 
   /** Readies the files for Ratis, or sets them aside if they are damaged. */
   void prepare() throws IOException {
+    DurableFiles.createFolders(root);
     Optional<IOException> failure = writeFailure();
     if (failure.isPresent()) {
       throw new IOException("its disk takes no writes (" + failure.get().getMessage() + ")");

@@ -128,12 +128,14 @@ public final class RatisLedger implements Ledger {
   private @Nullable Fault runOnce() {
     try {
       folder.prepare();
+      if (folder.isEmpty()) {
+        applier.forget();
+      }
       Fault fault;
       try (Member started = new Member(settings, folder, peers, applier, appends::submit)) {
         fault = run(started);
       }
       if (fault != null && fault.remedy() == Remedy.FORGET) {
-        applier.forget();
         folder.setAside(fault.reason());
       }
       return fault;
@@ -151,6 +153,9 @@ public final class RatisLedger implements Ledger {
         Fault fault = started.fault();
         if (fault != null) {
           return fault;
+        }
+        if (folder.isEmpty()) {
+          return new Fault("its files were deleted", Remedy.RESTART);
         }
         report(started.tend());
         reshaping.tend(started);

@@ -3,6 +3,8 @@ package throng.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.ledger.Cluster.eventually;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -55,6 +57,21 @@ class DamageTest {
       victim.start();
       cluster.awaitAgreement();
       assertThat(Files.exists(victim.folder().resolve("set-aside"))).isEqualTo(setAside);
+    }
+  }
+
+  @Test
+  void aMemberWhoseFolderIsDeletedAsItRunsRejoinsWithAllItsEntries(@TempDir Path home)
+      throws Exception {
+    try (Cluster cluster = Cluster.running(home, 3, 0)) {
+      Proxy victim = cluster.leader();
+      cluster.commit("before");
+      MoreFiles.deleteRecursively(victim.folder(), RecursiveDeleteOption.ALLOW_INSECURE);
+
+      eventually(() -> assertThat(victim.folder().resolve("raft")).exists());
+      cluster.commit("after");
+      cluster.awaitAgreement();
+      assertThat(victim.files(OPEN_SEGMENT)).isNotEmpty();
     }
   }
 

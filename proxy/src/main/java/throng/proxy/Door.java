@@ -1,9 +1,9 @@
 package throng.proxy;
 
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import throng.ledger.Ledger;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.Method;
@@ -15,12 +15,18 @@ import throng.net.Router;
  * take reports from a revoked feed, or hand them to a revoked proxy.
  */
 final class Door implements Router {
+  /** How long storage has to say who is revoked, before the ledger's word is taken instead. */
+  private static final long STORAGE_MILLIS = 500;
+
   private final NodeContext outside;
-  private boolean open;
-  private Supplier<Optional<String>> refusalOfFeeds = Optional::empty;
+  private final long startedAt;
+
+  /** Null until the door is open. */
+  private @Nullable Reconciler reconciler;
 
   Door(NodeContext outside) {
     this.outside = outside;
+    startedAt = outside.loop().elapsedMillis();
   }
 
   /** The context for parts whose calls come through this door. */
@@ -38,19 +44,16 @@ final class Door implements Router {
         outside.onCatalog());
   }
 
-  /** Keeps feeds out, even once it is open, whenever this gives a reason. */
-  void refuseFeedsWhile(Supplier<Optional<String>> reason) {
-    refusalOfFeeds = reason;
-  }
-
   boolean isOpen() {
-    return open;
+    return reconciler != null;
   }
 
-  void open() {
-    if (!open) {
+  /** Opens once this proxy has been told who is revoked: by storage, or else by the ledger. */
+  void poll(Reconciler reconciler, Ledger ledger) {
+    boolean waited = outside.loop().elapsedMillis() - startedAt > STORAGE_MILLIS;
+    if (!isOpen() && (reconciler.heardMajority() || (waited && ledger.problems().isEmpty()))) {
       // Behind any revocation that is on its way to the loop.
-      outside.loop().execute(() -> open = true);
+      outside.loop().execute(() -> this.reconciler = reconciler);
     }
   }
 
@@ -61,15 +64,27 @@ final class Door implements Router {
         .on(
             method,
             request -> {
-              if (!open) {
-                throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is starting");
-              }
-              Optional<String> refusal =
-                  method.callers().contains(Role.FEED) ? refusalOfFeeds.get() : Optional.empty();
-              if (refusal.isPresent()) {
-                throw new CallException(CallException.Code.UNAVAILABLE, refusal.get());
-              }
+              admit(method);
               return handler.apply(request);
             });
+  }
+
+  private void admit(Method<?, ?> method) {
+    if (reconciler == null) {
+      throw refusal("this proxy is starting");
+    }
+    if (method.callers().contains(Role.FEED)) {
+      if (reconciler.awaitsOperator()) {
+        throw refusal(Reconciler.REOPEN);
+      }
+      // With an old catalog it would vouch for revoked proxies.
+      if (reconciler.catalogIsBehind()) {
+        throw refusal("this proxy's catalog is behind");
+      }
+    }
+  }
+
+  private static CallException refusal(String reason) {
+    return new CallException(CallException.Code.UNAVAILABLE, reason);
   }
 }

@@ -48,6 +48,7 @@ public final class ProxyService implements Service {
   private final Intake intake;
   private final Decisions decisions;
   private final Reconciler reconciler;
+  private final LeaderCheck leaderCheck;
   private final Visitors visitors;
   private final Sealer sealer;
   private final Publisher publisher;
@@ -92,8 +93,10 @@ public final class ProxyService implements Service {
     holder = new Holder(context, clock, peers, dockets, rulings, maxHeldBytes);
     intake = new Intake(context, clock, peers, holder, metrics);
     reconciler = new Reconciler(context, clock, decisions, storage);
+    leaderCheck = new LeaderCheck(loop, decisions, reconciler);
     visitors = new Visitors(context, peers, decisions);
-    sealer = new Sealer(context, clock, peers, decisions, reconciler, visitors, metrics);
+    sealer =
+        new Sealer(context, clock, peers, decisions, reconciler, leaderCheck, visitors, metrics);
     publisher = new Publisher(context, signingKey, clock, decisions, storage, reconciler);
     new VerdictDesk(context, clock, peers, decisions, rulings).serve(context.router());
     new CatalogDesk(context, clock, decisions, reconciler, publisher.catalogs())
@@ -101,7 +104,6 @@ public final class ProxyService implements Service {
     context
         .router()
         .on(Administration.REOPEN, new Reopening(decisions, reconciler, sealer)::reopen);
-    door.refuseFeedsWhile(reconciler::refusalOfFeeds);
     // Outside the door: the feed clock waits only so long after a start for all feeds to be heard.
     node.router().answer(FeedProtocol.PROGRESS, this::onProgress);
 
@@ -208,9 +210,8 @@ public final class ProxyService implements Service {
 
   private void onTime() {
     reconciler.poll();
-    if (reconciler.knowsRevoked()) {
-      door.open();
-    }
+    leaderCheck.poll();
+    door.poll(reconciler, decisions.ledger());
     sealer.poll();
   }
 

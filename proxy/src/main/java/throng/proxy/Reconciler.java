@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.model.Role;
 import throng.net.Empty;
 import throng.net.Loop;
@@ -32,32 +33,24 @@ final class Reconciler {
   /** One of the majority may have lost its disk, so the others are given a while to answer too. */
   private static final long STRAGGLERS_MILLIS = 500;
 
-  /** How long a new leader waits for storage; and if storage may still be starting. */
-  private static final long LEAD_MILLIS = 1500;
-
-  private static final long FIRST_LEAD_MILLIS = 30_000;
-
   private final NodeContext context;
   private final Loop loop;
   private final ClusterClock clock;
   private final Decisions decisions;
   private final StorageTier storage;
-  private final long startedAt;
   private final Set<String> asking = new HashSet<>();
 
   /** The servers that have answered since the ledger last may have lost something. */
   private Set<String> heard = new HashSet<>();
 
   /** Those that have answered since this proxy was elected, perhaps by voters with old disks. */
-  private Set<String> heardAsLeader = new HashSet<>();
+  private Set<String> heardSinceElection = new HashSet<>();
 
   private Decided seen = Decided.NOTHING;
   private Newest newest = Newest.NOTHING;
   private long majoritySince = Long.MAX_VALUE;
   private boolean heardEnough;
   private boolean heardUnconfirmed;
-  private boolean leading;
-  private long electedAt;
   private boolean appending;
   private String lastFailure = "";
 
@@ -67,7 +60,6 @@ final class Reconciler {
     this.decisions = decisions;
     this.storage = storage;
     loop = context.loop();
-    startedAt = loop.elapsedMillis();
   }
 
   /** Asks whoever has yet to be heard. If the ledger is behind storage, the leader mends it. */
@@ -86,8 +78,7 @@ final class Reconciler {
     if (waiting()) {
       askAllBut(heard);
     }
-    checkElection();
-    if (heardEnough && !appending && leading) {
+    if (heardEnough && !appending && decisions.ledger().leading()) {
       missing().ifPresent(this::append);
     }
   }
@@ -105,16 +96,9 @@ final class Reconciler {
     return !clock.hasDeadlines() && decisions.now().resumed();
   }
 
-  /** Whether this proxy, as the leader, may seal an epoch. */
-  boolean reconciled() {
-    return leading && majority(heardAsLeader) && caughtUp() && !awaitsOperator();
-  }
-
-  /** Why feeds must stay away: a proxy with an old catalog would vouch for revoked proxies. */
-  Optional<String> refusalOfFeeds() {
-    return awaitsOperator()
-        ? Optional.of(REOPEN)
-        : lostCatalog().map(newer -> "this proxy's catalog is behind");
+  /** Whether storage has shown a catalog that the ledger lacks. */
+  boolean catalogIsBehind() {
+    return lostCatalog().isPresent();
   }
 
   /** Epochs up to this one were decided. If the ledger has lost them, they must become a gap. */
@@ -122,11 +106,23 @@ final class Reconciler {
     return newest.noticed();
   }
 
-  /** Whether this proxy has been told who is revoked: by storage, or else by the ledger. */
-  boolean knowsRevoked() {
-    return majoritySince != Long.MAX_VALUE
-        || (loop.elapsedMillis() - startedAt > STRAGGLERS_MILLIS
-            && decisions.ledger().problems().isEmpty());
+  /** Whether most of storage has answered since the ledger last may have lost something. */
+  boolean heardMajority() {
+    return majoritySince != Long.MAX_VALUE;
+  }
+
+  /** Forgets who has answered since the last election, so that all are asked again. */
+  void onElection() {
+    heardSinceElection = new HashSet<>();
+  }
+
+  /** Asks whoever has not answered since the last election. */
+  void pollSinceElection() {
+    askAllBut(heardSinceElection);
+  }
+
+  boolean heardMajoritySinceElection() {
+    return majority(heardSinceElection);
   }
 
   /**
@@ -189,22 +185,7 @@ final class Reconciler {
   }
 
   private boolean majority(Set<String> names) {
-    return 2 * serversBut(names).size() < catalog().nodes(Role.STORAGE).size();
-  }
-
-  /** A new leader asks storage again. If it gets no answer, another proxy may. */
-  private void checkElection() {
-    if (leading != decisions.ledger().leading()) {
-      leading = !leading;
-      electedAt = loop.elapsedMillis();
-      heardAsLeader = new HashSet<>();
-    }
-    if (leading && !majority(heardAsLeader)) {
-      askAllBut(heardAsLeader);
-      if (loop.elapsedMillis() - electedAt > (heardEnough ? LEAD_MILLIS : FIRST_LEAD_MILLIS)) {
-        decisions.ledger().standAside();
-      }
-    }
+    return !Quorum.blocked(serversBut(names).size(), catalog().nodes(Role.STORAGE).size());
   }
 
   private void askAllBut(Set<String> names) {
@@ -217,7 +198,7 @@ final class Reconciler {
   }
 
   private void ask(Node server) {
-    List<Set<String>> rounds = List.of(heard, heardAsLeader);
+    List<Set<String>> rounds = List.of(heard, heardSinceElection);
     loop.when(
         storage.call(server, Publishing.TIP, Empty.VALUE).thenCompose(tip -> read(server, tip)),
         shown -> {

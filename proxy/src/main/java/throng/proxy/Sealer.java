@@ -50,6 +50,7 @@ final class Sealer {
   private final Peers peers;
   private final Decisions decisions;
   private final Reconciler reconciler;
+  private final LeaderCheck leaderCheck;
   private final Visitors visitors;
   private final ProxyMetrics metrics;
 
@@ -69,6 +70,7 @@ final class Sealer {
       Peers peers,
       Decisions decisions,
       Reconciler reconciler,
+      LeaderCheck leaderCheck,
       Visitors visitors,
       ProxyMetrics metrics) {
     this.context = context;
@@ -76,6 +78,7 @@ final class Sealer {
     this.peers = peers;
     this.decisions = decisions;
     this.reconciler = reconciler;
+    this.leaderCheck = leaderCheck;
     this.visitors = visitors;
     this.metrics = metrics;
     loop = context.loop();
@@ -90,7 +93,7 @@ final class Sealer {
 
   /** Starts an attempt, if one is due and none is under way. */
   void poll() {
-    if (busy || !decisions.ledger().leading() || !reconciler.reconciled()) {
+    if (busy || !leaderCheck.maySeal()) {
       return;
     }
     Decided decided = decisions.now();
