@@ -155,6 +155,25 @@ class HttpMemoryTest extends RigTest {
   }
 
   @Test
+  void manyShortChunkedBodiesFitButFewLongOnes() throws Exception {
+    String head = "POST /small HTTP/1.1\r\nKey: chunky\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n";
+    for (int length : List.of(100, 100_000)) {
+      List<Socket> sockets = new ArrayList<>();
+      for (int i = 0; i < 30; i++) {
+        sockets.add(send(head.formatted(length), length));
+      }
+      Rig.eventually(() -> reserved() > (length == 100 ? 30 * 16_000 : 8 * MIB));
+      List<Integer> statuses = new ArrayList<>();
+      for (Socket socket : sockets) {
+        socket.getOutputStream().write("\r\n0\r\n\r\n".getBytes(UTF_8));
+        statuses.add(status(socket));
+      }
+      assertThat(statuses).contains(200);
+      assertThat(statuses.stream().allMatch(status -> status == 200)).isEqualTo(length == 100);
+    }
+  }
+
+  @Test
   void aBodyCountsUntilItIsAnsweredThoughItsClientHasGone() throws Exception {
     for (int i = 0; i < 4; i++) {
       Socket gone = send(head(STRANGER, "/hold", 2 * MIB), 2 * MIB);

@@ -50,6 +50,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** What a parsed head, or a piece of a body, is taken to hold beyond its content. */
   private static final int PART_BYTES = 4 << 10;
 
+  /**
+   * A chunked body is taken to be this long, and once it is longer, the longest. If it grew step by
+   * step, many at once could each be refused just before its end.
+   */
+  private static final int SHORT_BODY_BYTES = 16 << 10;
+
   /** Other values, such as a character set, are common mistakes that change nothing. */
   private static final Pattern COMPRESSED =
       Pattern.compile("(?i)\\b(gzip|deflate|br|zstd|compress)\\b");
@@ -197,7 +203,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         begin(request);
       }
       if (arriving != null && arriving.body != null && part instanceof HttpContent content) {
-        append(arriving.body, content.content());
+        append(arriving, arriving.body, content.content());
       }
       if (arriving != null && part instanceof LastHttpContent) {
         answer(arriving);
@@ -208,7 +214,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
-    // A chunked body is taken to be the longest until its end, so that none is refused halfway.
     long length =
         HttpUtil.isTransferEncodingChunked(request)
             ? Request.MAX_BODY_BYTES
@@ -236,7 +241,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     Admission admission = routes.admission(head);
     memory = server.open(admission.client(head));
-    boolean room = server.resize(memory, PART_BYTES + admission.bytesFor(length));
+    boolean room =
+        reserve(admission, HttpUtil.isTransferEncodingChunked(request) ? SHORT_BODY_BYTES : length);
     ByteBuf body = room ? Unpooled.buffer(0, length) : null;
     arriving = new Arriving(head, admission, HttpUtil.isKeepAlive(request), body);
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -249,11 +255,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void append(ByteBuf body, ByteBuf content) {
-    if (content.readableBytes() > body.maxWritableBytes()) {
+  private boolean reserve(Admission admission, int bodyBytes) {
+    return server.resize(memory, PART_BYTES + admission.bytesFor(bodyBytes));
+  }
+
+  private void append(Arriving request, ByteBuf body, ByteBuf content) {
+    int length = body.readableBytes() + content.readableBytes();
+    if (length > body.maxCapacity()) {
       refuse(tooLarge());
-    } else {
+    } else if (length <= SHORT_BODY_BYTES || reserve(request.admission, body.maxCapacity())) {
       body.writeBytes(content);
+    } else {
+      memory.release();
+      arriving = new Arriving(request.head, request.admission, request.keepAlive, null);
     }
   }
 
@@ -269,7 +283,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     byte[] body = ByteBufUtil.getBytes(whole.body, 0, whole.body.readableBytes(), false);
-    memory.resize(PART_BYTES + admission.bytesFor(body.length));
+    reserve(admission, body.length);
     state = State.WORKING;
     routes
         .handle(head.withBody(body, memory))
