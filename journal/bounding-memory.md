@@ -51,7 +51,8 @@ gives smaller budgets and there is nothing to tune.
 
 ## Results
 
-One machine with 32 cores, busy with other work. Each run is a real cluster of eight processes.
+One machine with 32 cores, busy with other work. Each run is a real cluster of eight processes. Points had also grown, so the series
+of the later runs was 1.34 MB.
 
 | Run | 0.3.0 | With budgets |
 |---|---|---|

@@ -184,7 +184,9 @@ public final class Server implements AutoCloseable {
             .toList();
     CountDownLatch asked = new CountDownLatch(servers.size());
     loop.execute(() -> servers.forEach(server -> dialer.greet(server, asked::countDown)));
-    Uninterruptibles.awaitUninterruptibly(asked, TIME_TO_ASK);
+    if (!Uninterruptibles.awaitUninterruptibly(asked, TIME_TO_ASK)) {
+      Thread.onSpinWait();
+    }
     if (failure.isDone()) {
       throw new IOException(failure.join().getMessage());
     }
