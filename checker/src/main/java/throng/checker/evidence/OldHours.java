@@ -65,7 +65,7 @@ public final class OldHours {
 
   /** Other objects in the same epochs, and in some more hours. */
   public OldHours unrelated(int moreHours) {
-    return new OldHours(parameters, firstHour, endHour + moreHours, ~seed);
+    return new OldHours(parameters, firstHour, endHour + moreHours, seed + 1);
   }
 
   private StoredEpoch draw(long epoch, SplittableRandom random) {
