@@ -16,7 +16,9 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knows what it lacks](coverage.md)
 - [What a proxy spends its time on](proxy-cost.md)
+- [Why 100 million phones lost half an epoch](large-epochs.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)
+- [Time that does not follow a jump of the clocks](clock-jumps.md)
 - [A Raft log whose members may forget](ledger.md)
 - [Who a feed believes](stolen-proxy-key.md)
 - [Moving the feed clock with a recording](replaying-recordings.md)

@@ -70,7 +70,7 @@ With fetches side by side, two runs at 100 million had their slowest report coun
 16.6. Those two ran on a machine whose memory had been touched beforehand, so not all of the gain need be the fetches'.
 
 Keeping rows in reused slabs would spare the collector altogether. It was not built: 7% did not pay for the risk that a slab is
-reused while a tally still reads it.
+reused while a tally still reads it. On separate machines [it did pay](large-epochs.md).
 
 ## The leader in the surge
 

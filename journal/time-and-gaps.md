@@ -19,7 +19,7 @@ sealer doesn't know the difference. Readings are sent at once when they move, so
 the pulse. `FaultSimulationTest` sets one clock off by 5 s, an hour or 40 days either way, and loses no
 report.
 
-A majority of wrong clocks does close epochs early. It can't empty the history: the expiry mark moves at
+A majority of wrong clocks closed epochs early, until [time stopped following jumps](clock-jumps.md). It can't empty the history: the expiry mark moves at
 most a minute more than an epoch with each decision, so 40 days would take over six days to burn.
 
 ## An epoch with no reports
