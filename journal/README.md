@@ -22,6 +22,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A Raft log whose members may forget](ledger.md)
 - [Who a feed believes](stolen-proxy-key.md)
 - [Moving the feed clock with a recording](replaying-recordings.md)
+- [Reading real feeds](reading-real-feeds.md)
 
 ## Storage and indexes
 
