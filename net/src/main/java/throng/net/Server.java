@@ -2,11 +2,8 @@ package throng.net;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -185,7 +182,7 @@ public final class Server implements AutoCloseable {
     CountDownLatch asked = new CountDownLatch(servers.size());
     loop.execute(() -> servers.forEach(server -> dialer.greet(server, asked::countDown)));
     if (!Uninterruptibles.awaitUninterruptibly(asked, TIME_TO_ASK)) {
-      Thread.onSpinWait();
+      LOG.debug("{} storage servers gave no parameters in time", asked.getCount());
     }
     if (failure.isDone()) {
       throw new IOException(failure.join().getMessage());
@@ -221,19 +218,7 @@ public final class Server implements AutoCloseable {
   }
 
   private void listen(InetAddress host, int port, Consumer<Channel> accept) throws IOException {
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loop.thread())
-            .channel(NioServerSocketChannel.class)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    accept.accept(channel);
-                  }
-                })
-            .bind(host, port)
-            .awaitUninterruptibly();
+    ChannelFuture bound = loop.bind(host, port, accept).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(
           "can't listen on %s:%d: %s"

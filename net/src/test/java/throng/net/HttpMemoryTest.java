@@ -4,10 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -66,17 +63,7 @@ class HttpMemoryTest extends RigTest {
     loop = rig.keep(new NettyLoop(0, held::completeExceptionally));
     server = new HttpServer(routes, Tls.forHttp(credentials), true, credentials, BUDGET);
     Channel bound =
-        new ServerBootstrap()
-            .group(loop.thread())
-            .channel(NioServerSocketChannel.class)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    server.accept(channel);
-                  }
-                })
-            .bind(InetAddress.getLoopbackAddress(), 0)
+        loop.bind(InetAddress.getLoopbackAddress(), 0, server::accept)
             .syncUninterruptibly()
             .channel();
     address = (InetSocketAddress) bound.localAddress();
