@@ -2,6 +2,7 @@ package throng.index;
 
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import throng.model.FormatException;
 
 /**
@@ -20,6 +21,12 @@ final class Series {
   private static final int MAX_STEPS = 1 << NIBBLE;
   private static final int MASK = MAX_STEPS - 1;
   private static final int LARGE = -8;
+
+  /** The slots that each byte goes on. */
+  private static final int[] STEPS =
+      IntStream.range(0, 1 << Byte.SIZE)
+          .map(code -> ((code >> NIBBLE) + 1) * (small(code) == 0 ? MAX_STEPS : 1))
+          .toArray();
 
   private byte[] bytes = new byte[Long.BYTES];
   private int size;
@@ -55,6 +62,10 @@ final class Series {
     return bytes.length;
   }
 
+  private static int small(int code) {
+    return code << (Integer.SIZE - NIBBLE) >> (Integer.SIZE - NIBBLE);
+  }
+
   private void put(int value) {
     if (size == bytes.length) {
       bytes = Arrays.copyOf(bytes, size + Math.max(Long.BYTES, size / 2));
@@ -81,17 +92,41 @@ final class Series {
       if (position == end) {
         return false;
       }
-      int code = bytes[position];
-      int small = code << (Integer.SIZE - NIBBLE) >> (Integer.SIZE - NIBBLE);
-      int steps = (code >> NIBBLE & MASK) + 1;
-      int to = slot + (small == 0 ? steps * MAX_STEPS : steps);
-      if (to >= limit) {
+      int code = bytes[position] & 0xff;
+      if (slot + STEPS[code] >= limit) {
         return false;
       }
-      slot = to;
+      slot += STEPS[code];
       position++;
-      change = small == LARGE ? large() : small;
+      change = small(code);
+      if (change == LARGE) {
+        change = large(position);
+        position += Integer.BYTES;
+      }
       return true;
+    }
+
+    /**
+     * Adds each change, times a factor, to its slot's sum, and ends the reading. Counts spend most
+     * of their time here, and with no optimizing compiler a loop of {@link #next} takes half as
+     * long again.
+     */
+    void addTo(long[] sums, long factor) {
+      byte[] codes = bytes;
+      int to = slot;
+      for (int at = position, stop = end; at < stop; ) {
+        int code = codes[at++] & 0xff;
+        to += STEPS[code];
+        if (to >= sums.length) {
+          return;
+        }
+        int by = small(code);
+        if (by == LARGE) {
+          by = large(at);
+          at += Integer.BYTES;
+        }
+        sums[to] += by * factor;
+      }
     }
 
     int slot() {
@@ -102,10 +137,8 @@ final class Series {
       return change;
     }
 
-    private int large() {
-      int at = position;
-      position += Integer.BYTES;
-      if (position > end) {
+    private int large(int at) {
+      if (at + Integer.BYTES > end) {
         throw FormatException.corrupt("a series is cut short");
       }
       return Ints.fromBytes(bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]);

@@ -54,7 +54,7 @@ final class SeriesSum {
         blankTiles[0]++;
         int entry = occupancy.find(tile.tile());
         if (entry >= 0) {
-          add(occupancy.reader(entry), -1, blankTiles);
+          occupancy.reader(entry).addTo(blankTiles, -1);
         }
       }
     }
@@ -71,7 +71,7 @@ final class SeriesSum {
         totals = totals == null ? tables.totals() : totals;
         int entry = totals.find(tile.tile());
         if (entry >= 0) {
-          addSubtree(totals.reader(entry), Share.WHOLE, 1, 1);
+          addSubtree(totals, entry, Share.WHOLE, 1, 1);
         }
       } else {
         addDetail(tile, tables.detail(tile.tile()));
@@ -114,32 +114,25 @@ final class SeriesSum {
         new TileCover.Sum() {
           @Override
           public void addSubtree(int entry, long count, int min, int max) {
-            SeriesSum.this.addSubtree(detail.reader(entry), count, min, max);
+            SeriesSum.this.addSubtree(detail, entry, count, min, max);
           }
 
           @Override
           public void addInflow(int entry, long rate) {
-            add(detail.reader(entry), rate, inflow);
+            detail.reader(entry).addTo(inflow, rate);
           }
 
           @Override
           public void addDrift(int entry, long rate) {
-            add(detail.reader(entry), rate, drift);
+            detail.reader(entry).addTo(drift, rate);
           }
         });
   }
 
-  private void addSubtree(Series.Reader series, long countFactor, int min, int max) {
-    long boundsFactor = ((long) min << MIN_SHIFT) + max;
-    while (series.next(slots)) {
-      count[series.slot()] += series.change() * countFactor;
-      bounds[series.slot()] += series.change() * boundsFactor;
-    }
-  }
-
-  private void add(Series.Reader series, long factor, long[] sums) {
-    while (series.next(slots)) {
-      sums[series.slot()] += series.change() * factor;
+  private void addSubtree(SeriesTable table, int entry, long countFactor, int min, int max) {
+    table.reader(entry).addTo(count, countFactor);
+    if (min != 0 || max != 0) {
+      table.reader(entry).addTo(bounds, ((long) min << MIN_SHIFT) + max);
     }
   }
 }
