@@ -1,6 +1,7 @@
 package throng.gateway.read;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
 import throng.gateway.question.When;
@@ -21,10 +22,14 @@ public final class Calendar {
   private final Epochs epochs;
   private final Follower follower;
   private final Majority majority;
-  private final Recent recent;
+  private final NewestEpoch newestEpoch;
+  private final LongConsumer onAsked;
 
-  Calendar(Parameters parameters, Follower follower, Recent recent) {
-    this.recent = recent;
+  /** Tells {@code onAsked} the end of each window that it resolves. */
+  Calendar(
+      Parameters parameters, Follower follower, NewestEpoch newestEpoch, LongConsumer onAsked) {
+    this.newestEpoch = newestEpoch;
+    this.onAsked = onAsked;
     this.parameters = parameters;
     this.follower = follower;
     majority = follower.majority();
@@ -42,7 +47,7 @@ public final class Calendar {
    * once it has fetched it: otherwise every question would wait for that, once an epoch.
    */
   public long newest() {
-    return parameters.clock() == ClockSource.WALL ? recent.newestAtHand() : follower.tip().newest();
+    return parameters.clock() == ClockSource.WALL ? newestEpoch.atHand() : follower.tip().newest();
   }
 
   /** The window of {@code when}. Problems call its two times by the given names. */
@@ -107,7 +112,7 @@ public final class Calendar {
       throw Problem.invalid(
           fromField, "a window can be at most " + Durations.text(Limits.MAX_WINDOW_MILLIS));
     }
-    recent.asked(window.end());
+    onAsked.accept(window.end());
     return window;
   }
 

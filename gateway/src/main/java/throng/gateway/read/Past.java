@@ -36,10 +36,18 @@ public final class Past {
   private final Network network;
   private final Follower follower;
   private final Summaries summaries;
+  private final NewestEpoch newestEpoch;
   private final Recent recent;
   private final Segments segments;
 
-  Past(Network network, Follower follower, Summaries summaries, Recent recent, Segments segments) {
+  Past(
+      Network network,
+      Follower follower,
+      Summaries summaries,
+      NewestEpoch newestEpoch,
+      Recent recent,
+      Segments segments) {
+    this.newestEpoch = newestEpoch;
     this.segments = segments;
     this.network = network;
     this.follower = follower;
@@ -59,7 +67,7 @@ public final class Past {
             summaries
                 .read(from, to)
                 .thenCompose(found -> new Read(area, from, to, patience, worker).start(found));
-    return recent.settled(to).thenCompose(settled -> follower.spread().read(to - 1, read));
+    return newestEpoch.settled(to).thenCompose(settled -> follower.spread().read(to - 1, read));
   }
 
   /** How many objects this gateway holds in memory. */

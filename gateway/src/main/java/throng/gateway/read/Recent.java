@@ -35,12 +35,6 @@ final class Recent {
   /** After this long with no such question, the gateway stops fetching and frees what it holds. */
   static final long IDLE_MILLIS = 600_000;
 
-  /** How long a question waits for the newest epoch to arrive, before it asks storage itself. */
-  private static final long ARRIVAL_MILLIS = 80;
-
-  /** How long {@code now} may stay behind a new epoch that is being fetched. */
-  private static final long MAX_LAG_MILLIS = 400;
-
   private static final long BACKFILL_RETRY_MILLIS = 5000;
   private static final Replicas.Patience BACKFILL = new Replicas.Patience(3000, 30_000);
 
@@ -49,6 +43,7 @@ final class Recent {
   private final Follower follower;
   private final Summaries summaries;
   private final Snapshots snapshots;
+  private final NewestEpoch newestEpoch;
   private final long maxObjects;
   private final NavigableMap<Long, HeldSpan> spans = new TreeMap<>();
 
@@ -58,10 +53,6 @@ final class Recent {
   private long questions;
   private long askedAt;
   private boolean backfilling;
-  private boolean fetchingNewest;
-  private long atHand;
-  private long lagUntil;
-  private CompletableFuture<Void> arrival = completedFuture(null);
 
   Recent(
       Loop loop,
@@ -69,12 +60,14 @@ final class Recent {
       Follower follower,
       Summaries summaries,
       Snapshots snapshots,
+      NewestEpoch newestEpoch,
       long maxObjects) {
     this.loop = loop;
     this.frame = frame;
     this.follower = follower;
     this.summaries = summaries;
     this.snapshots = snapshots;
+    this.newestEpoch = newestEpoch;
     this.maxObjects = maxObjects;
     follower.onManifest(manifest -> advance(manifest.previous()));
     follower.onNewHistory(this::clear);
@@ -88,16 +81,6 @@ final class Recent {
     }
   }
 
-  /** The newest epoch or, for a moment while that is being fetched, the one that was before it. */
-  long newestAtHand() {
-    return fetchingNewest && loop.elapsedMillis() < lagUntil ? atHand : follower.tip().newest();
-  }
-
-  /** Completes when a question about epochs before {@code end} has no more to gain by waiting. */
-  CompletableFuture<Void> settled(long end) {
-    return end > follower.tip().newest() ? arrival : completedFuture(null);
-  }
-
   /**
    * A way to count the epochs {@code [from, to)} of one span on any thread, if they are all here.
    *
@@ -108,7 +91,7 @@ final class Recent {
     if (span != null && span.holds(area.partitions(), present)) {
       return Optional.of(() -> span.count(area, from, to));
     }
-    if (from >= oldestWanted() && isBusy() && !backfilling && !fetchingNewest) {
+    if (from >= oldestWanted() && isBusy() && !backfilling && !newestEpoch.isFetching()) {
       backfilling = true;
       backfill();
     }
@@ -122,7 +105,6 @@ final class Recent {
   private void clear() {
     spans.clear();
     firstSpan = Long.MIN_VALUE;
-    lagUntil = 0;
   }
 
   private boolean isBusy() {
@@ -147,26 +129,14 @@ final class Recent {
       spans.clear();
     }
     long newest = follower.tip().newest();
-    if (!isBusy() || fetchingNewest) {
-      return;
+    if (isBusy() && !newestEpoch.isFetching()) {
+      newestEpoch.fetch(
+          previous,
+          () ->
+              follower
+                  .inOneHistory(() -> snapshots.read(newest))
+                  .thenCompose(snapshot -> keep(spanOf(newest), snapshot)));
     }
-    fetchingNewest = true;
-    atHand = previous == newest - 1 ? previous : newest;
-    lagUntil = loop.elapsedMillis() + MAX_LAG_MILLIS;
-    CompletableFuture<Void> arrived = new CompletableFuture<>();
-    arrival = arrived;
-    loop.schedule(ARRIVAL_MILLIS, () -> arrived.complete(null));
-    Runnable done =
-        () -> {
-          fetchingNewest = false;
-          arrived.complete(null);
-        };
-    loop.when(
-        follower
-            .inOneHistory(() -> snapshots.read(newest))
-            .thenCompose(snapshot -> keep(spanOf(newest), snapshot)),
-        added -> done.run(),
-        failure -> done.run());
   }
 
   private CompletableFuture<Void> keep(long span, Optional<Snapshot> snapshot) {

@@ -22,14 +22,20 @@ public record Store(
     Follower follower = new Follower(context);
     Summaries summaries = new Summaries(context.network(), follower);
     Snapshots snapshots = new Snapshots(context, frame, follower, summaries);
+    NewestEpoch newest = new NewestEpoch(context.loop(), follower);
     Recent recent =
-        new Recent(context.loop(), frame, follower, summaries, snapshots, maxHeldObjects);
+        new Recent(context.loop(), frame, follower, summaries, snapshots, newest, maxHeldObjects);
     Past past =
         new Past(
-            context.network(), follower, summaries, recent, new Segments(context, frame, follower));
+            context.network(),
+            follower,
+            summaries,
+            newest,
+            recent,
+            new Segments(context, frame, follower));
     return new Store(
         follower,
-        new Calendar(context.settings().parameters(), follower, recent),
+        new Calendar(context.settings().parameters(), follower, newest, recent::asked),
         summaries,
         new PlaceCounts(context.network(), frame.epochs(), follower),
         past,

@@ -69,7 +69,9 @@ class PastTest {
     long counted = 0;
     for (Stretch stretch : stretches) {
       Counts counts = stretch.counts().get();
-      counted += counts.total(counts.first(), counts.length()).min();
+      for (int i = 0; i < counts.length(); i++) {
+        counted += counts.total(counts.first() + i).min();
+      }
     }
 
     assertThat(counted)
