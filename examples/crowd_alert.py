@@ -47,11 +47,11 @@ def count(url, key, question):
             sys.exit(f"no answer from {url}: {failure}")
 
 
-def describe(point, withheld_at_most):
+def describe(point):
     """One point of a series, in words."""
     if point["count"] is None:
         return "no data"
-    if point["min"] == 0 and point["count"] < withheld_at_most:
+    if point["min"] == 0 and point["count"] < point["withheld_at_most"]:
         return "withheld"
     text = f"{point['count']:,.0f} ({point['min']:,.0f} to {point['max']:,.0f})"
     if "forecast" in point:
@@ -92,7 +92,7 @@ def main():
     answer = count(url, key, {"area": circle, "from": "-5m", "to": "+15m", "step": "1m"})
     for point in answer["series"]:
         kind = "predicted" if point["predicted"] else "counted"
-        print(f"{point['time']}  {kind:9}  {describe(point, answer['withheld_at_most'])}")
+        print(f"{point['time']}  {kind:9}  {describe(point)}")
     print(verdict(count(url, key, {"area": circle, "to": "+15m", "forecast": True}), args.over))
 
 

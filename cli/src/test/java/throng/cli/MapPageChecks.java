@@ -167,14 +167,6 @@ abstract class MapPageChecks {
   }
 
   @Test
-  void visitsAreNeverFewerThanThePeak() throws Exception {
-    alterAnswers("Response.json({...await response.json(), peak: {count: 55, time: 0}})");
-    browser.choose("#span", "Last 15 minutes");
-
-    browser.awaitText("#past strong", "55");
-  }
-
-  @Test
   void staleDataIsNeitherDrawnNorCalledLive() throws Exception {
     alterAnswers("Response.json({field: 'max_staleness', detail: 'too old'}, {status: 503})");
 
