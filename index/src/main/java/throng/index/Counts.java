@@ -90,24 +90,6 @@ public final class Counts {
     return new Total(Wide.of(count[i]), min[i], max[i], Wide.of(inflow[i]), Wide.of(drift[i]));
   }
 
-  /** The sum over some of these epochs. */
-  public Total total(long from, int epochs) {
-    Objects.checkFromIndexSize(from - first, epochs, length());
-    WideSum counts = new WideSum();
-    WideSum inflows = new WideSum();
-    WideSum drifts = new WideSum();
-    long mins = 0;
-    long maxes = 0;
-    for (int i = (int) (from - first), end = i + epochs; i < end; i++) {
-      counts.add(count[i], 1);
-      inflows.add(inflow[i], 1);
-      drifts.add(drift[i], 1);
-      mins += min[i];
-      maxes += max[i];
-    }
-    return new Total(counts.value(), mins, maxes, inflows.value(), drifts.value());
-  }
-
   /** Writes each column as steps from one epoch to the next. */
   public void write(Output out) {
     out.signed(first).unsigned(length());

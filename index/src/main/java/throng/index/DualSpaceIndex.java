@@ -135,7 +135,7 @@ public final class DualSpaceIndex {
     Counts sum = new Counts(first, 1);
     if (length == 1) {
       count(area, sum);
-      return sum.total(first, 1);
+      return sum.total(first);
     }
     double from = Math.max(0, step(first) - 0.5);
     double to = step(first) + length - 0.5;
@@ -144,7 +144,7 @@ public final class DualSpaceIndex {
       Supplier<Shape> swept = Suppliers.memoize(() -> area.swept(motion, from, to));
       buckets.forEach(motion, approach, bucket -> addSwept(bucket, approach, swept, sum));
     }
-    return sum.total(first, 1);
+    return sum.total(first);
   }
 
   private void addSwept(int bucket, Approach approach, Supplier<Shape> swept, Counts sum) {

@@ -7,7 +7,4 @@ public sealed interface History permits LiveHistory, Segment {
    * held gets nothing, so the caller must know that it is a gap or ask elsewhere.
    */
   void count(Area area, Counts into);
-
-  /** This partition's numbers, summed over all the epochs held. */
-  SpanSum sum(Area area);
 }

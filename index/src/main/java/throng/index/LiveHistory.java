@@ -89,13 +89,6 @@ public final class LiveHistory implements History {
         .finish(frame.k());
   }
 
-  @Override
-  public SpanSum sum(Area area) {
-    Counts counts = new Counts(firstEpoch, epochs.length);
-    count(area, counts);
-    return SpanSum.of(counts);
-  }
-
   /** About how much of the heap this takes. It visits every series. */
   public long bytes() {
     return locked(

@@ -31,7 +31,7 @@ import throng.model.Input;
  * </pre>
  *
  * Each of these {@link Pieces} has its own checksum. A question reads the totals for tiles that are
- * wholly inside, and detail only along its outline; {@link #sum} reads sums instead. Any method may
+ * wholly inside, and detail only along its outline. No question reads the sums. Any method may
  * throw a {@link FormatException}, and then has added nothing.
  */
 public final class Segment implements History {
@@ -182,25 +182,6 @@ public final class Segment implements History {
       }
     }
     return true;
-  }
-
-  @Override
-  public SpanSum sum(Area area) {
-    List<TileCover> tiles = area.cover().tiles(partition);
-    RollupSum sum = new RollupSum(frame.k());
-    for (TileCover tile : tiles) {
-      int entry = tileSums.find(tile.tile());
-      if (entry >= 0 && tile.isWhole()) {
-        sum.addWhole(tileSums.sum(entry));
-      } else if (entry >= 0) {
-        sum.add(tile, cached(sumsPiece(entry), this::readSums, SumTable::heapBytes));
-      }
-    }
-    Counts blank = new Counts(firstEpoch(), frame.epochsPerSpan());
-    new SeriesSum(epochs, epochs.length, blank)
-        .addBlankTiles(tiles, head.occupancy())
-        .finish(frame.k());
-    return SpanSum.of(sum.total(), blank);
   }
 
   /**

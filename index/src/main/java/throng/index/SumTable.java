@@ -37,12 +37,4 @@ final class SumTable extends KeyedTable {
       out.unsigned(sum);
     }
   }
-
-  long sum(int entry) {
-    return sums[entry];
-  }
-
-  int heapBytes() {
-    return (Integer.BYTES + Long.BYTES) * size;
-  }
 }

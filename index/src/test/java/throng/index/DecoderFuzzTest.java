@@ -39,7 +39,6 @@ class DecoderFuzzTest {
           Area area = samples.area();
           samples.epoch(2).forEach(block -> PlainScan.stored(area, block, counts));
           fuzz(samples, bytes(counts::write), body -> Counts.read(new Input(body)));
-          fuzz(samples, bytes(SpanSum.of(counts)::write), body -> SpanSum.read(new Input(body)));
         });
   }
 

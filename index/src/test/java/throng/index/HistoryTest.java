@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import throng.model.Block;
 import throng.model.CloakedObjects;
@@ -54,21 +55,16 @@ class HistoryTest {
     int epochs = samples.frame.epochsPerSpan();
     int skip = epochs + samples.random.nextInt(-5, epochs);
     Counts counts = new Counts(scanned.first() + skip, samples.random.nextInt(1, epochs));
-    SpanSum sum = SpanSum.ZERO;
     for (int partition : area.partitions()) {
       Counts part = new Counts(counts.first(), counts.length());
       histories.get(partition).count(area, part);
       Output out = new Output();
       part.write(out);
-      histories.get(partition).sum(area).write(out);
       Input in = new Input(out.toByteArray());
       counts.add(Counts.read(in));
-      sum = sum.plus(SpanSum.read(in));
     }
     assertThat(Samples.rows(counts))
         .isEqualTo(Samples.rows(scanned).subList(skip, skip + counts.length()));
-    assertThat(sum.total()).isEqualTo(SpanSum.of(scanned).total());
-    assertThat(sum.mostBlankTiles()).isEqualTo(SpanSum.of(scanned).mostBlankTiles());
   }
 
   @Test
@@ -146,9 +142,16 @@ class HistoryTest {
             720_000_000_000L,
             Wide.ZERO,
             Wide.ZERO);
-    assertThat(live.sum(area).total()).isEqualTo(expected);
-    assertThat(open(HALVERN, live.compact(ORIGIN), new Segment.Cache(0)).sum(area).total())
+    assertThat(total(live, area)).isEqualTo(expected);
+    assertThat(total(open(HALVERN, live.compact(ORIGIN), new Segment.Cache(0)), area))
         .isEqualTo(expected);
+  }
+
+  /** The first hour's epochs, added up as an answer adds them. */
+  private static Total total(History history, Area area) {
+    Counts counts = new Counts(0, 360);
+    history.count(area, counts);
+    return LongStream.range(0, 360).mapToObj(counts::total).reduce(Total.ZERO, Total::plus);
   }
 
   @Test
@@ -161,8 +164,7 @@ class HistoryTest {
     assertThat(live.holds(5)).isFalse();
     assertThat(live.add(block(5, 0, 20))).isTrue();
     assertThat(live.add(block(5, 0, 20))).isFalse();
-    assertThat(live.sum(Area.circle(HALVERN, 9.62, 44.73, 500, "area")).total().min())
-        .isEqualTo(20);
+    assertThat(total(live, Area.circle(HALVERN, 9.62, 44.73, 500, "area")).min()).isEqualTo(20);
   }
 
   @Test
@@ -172,9 +174,9 @@ class HistoryTest {
       counts.add(epoch, 100 * Share.WHOLE, 60, 200);
       counts.addInflow(epoch, (10L + epoch) << Gate.RATE_BITS);
     }
-    Total first = counts.total(0, 1);
-    Total last = counts.total(2, 1);
-    assertThat(Visits.estimate(first, last, counts.total(0, 3))).isEqualTo(121);
+    Total first = counts.total(0);
+    Total last = counts.total(2);
+    assertThat(Visits.estimate(first, last, first.plus(counts.total(1)).plus(last))).isEqualTo(121);
   }
 
   @Test
@@ -189,7 +191,7 @@ class HistoryTest {
     counts.add(0, 100 * Share.WHOLE, 60, 200);
     counts.addInflow(0, inflow << Gate.RATE_BITS);
     counts.addDrift(0, drift << Gate.RATE_BITS);
-    return Visits.estimate(counts.total(0, 1), counts.total(1, 1), counts.total(0, 2));
+    return Visits.estimate(counts.total(0), counts.total(1), counts.total(0).plus(counts.total(1)));
   }
 
   private static Block block(long epoch, int region, int weight) {

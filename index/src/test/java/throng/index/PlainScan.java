@@ -69,6 +69,6 @@ final class PlainScan {
         }
       }
     }
-    return sum.total(0, 1);
+    return sum.total(0);
   }
 }

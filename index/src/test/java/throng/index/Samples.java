@@ -65,7 +65,7 @@ final class Samples {
   static List<String> rows(Counts counts) {
     List<String> rows = new ArrayList<>();
     for (long epoch = counts.first(); epoch < counts.first() + counts.length(); epoch++) {
-      rows.add(epoch + " " + counts.total(epoch, 1) + " blank " + counts.blankTiles(epoch));
+      rows.add(epoch + " " + counts.total(epoch) + " blank " + counts.blankTiles(epoch));
     }
     return rows;
   }

@@ -14,12 +14,9 @@ class WideTest {
     BigInteger expected = BigInteger.ZERO;
     for (int i = 0; i < 10_000; i++) {
       long a = random.nextLong() >> random.nextInt(Long.SIZE);
-      long b = random.nextInt(-1000, 1000);
-      WideSum product = new WideSum();
-      product.add(a, b);
 
-      sum = sum.plus(product.value()).plus(Wide.of(a));
-      expected = expected.add(BigInteger.valueOf(a).multiply(BigInteger.valueOf(b + 1)));
+      sum = sum.plus(Wide.of(a));
+      expected = expected.add(BigInteger.valueOf(a));
 
       assertThat(sum).isEqualTo(Wide.of(expected));
       assertThat(sum.toBigInteger()).isEqualTo(expected);

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Set;
 import throng.index.Area;
 import throng.index.Counts;
-import throng.index.SpanSum;
 import throng.model.Role;
 import throng.net.Method;
 
@@ -33,15 +32,6 @@ public final class Counting {
           "counts",
           Anchored.wire(QUESTION),
           Held.wire(new Wire<>(Counts::write, Counts::read)),
-          Set.of(Role.GATEWAY));
-
-  /** For each slice, one sum over its epochs. A whole span is answered from roll-ups. */
-  public static final Method<Anchored<Question>, List<Held<SpanSum>>> SUMS =
-      new Method<>(
-          44,
-          "span-sums",
-          Anchored.wire(QUESTION),
-          Held.wire(new Wire<>(SpanSum::write, SpanSum::read)),
           Set.of(Role.GATEWAY));
 
   private Counting() {}

@@ -14,7 +14,6 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import throng.index.Counts;
-import throng.index.SpanSum;
 import throng.model.Box;
 import throng.model.Digest;
 import throng.model.FormatException;
@@ -60,7 +59,6 @@ class CodecsTest {
           Counting.COUNTS.request(),
           new Anchored<>(id, new Counting.Question(bytes(random), List.of(slice))));
       check(seed, Counting.COUNTS.response(), List.of(new Held<>(slice, counts)));
-      check(seed, Counting.SUMS.response(), List.of(new Held<>(slice, SpanSum.of(counts))));
       check(seed, Peering.VOUCH.request(), new Anchored<>(id, new Peering.Spare(slice, seed)));
     }
   }

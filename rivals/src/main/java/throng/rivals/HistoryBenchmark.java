@@ -11,7 +11,6 @@ import throng.index.Frame;
 import throng.index.History;
 import throng.index.LiveHistory;
 import throng.index.Segment;
-import throng.index.SpanSum;
 import throng.model.Block;
 import throng.model.Digest;
 import throng.model.Partitions;
@@ -62,12 +61,11 @@ public final class HistoryBenchmark {
 
     List<Segment> warm = open(files, Long.MAX_VALUE);
     List<Segment> cold = open(files, 0);
-    System.out.printf(
-        "| Live / cached / not cached | 20 minutes | The hour | The hour's sum |%n|---|---|---|---|%n");
+    System.out.printf("| Live / cached / not cached | 20 minutes | The hour |%n|---|---|---|%n");
     for (Outlines outline : Outlines.values()) {
       List<byte[]> areas = outline.draw(recording, outline == Outlines.CITY ? 2 : AREAS);
       StringBuilder row = new StringBuilder("| " + outline);
-      for (int length : new int[] {TWENTY_MINUTES, epochs, 0}) {
+      for (int length : new int[] {TWENTY_MINUTES, epochs}) {
         row.append(
             " | %,.0f / %,.0f / %,.0f"
                 .formatted(
@@ -84,14 +82,8 @@ public final class HistoryBenchmark {
     return files.stream().map(file -> Segment.open(frame, Segment.Source.of(file), cache)).toList();
   }
 
-  /** A length of zero asks for the whole hour's sum. */
   private double time(List<byte[]> areas, List<? extends History> histories, int length) {
-    return Stopwatch.micros(
-        areas,
-        bytes -> {
-          Area area = Area.decode(frame, bytes);
-          return length == 0 ? sum(area, histories) : count(area, histories, length);
-        });
+    return Stopwatch.micros(areas, bytes -> count(Area.decode(frame, bytes), histories, length));
   }
 
   private Counts count(Area area, List<? extends History> histories, int length) {
@@ -99,11 +91,5 @@ public final class HistoryBenchmark {
     Counts counts = new Counts(recording.firstEpoch + skip, length);
     area.partitions().forEach(partition -> histories.get(partition).count(area, counts));
     return counts;
-  }
-
-  private static SpanSum sum(Area area, List<? extends History> histories) {
-    return area.partitions().stream()
-        .map(partition -> histories.get(partition).sum(area))
-        .reduce(SpanSum.ZERO, SpanSum::plus);
   }
 }

@@ -3,6 +3,7 @@ package throng.rivals;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import throng.index.Area;
 import throng.index.Counts;
 import throng.index.DualSpaceIndex;
@@ -61,7 +62,9 @@ public final class MovingObjectBenchmark {
     return area -> {
       Counts counts = new Counts(now + 1 + QUARTER_HOUR - epochs, epochs);
       index.accept(area, counts);
-      return counts.total(counts.first(), epochs);
+      return LongStream.range(counts.first(), counts.first() + epochs)
+          .mapToObj(counts::total)
+          .toList();
     };
   }
 

@@ -103,7 +103,7 @@ public final class TprTree {
               }
               sum.addObject(0, entry.weight, swept[entry.motion].share(entry.box));
             });
-    return sum.total(0, 1);
+    return sum.total(0);
   }
 
   private Node pack(List<Entry> entries) {

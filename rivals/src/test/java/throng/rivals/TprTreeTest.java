@@ -28,7 +28,7 @@ class TprTreeTest {
       Counts expected = new Counts(NOW + 5, 30);
       SHIPPED.count(area, expected);
       for (long epoch = NOW + 5; epoch < NOW + 35; epoch++) {
-        assertThat(counts.total(epoch, 1)).isEqualTo(expected.total(epoch, 1));
+        assertThat(counts.total(epoch)).isEqualTo(expected.total(epoch));
       }
       assertThat(TREE.people(area, NOW + 5, 30)).isEqualTo(SHIPPED.people(area, NOW + 5, 30));
       people += TREE.people(area, NOW + 5, 30).max();

@@ -171,7 +171,6 @@ public final class StorageService implements Service {
         (at, call) -> reads.summaries(at, call.range(), id -> id == call.place()));
     onRead(router, early, Reading.BLOCKS, reads::blocks);
     onRead(router, early, Counting.COUNTS, sums::counts);
-    onRead(router, early, Counting.SUMS, sums::spanSums);
     onRead(router, early, Reading.SEGMENTS, reads::segments);
     onRead(router, early, Peering.VOUCH, reads::vouch);
     router.answer(Peering.NEWS, forks::newsSince);

@@ -14,7 +14,6 @@ import throng.index.AreaException;
 import throng.index.Counts;
 import throng.index.Frame;
 import throng.index.History;
-import throng.index.SpanSum;
 import throng.model.Bounds;
 import throng.model.ManifestId;
 import throng.net.Loop;
@@ -47,10 +46,6 @@ final class Sums {
   /** Weighing an area cuts the grid with it, which is too slow to do under the cache's lock. */
   private record Weighed(Area area, int bytes) {}
 
-  private interface Summer<R> {
-    R sum(Area area, Reads.Part part) throws IOException;
-  }
-
   private final Frame frame;
   private final Reads reads;
   private final Workers workers;
@@ -67,16 +62,8 @@ final class Sums {
     this.workers = new Workers(loop, 2);
   }
 
-  CompletableFuture<List<Held<Counts>>> counts(ManifestId anchor, Counting.Question question) {
-    return answer(anchor, question, slice -> new Counts(first(slice), 0), this::count);
-  }
-
-  CompletableFuture<List<Held<SpanSum>>> spanSums(ManifestId anchor, Counting.Question question) {
-    return answer(anchor, question, slice -> SpanSum.ZERO, this::spanSum);
-  }
-
   /**
-   * Asks about a slice and drops the answers. A long question meets every server, and would
+   * Asks about a slice and drops the answer. A long question meets every server, and would
    * otherwise wait while each loads the code for its first.
    */
   void rehearse(ManifestId anchor, Slice slice, Bounds served) {
@@ -91,25 +78,25 @@ final class Sums {
                         "area")
                     .encode())
         .thenApply(area -> new Counting.Question(area, List.of(slice)))
-        .thenCompose(
-            question ->
-                CompletableFuture.allOf(counts(anchor, question), spanSums(anchor, question)));
+        .thenCompose(question -> counts(anchor, question));
   }
 
-  private <R> CompletableFuture<List<Held<R>>> answer(
-      ManifestId anchor, Counting.Question question, Function<Slice, R> nothing, Summer<R> summer) {
+  CompletableFuture<List<Held<Counts>>> counts(ManifestId anchor, Counting.Question question) {
     List<Reads.Part> parts = reads.parts(anchor, question.slices());
-    Function<Area, List<Held<R>>> work =
+    Function<Area, List<Held<Counts>>> work =
         area ->
             reads.readEach(
-                parts, nothing, part -> new Held<>(part.slice(), summer.sum(area, part)));
+                parts,
+                slice -> new Counts(first(slice), 0),
+                part -> new Held<>(part.slice(), count(area, part)));
     ByteBuffer key = ByteBuffer.wrap(question.area());
     Weighed cached = areas.getIfPresent(key);
     if (cached == null && question.area().length > SMALL_AREA_BYTES) {
       return workers.run(() -> work.apply(remember(key, decode(question.area()))));
     }
     Area area = cached != null ? cached.area : decode(question.area());
-    Supplier<List<Held<R>>> answer = () -> work.apply(cached != null ? area : remember(key, area));
+    Supplier<List<Held<Counts>>> answer =
+        () -> work.apply(cached != null ? area : remember(key, area));
     return isSmall(area, parts)
         ? CompletableFuture.completedFuture(answer.get())
         : workers.run(answer::get);
@@ -161,13 +148,6 @@ final class Sums {
       start = epochs.nextSetBit(end);
     }
     return counts;
-  }
-
-  private SpanSum spanSum(Area area, Reads.Part part) throws IOException {
-    BitSet epochs = part.slice().epochs();
-    return epochs.cardinality() == frame.epochsPerSpan()
-        ? part.copy().history(epochs).sum(area)
-        : SpanSum.of(count(area, part));
   }
 
   private long first(Slice slice) {

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import throng.index.Area;
 import throng.index.Counts;
 import throng.index.Frame;
-import throng.index.SpanSum;
 import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.Catalog;
@@ -191,7 +190,7 @@ final class Rig {
     return new Anchored<>(releases.all().lastEntry().getValue().manifest().id(), request);
   }
 
-  /** Shows that blocks, summaries, counts and span sums of {@code [from, to)} are the truth. */
+  /** Shows that blocks, summaries and counts of {@code [from, to)} are the truth. */
   void checkReads(long from, long to) {
     Replicas replicas = new Replicas(gateway.loop(), catalog, FRAME.epochs());
     ManifestId anchor = releases.all().ceilingEntry(to - 1).getValue().manifest().id();
@@ -203,25 +202,13 @@ final class Rig {
     Area area = Area.circle(FRAME, 9.79, 44.85, world.random().nextInt(500, 9000), "area");
     List<Slice> slices = Slice.covering(placement(), Partitions.ALL, from, to);
     Counts counts = new Counts(from, (int) (to - from));
-    Map<Long, SpanSum> sums = new HashMap<>();
     world.await(
-        CompletableFuture.allOf(
-            replicas.gather(
-                slices,
-                PATIENCE,
-                source(Counting.COUNTS, anchor, area),
-                held -> addTo(counts, held)),
-            replicas.gather(
-                slices,
-                PATIENCE,
-                source(Counting.SUMS, anchor, area),
-                held -> sums.merge(held.slice().span(), held.value(), SpanSum::plus))));
+        replicas.gather(
+            slices, PATIENCE, source(Counting.COUNTS, anchor, area), held -> addTo(counts, held)));
     for (long epoch = from; epoch < to; epoch++) {
       assertThat(List.of(counts.fixedCount(epoch), counts.min(epoch), counts.max(epoch)))
           .isEqualTo(releases.scan(area, epoch));
     }
-    assertThat(sums.values().stream().map(SpanSum::total).reduce((a, b) -> a.plus(b)))
-        .contains(counts.total(from, counts.length()));
   }
 
   void checkReads() {
