@@ -51,6 +51,8 @@ import throng.model.Durations;
       NodeCommands.class,
       GapCommands.class,
       CertCommands.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       ReopenCommand.class,
       ClockCommands.class,
       InitCommand.class,

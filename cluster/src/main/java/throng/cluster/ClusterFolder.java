@@ -41,6 +41,9 @@ public final class ClusterFolder {
   static final String NODES = "nodes";
   static final String REMOVED = "removed";
 
+  /** Of the catalog that a cluster is created with, which is in its settings alone. */
+  static final long FIRST_VERSION = 1;
+
   private final Path path;
 
   private ClusterFolder(Path path) throws IOException {
@@ -105,7 +108,7 @@ public final class ClusterFolder {
                 places.add(new Place(places.size() + 1, name, shape, Place.ALWAYS, Place.FOREVER)));
     List<PartnerKey> keys = new ArrayList<>();
     secrets.forEach((name, secret) -> keys.add(Keys.own(name, secret)));
-    Catalog catalog = new Catalog(1, blueprint.nodes(), places, keys, List.of());
+    Catalog catalog = new Catalog(FIRST_VERSION, blueprint.nodes(), places, keys, List.of());
     CatalogRules.check(blueprint.parameters(), catalog);
     return catalog;
   }
@@ -214,7 +217,8 @@ public final class ClusterFolder {
     }
   }
 
-  interface Step<T> {
+  /** Work on a cluster. */
+  public interface Step<T> {
     T run() throws IOException;
   }
 }

@@ -141,6 +141,21 @@ public final class LocalCluster implements Closeable {
     folder.setAside(name);
   }
 
+  /** Runs a step. If the whole cluster is down and is this machine's, storage runs meanwhile. */
+  public <T> T withStorage(ClusterFolder.Step<T> step) throws IOException {
+    List<NodeProcess> servers = nodes(Role.STORAGE);
+    if (servers.isEmpty()
+        || !status().nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.DOWN)) {
+      return step.run();
+    }
+    try {
+      new Startup(this, line -> {}).startAlone(servers);
+      return step.run();
+    } finally {
+      NodeProcess.stop(servers);
+    }
+  }
+
   /** Stops every node. The data stays. */
   public void stop() throws IOException {
     NodeProcess.stop(nodes());

@@ -35,10 +35,12 @@ public final class Operator implements Closeable {
 
   private final Path dir;
   private final Endpoint endpoint;
+  private final SignedCatalogFile signedCatalog;
   private final RollCall rollCall;
   private final AtomicReference<Catalog> known;
 
-  private Operator(Path dir, Endpoint endpoint) {
+  private Operator(Path dir, Path folder, Endpoint endpoint) {
+    this.signedCatalog = new SignedCatalogFile(folder);
     this.dir = dir;
     this.endpoint = endpoint;
     this.rollCall = new RollCall(endpoint.network());
@@ -59,7 +61,7 @@ public final class Operator implements Closeable {
       throw new IllegalArgumentException(
           dir + " is the folder of a " + role + ", and this needs an operator's");
     }
-    return new Operator(dir, endpoint);
+    return new Operator(dir, folder, endpoint);
   }
 
   public Parameters parameters() {
@@ -72,6 +74,10 @@ public final class Operator implements Closeable {
 
   Endpoint endpoint() {
     return endpoint;
+  }
+
+  SignedCatalogFile signedCatalog() {
+    return signedCatalog;
   }
 
   /** The newest catalog that this operator has seen. It asks nobody. */
@@ -111,6 +117,9 @@ public final class Operator implements Closeable {
       } catch (IOException ledgerNotUp) {
         // A proxy gives the catalog only once its ledger is up. Its status says what it waits for.
       }
+    }
+    if (new ClusterStatus(members).nodes(Role.STORAGE).stream().anyMatch(Member::ready)) {
+      signedCatalog.refresh(this);
     }
     return new ClusterStatus(StorageLag.noted(this, members));
   }
@@ -202,6 +211,7 @@ public final class Operator implements Closeable {
           "the change is decided, but has not reached every node:\n"
               + behind.stream().map(Member::describe).collect(Collectors.joining("\n")));
     }
+    signedCatalog.refresh(this);
     return behind.stream().map(Member::name).toList();
   }
 

@@ -33,7 +33,12 @@ public final class Peering {
    * start of the span in which the range ends.
    */
   public static final Method<Reading.Range, List<byte[]>> MANIFESTS =
-      new Method<>(52, "read-manifests", Reading.RANGE, Wire.BYTES.list(Slice.MAX_EPOCHS), PEERS);
+      new Method<>(
+          52,
+          "read-manifests",
+          Reading.RANGE,
+          Wire.BYTES.list(Slice.MAX_EPOCHS),
+          Set.of(Role.STORAGE, Role.OPERATOR));
 
   /**
    * A copy that the caller would like to drop.

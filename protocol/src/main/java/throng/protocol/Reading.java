@@ -175,7 +175,7 @@ public final class Reading {
           "read-segments",
           Anchored.wire(Slice.LIST),
           Held.wire(Wire.BYTES),
-          Set.of(Role.GATEWAY));
+          Set.of(Role.GATEWAY, Role.OPERATOR));
 
   private Reading() {}
 }

@@ -13,6 +13,7 @@ import throng.model.Role;
 import throng.net.Empty;
 import throng.net.Loop;
 import throng.net.NodeContext;
+import throng.protocol.Backups;
 import throng.protocol.Publishing;
 import throng.proxy.Entry.Change;
 import throng.proxy.Entry.Resume;
@@ -60,6 +61,7 @@ final class Reconciler {
     this.decisions = decisions;
     this.storage = storage;
     loop = context.loop();
+    context.router().answer(Backups.RECONCILE, call -> askAgain());
   }
 
   /** Asks whoever has yet to be heard. If the ledger is behind storage, the leader mends it. */
@@ -190,6 +192,13 @@ final class Reconciler {
 
   private void askAllBut(Set<String> names) {
     serversBut(names).stream().filter(server -> asking.add(server.name())).forEach(this::ask);
+  }
+
+  /** For when an operator has restored storage under a running ledger. */
+  private Empty askAgain() {
+    heard = new HashSet<>();
+    startOver();
+    return Empty.VALUE;
   }
 
   private void startOver() {

@@ -23,6 +23,7 @@ import throng.net.Service;
 import throng.net.http.Routes;
 import throng.protocol.Administration;
 import throng.protocol.Anchored;
+import throng.protocol.Backups;
 import throng.protocol.Counting;
 import throng.protocol.Peering;
 import throng.protocol.Publishing;
@@ -176,6 +177,16 @@ public final class StorageService implements Service {
     router.answer(Peering.NEWS, forks::newsSince);
     router.answer(Peering.CHECK_IN, roll::answer);
     router.answer(Peering.MANIFESTS, chainRepair::manifests);
+    router.answer(
+        Backups.TIP,
+        call ->
+            new Backups.Tip(
+                store.chain().head(),
+                store.catalogs().after(-1),
+                layout.catalog().version(),
+                catchUp.problem().isEmpty() && forks.isConfirmed()));
+    new RestoreCalls(context.loop(), frame, layout.replicas().placement(), store, intake)
+        .serve(router);
     new InventoryCalls(store, layout.replicas().placement(), upkeep, audit, this::doubts)
         .serve(router);
   }

@@ -1,0 +1,75 @@
+package throng.cli;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import throng.cluster.ClusterFolder;
+import throng.cluster.LocalCluster;
+import throng.cluster.Operator;
+import throng.cluster.Restore;
+import throng.model.ClockSource;
+
+/** {@code throng restore}. */
+@Command(
+    name = "restore",
+    description = "Check a backup, and give the storage servers what they lack of it.",
+    footer = "%nIf every disk was lost, restore before the proxies start.")
+final class RestoreCommand extends ClusterCommand {
+  private static final int DAMAGE_SHOWN = 10;
+
+  @Parameters(paramLabel = "FOLDER", description = "What 'throng backup' wrote.")
+  private Path folder;
+
+  @Option(
+      names = "--partial",
+      description = "If the backup is damaged, restore the rest. It still exits with 1.")
+  private boolean partial;
+
+  @Override
+  protected void run() throws IOException {
+    try (Operator operator = Operator.open(dir());
+        Restore restore = new Restore(operator, folder, Output::note)) {
+      List<String> damage = restore.check();
+      if (!damage.isEmpty() && !partial) {
+        throw damaged(damage, "Nothing was changed; --partial restores the rest");
+      }
+      Restore.Result result = withStorage(restore);
+      Output.noteUnreached(result.leftOut());
+      if (!damage.isEmpty()) {
+        throw damaged(damage, "The rest is restored; see 'throng gap list'");
+      }
+      System.out.printf(
+          "Storage has all of the backup, up to %s. It lacked some or all of %s h.%n",
+          operator.parameters().epochs().start(result.newest() + 1), result.hours());
+      if (result.ahead()) {
+        Output.note(
+            operator.parameters().clock() == ClockSource.FEED
+                ? "Start any nodes that are stopped, and run 'throng reopen' before you feed it."
+                : "Start the nodes that are stopped.");
+      }
+    }
+  }
+
+  private Restore.Result withStorage(Restore restore) throws IOException {
+    if (!ClusterFolder.exists(dir())) {
+      return restore.run();
+    }
+    try (LocalCluster cluster = LocalCluster.open(dir())) {
+      return cluster.withStorage(restore::run);
+    }
+  }
+
+  private IOException damaged(List<String> damage, String advice) {
+    return new IOException(
+        "%s is damaged in %s hours:\n  %s\n%s"
+            .formatted(
+                folder,
+                damage.size(),
+                String.join("\n  ", Iterables.limit(damage, DAMAGE_SHOWN)),
+                advice));
+  }
+}

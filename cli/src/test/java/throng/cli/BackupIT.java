@@ -1,0 +1,265 @@
+package throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import throng.model.Digest;
+
+/** {@code backup} and {@code restore}, on hours of twelve epochs. */
+class BackupIT {
+  private static final String DIR = "cluster";
+  private static final String OPERATOR = DIR + "/operator";
+  private static final String BACKUP = "my backup";
+
+  /** How many of {@link Crowd}'s epochs make one here. */
+  private static final int STEP = 30;
+
+  private static final long FIRST_HOUR = Crowd.epoch(0).getEpochSecond() / 3600;
+
+  private static final String OTHER =
+      """
+      bbox: [9.62, 44.73, 10.38, 45.27]
+      proxies: [p1.example, p2.example, p3.example]
+      storage: [s1.example, s2.example, s3.example, s4.example]
+      gateways: [g1.example]
+      """;
+
+  @TempDir Path home;
+  private Installed throng;
+
+  @BeforeEach
+  void up() throws Exception {
+    throng = new Installed(home);
+    throng.ok("up", "--dir", DIR, "--clock", "feed", "--epoch", "5m", "--retention", "3h");
+  }
+
+  @AfterEach
+  void down() throws Exception {
+    throng.ok("down", "--dir", DIR);
+  }
+
+  @Test
+  void aClusterThatLostEveryDiskComesBackAsItWasWithLaterRevocations() throws Exception {
+    throng.ok("key", "create", "leaked", "--dir", DIR);
+    feed(0, 18);
+    throng.ok("backup", BACKUP, "--dir", OPERATOR);
+    feed(18, 30);
+    awaitSegments(1);
+    throng.ok("node", "stop", "storage-2", "--dir", DIR);
+    throng.ok("backup", BACKUP, "--dir", OPERATOR);
+    assertThat(files().keySet())
+        .contains((FIRST_HOUR + 1) + ".0.segment", (FIRST_HOUR + 2) + ".0.block-log")
+        .doesNotContain((FIRST_HOUR + 1) + ".0.block-log");
+    JsonNode answer = count(0, 30);
+    String dump = dump(0, 30);
+    feed(30, 32);
+    throng.ok("key", "revoke", "leaked", "--dir", OPERATOR);
+
+    throng.ok("init", Files.writeString(home.resolve("other.yaml"), OTHER), "--dir", "other");
+    assertThat(failed("restore", BACKUP, "--dir", "other")).contains("another cluster");
+
+    throng.ok("down", "--dir", DIR);
+    empty("");
+
+    // Unlike 'up', this leaves the nodes' settings as they were before the revocation.
+    for (Path node : MoreFiles.listFiles(home.resolve(DIR).resolve("nodes"))) {
+      serve(node.getFileName().toString());
+    }
+    awaitReady();
+    Map<String, Digest> good = files();
+    assertThat(failed("backup", BACKUP, "--dir", OPERATOR)).contains("holds no epoch");
+    assertThat(files()).isEqualTo(good);
+    throng.ok("node", "stop", "storage-3", "--dir", DIR);
+    assertThat(throng.ok("restore", BACKUP, "--dir", OPERATOR).err()).contains("storage-3");
+
+    Installed.await("it asks", () -> status().contains("throng reopen"));
+    assertThat(count(0, 30)).isEqualTo(answer);
+    assertThat(dump(0, 30)).isEqualTo(dump);
+    assertThat(throng.ok("key", "list", "--dir", DIR).out()).containsPattern("leaked .*revoked");
+    throng.ok("reopen", "--after", Crowd.epoch(31 * STEP), "--dir", DIR);
+    assertThat(feed(30, 32)).contains("late 80");
+    assertThat(feed(32, 34)).containsPattern("counted +80");
+    throng.ok("backup", BACKUP, "--dir", OPERATOR);
+  }
+
+  @Test
+  void aGoodBackupOutlastsDamageMistakesAndOtherHistories() throws Exception {
+    feed(0, 54);
+    awaitSegments(3);
+    assertThat(failed("backup", DIR, "--dir", DIR)).contains("not a backup");
+    assertThat(failed("restore", DIR, "--dir", DIR)).contains("holds no backup");
+    throng.ok("backup", BACKUP, "--dir", DIR);
+    assertThat(throng.ok("backup", BACKUP, "--dir", DIR).out()).contains("copied 0 bytes");
+    Path first = home.resolve(BACKUP).resolve((FIRST_HOUR + 1) + ".manifests");
+    assertThat(first).exists();
+    feed(54, 66);
+    awaitSegments(4);
+    throng.ok("backup", BACKUP, "--dir", DIR);
+    assertThat(first).as("expired").doesNotExist();
+    Map<String, Digest> good = files();
+    String dump = dump(36, 66);
+
+    Path rotten = home.resolve(BACKUP).resolve((FIRST_HOUR + 3) + ".0.segment");
+    FileTime written = Files.getLastModifiedTime(rotten);
+    Files.write(rotten, new byte[(int) Files.size(rotten)]);
+    Files.setLastModifiedTime(rotten, written);
+    assertThat(failed("restore", BACKUP, "--dir", DIR)).contains("2027-01-05T20:00:00Z");
+    throng.ok("backup", BACKUP, "--verify", "--dir", DIR);
+    Files.delete(home.resolve(BACKUP).resolve((FIRST_HOUR + 4) + ".manifests"));
+    throng.ok("backup", BACKUP, "--dir", DIR);
+    assertThat(files()).isEqualTo(good);
+
+    throng.ok("down", "--dir", DIR);
+    empty("");
+    throng.ok("up", "--dir", DIR);
+    feed(60, 61);
+    assertThat(failed("backup", BACKUP, "--dir", DIR)).contains("history ends at");
+    assertThat(failed("restore", BACKUP, "--dir", DIR)).contains("no part of");
+    feed(61, 68);
+    assertThat(failed("backup", BACKUP, "--dir", DIR)).contains("does not go on from there");
+    assertThat(failed("restore", BACKUP, "--dir", DIR)).contains("no part of");
+    assertThat(files()).isEqualTo(good);
+
+    throng.ok("down", "--dir", DIR);
+    empty("");
+    throng.ok("restore", BACKUP, "--dir", DIR);
+    throng.ok("up", "--dir", DIR);
+    assertThat(dump(36, 66)).isEqualTo(dump);
+  }
+
+  @Test
+  void threeLostDisksAreMadeGoodWhileTheClusterGoesOn() throws Exception {
+    feed(0, 26);
+    throng.ok("backup", BACKUP, "--dir", DIR);
+    JsonNode answer = count(0, 26);
+    List<String> lost = List.of("storage-1", "storage-2", "storage-3");
+    for (String name : lost) {
+      throng.ok("node", "stop", name, "--dir", DIR);
+      empty(name);
+    }
+    for (String name : lost) {
+      serve(name);
+    }
+    awaitReady();
+    feed(26, 28);
+    assertThat(failed("backup", "second", "--dir", DIR)).contains("can't copy the hour of");
+
+    throng.ok("restore", BACKUP, "--dir", OPERATOR);
+
+    throng.ok("backup", "second", "--dir", DIR);
+    assertThat(count(0, 26)).isEqualTo(answer);
+    Installed.await("all is well", () -> status().contains("All is well"));
+  }
+
+  private void serve(String name) throws IOException {
+    throng
+        .command("serve", name, "--dir", DIR)
+        .redirectErrorStream(true)
+        .redirectOutput(home.resolve(name + ".log").toFile())
+        .start();
+  }
+
+  private void awaitReady() throws Exception {
+    Installed.await(
+        "it is ready",
+        () ->
+            throng.nodes(OPERATOR).stream()
+                .allMatch(node -> node.get("state").asText().equals("ready")));
+  }
+
+  private String feed(int from, int to) throws Exception {
+    List<String> rows =
+        IntStream.range(from, to)
+            .mapToObj(epoch -> Crowd.rows(epoch * STEP, epoch * STEP + 1))
+            .flatMap(List::stream)
+            .toList();
+    return throng.run("feed", "--dir", DIR, Crowd.write(home, rows)).out();
+  }
+
+  private JsonNode count(int from, int to) throws Exception {
+    return throng
+        .ok(
+            "count",
+            "--dir",
+            DIR,
+            Crowd.CIRCLE,
+            "--json",
+            "--from",
+            Crowd.epoch(from * STEP),
+            "--to",
+            Crowd.epoch(to * STEP))
+        .json();
+  }
+
+  private String dump(int from, int to) throws Exception {
+    String dump =
+        throng
+            .ok(
+                "dump",
+                "--dir",
+                DIR,
+                "--from",
+                Crowd.epoch(from * STEP),
+                "--to",
+                Crowd.epoch(to * STEP))
+            .out();
+    assertThat(dump.lines().count()).isGreaterThan(to - from);
+    return dump;
+  }
+
+  private String status() throws Exception {
+    return throng.ok("status", "--dir", OPERATOR).out();
+  }
+
+  private String failed(Object... words) throws Exception {
+    Installed.Result result = throng.run(words);
+    assertThat(result.code()).as(result.err()).isOne();
+    assertThat(result.err()).doesNotContain("\tat ");
+    return result.err();
+  }
+
+  /** Waits until no server has a log of this hour of the recording, or of an earlier one. */
+  private void awaitSegments(int hour) throws Exception {
+    for (int server = 1; server <= 4; server++) {
+      Path data = home.resolve(DIR + "/nodes/storage-" + server + "/data");
+      Installed.await(
+          "it is compacted",
+          () ->
+              IntStream.rangeClosed(0, hour)
+                  .noneMatch(
+                      each -> Files.exists(data.resolve((FIRST_HOUR + each) + ".block-log"))));
+    }
+  }
+
+  /** The digest of each of the backup's files but its index, which says when it was checked. */
+  private Map<String, Digest> files() throws IOException {
+    Map<String, Digest> files = new TreeMap<>();
+    for (Path file : MoreFiles.listFiles(home.resolve(BACKUP))) {
+      files.put(file.getFileName().toString(), Digest.of(Files.readAllBytes(file)));
+    }
+    files.remove("index");
+    return files;
+  }
+
+  private void empty(String namePrefix) throws IOException {
+    for (Path node : MoreFiles.listFiles(home.resolve(DIR).resolve("nodes"))) {
+      if (node.getFileName().toString().startsWith(namePrefix)) {
+        MoreFiles.deleteRecursively(node.resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+  }
+}
