@@ -58,8 +58,10 @@ final class Scrubber {
         .findFirst()
         .map(
             error ->
-                "can't open or read %s: %s"
-                    .formatted(error.getKey().path(store.disk().folder()), error.getValue()));
+                error.getValue() instanceof Mismatch mismatch
+                    ? "replacing a file: " + mismatch.getMessage()
+                    : "can't open or read %s: %s"
+                        .formatted(error.getKey().path(store.disk().folder()), error.getValue()));
   }
 
   List<StoredFile> unreadable() {
