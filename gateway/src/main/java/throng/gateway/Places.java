@@ -44,8 +44,6 @@ final class Places {
   private final Frame frame;
   private final Follower follower;
 
-  /** By id: a place's shape never changes. */
-
   /** By shape, since a restore can give an id to another place. */
   private final Cache<String, Area> areas =
       CacheBuilder.newBuilder()
