@@ -32,7 +32,8 @@ record KeyAdmission(
 
   @Override
   public long bytesFor(int bodyBytes) {
-    return bodyBytes + QUESTION_BYTES + Math.min(MAX_AREA_BYTES, AREA_BYTES_PER_BYTE * bodyBytes);
+    long area = Math.min(MAX_AREA_BYTES, (long) AREA_BYTES_PER_BYTE * bodyBytes);
+    return area + bodyBytes + QUESTION_BYTES;
   }
 
   @Override
