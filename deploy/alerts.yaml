@@ -84,6 +84,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready; 'throng status' says why."
+      - alert: ThrongNodeUnwell
+        expr: throng_problems > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a problem; 'throng status' says what."
       - alert: ThrongDiskFailed
         expr: throng_storage_disk_failed > 0 or increase(throng_storage_damaged_files_total[1h]) > 0
         labels: {severity: ticket}

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,11 @@ class LostDataIT {
     awaitHealthy();
     assertThat(files("", ".segment")).hasSize(allSegments());
     assertThat(throng.node(DIR, "storage-1").get("pid")).isEqualTo(pid);
+    for (String node : List.of("storage-1", "gateway-1")) {
+      Installed.await(
+          node + " has its lock and parameters again",
+          () -> Stream.of("lock", "parameters").map(data(node)::resolve).allMatch(Files::exists));
+    }
     awaitCompaction();
   }
 

@@ -138,11 +138,22 @@ public final class ParameterCheck {
     return difference.map(text -> "the parameters differ: " + text);
   }
 
+  /** Writes the record of settled parameters again, if it is gone. */
+  void keepRecorded(Path data) throws IOException {
+    if (isSettled() && Files.notExists(data.resolve(FILE))) {
+      write(data.resolve(FILE));
+    }
+  }
+
+  private void write(Path file) throws IOException {
+    DurableFiles.write(file, FORMAT.wrap(new Output().bytes(own).toByteArray()));
+  }
+
   private void record(Path file) {
     try {
-      DurableFiles.write(file, FORMAT.wrap(new Output().bytes(own).toByteArray()));
+      write(file);
     } catch (IOException e) {
-      LOG.warn("can't write {} until the next start: {}", file, e.toString());
+      LOG.warn("can't write {} yet: {}", file, e.toString());
     }
     unrecorded = null;
   }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
@@ -35,6 +36,8 @@ public final class Server implements AutoCloseable {
   public static final String DATA = "data";
 
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final String LOCK = "lock";
+  private static final long RECLAIM_MILLIS = 1000;
   private static final Duration STOP_TIME = Duration.ofSeconds(10);
 
   /** How many storage servers a new disk's parameters are compared with, and for how long. */
@@ -53,7 +56,6 @@ public final class Server implements AutoCloseable {
   private final Node self;
   private final Path data;
   private final ParameterCheck parameters;
-  private final FileChannel lock;
   private final NettyLoop loop;
   private final Dispatcher dispatcher;
   private final Dialer dialer;
@@ -62,6 +64,7 @@ public final class Server implements AutoCloseable {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private @Nullable Service service;
   private long catalogVersion;
+  private volatile FileChannel lock;
   private volatile boolean stopping;
 
   private Server(Path folder) throws IOException {
@@ -210,6 +213,7 @@ public final class Server implements AutoCloseable {
             catalog -> loop.execute(() -> cutOffRevoked(catalog)));
     Service started = factory.start(context, credentials, routes);
     service = started;
+    loop.repeat(RECLAIM_MILLIS, this::reclaimData);
     Monitoring monitoring = new Monitoring(context, credentials, started, loopback);
     dispatcher.answer(NodeStatus.METHOD, request -> monitoring.status());
     monitoring.addTo(routes);
@@ -224,6 +228,22 @@ public final class Server implements AutoCloseable {
           "can't listen on %s:%d: %s"
               .formatted(host.getHostAddress(), port, Link.describe(bound.cause())),
           bound.cause());
+    }
+  }
+
+  /** Puts back the lock and the record of parameters, if the data folder has been deleted. */
+  private void reclaimData() {
+    if (stopping || !Files.exists(data.resolveSibling(Settings.FILE))) {
+      return;
+    }
+    try {
+      if (Files.notExists(data.resolve(LOCK))) {
+        lock.close();
+        lock = lock(data);
+      }
+      parameters.keepRecorded(data);
+    } catch (IOException e) {
+      LOG.warn("can't take {} back yet: {}", data, e.toString());
     }
   }
 
@@ -261,7 +281,7 @@ public final class Server implements AutoCloseable {
   private static FileChannel lock(Path data) throws IOException {
     DurableFiles.createFolders(data);
     FileChannel file =
-        FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel.open(data.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (file.tryLock() != null) {
         return file;
