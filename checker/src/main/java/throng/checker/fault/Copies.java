@@ -1,5 +1,7 @@
 package throng.checker.fault;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import throng.checker.evidence.OldHours;
 import throng.cluster.Operator;
 import throng.model.Block;
@@ -32,7 +35,9 @@ public final class Copies {
   private final Placement placement;
   private final List<Slice> slices = new ArrayList<>();
   private final Multiset<Part> copies = HashMultiset.create();
-  private final SetMultimap<Part, Block> versions = HashMultimap.create();
+
+  /** What the servers gave for each; nothing if one took it for a gap. */
+  private final SetMultimap<Part, Optional<Block>> versions = HashMultimap.create();
 
   private Copies(Operator operator) {
     this.operator = operator;
@@ -77,7 +82,7 @@ public final class Copies {
   }
 
   private void note(Block block) {
-    versions.put(new Part(block.epoch(), block.partition()), block);
+    versions.put(new Part(block.epoch(), block.partition()), Optional.of(block));
   }
 
   private Copies read() {
@@ -114,8 +119,16 @@ public final class Copies {
     for (int i = 0; i < wanted.size(); i++) {
       Slice held = answers.get(i).slice();
       long first = placement.firstEpoch(held.span());
-      held.epochs().stream().forEach(at -> copies.add(new Part(first + at, held.partition())));
-      answers.get(i).value().forEach(bytes -> note(Block.decode(bytes)));
+      List<Block> blocks = answers.get(i).value().stream().map(Block::decode).toList();
+      blocks.forEach(this::note);
+      Set<Long> given = blocks.stream().map(Block::epoch).collect(toSet());
+      for (int at : held.epochs().stream().toArray()) {
+        Part part = new Part(first + at, held.partition());
+        copies.add(part);
+        if (!given.contains(part.epoch())) {
+          versions.put(part, Optional.empty());
+        }
+      }
       unread.add(wanted.get(i).without(held.epochs()));
     }
     boolean progress = !unread.equals(wanted);
