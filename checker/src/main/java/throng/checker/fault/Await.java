@@ -10,7 +10,7 @@ import throng.cluster.LocalCluster;
 
 /** Waits for what a cluster must do by itself. */
 final class Await {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   /** Says what is still in the way, if anything is. */

@@ -1,7 +1,10 @@
 package throng.checker.fault;
 
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import throng.checker.promise.Promise;
 import throng.cluster.LocalCluster;
@@ -38,14 +41,32 @@ final class FaultsInTurn {
         Await.healthy(cluster);
         cluster.node(home.name()).kill();
         notes.accept("all is well, so " + home.name() + " is killed and removed");
-        Copies left = Copies.of(cluster.operator(), rig.oldHours());
-        if (left.fewerThan(Placement.COPIES - 1) > 0) {
-          throw new Broken(
-              Promise.P1,
-              "all was well, and without %s, %d blocks have one copy or none"
-                  .formatted(home.name(), left.fewerThan(Placement.COPIES - 1)));
+        demandCopies(Placement.COPIES - 1);
+        // The command may wait for the repair itself, and status must not rely on that.
+        FutureTask<Void> removal =
+            new FutureTask<>(
+                () -> {
+                  new Membership(cluster.operator()).remove(home.name(), false, progress -> {});
+                  return null;
+                });
+        Thread thread = new Thread(removal, "removal");
+        thread.setDaemon(true);
+        thread.start();
+        Await.clear(() -> removal.isDone() ? Optional.empty() : Await.unhealthy(cluster.status()));
+        if (!removal.isDone()) {
+          demandCopies(Placement.COPIES);
         }
-        new Membership(cluster.operator()).remove(home.name(), false, progress -> {});
+        Futures.getChecked(removal, IOException.class, Await.PATIENCE);
+      }
+    }
+
+    private void demandCopies(int copies) throws Broken {
+      long lacking = Copies.of(rig.cluster().operator(), rig.oldHours()).fewerThan(copies);
+      if (lacking > 0) {
+        throw new Broken(
+            Promise.P1,
+            "all was well, and %d blocks were on fewer than %d live servers"
+                .formatted(lacking, copies));
       }
     }
 
