@@ -45,12 +45,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
   private static final Size SMALL =
       new Size(
-          30_000,
-          3,
-          4,
-          Duration.ofSeconds(2),
-          Duration.ofSeconds(45),
-          EnumSet.range(Kind.KILL, Kind.REPLACE));
+          30_000, 3, 4, Duration.ofSeconds(2), Duration.ofSeconds(45), EnumSet.allOf(Kind.class));
   private static final Size FULL =
       new Size(
           4_000_000,

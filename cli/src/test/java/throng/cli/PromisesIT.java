@@ -62,7 +62,7 @@ class PromisesIT {
   }
 
   @Test
-  void everyPromiseHoldsUnderFaultsOfAnyKind() throws IOException {
+  void everyPromiseHoldsUnderMixedFaults() throws IOException {
     Plan plan = new Plan(SEED, Scenario.RUSH, PHONES, Duration.ofSeconds(45), PROMISED);
 
     Map<String, Long> figures =
@@ -75,8 +75,27 @@ class PromisesIT {
     assertThat(figures).containsKeys("slowest_recovery_ms", "closed_answers_repeated");
   }
 
+  @Test
+  void otherHistoriesLostFilesClockJumpsAndFaultsInTurnBreakNoPromise() throws IOException {
+    Set<Kind> faults = EnumSet.range(Kind.FOREIGN_FILES, Kind.REMOVALS_IN_TURN);
+    Plan plan = new Plan(SEED, Scenario.RUSH, PHONES, Duration.ZERO, PROMISED);
+
+    Map<String, Long> figures =
+        run(plan, Parameters.DEFAULT_MAX_CELL, Schedule.onceEach(SEED, faults));
+
+    if (figures.containsKey("skipped_clock-jump") && !"true".equals(System.getenv("CI"))) {
+      System.err.println("SKIPPED: the clock's jump needs faketime");
+      faults.remove(Kind.CLOCK_JUMP);
+    }
+    assertThat(faults).allSatisfy(kind -> assertThat(figures).containsKey("fault_" + kind));
+  }
+
   private Map<String, Long> run(Plan plan, int maxCell, Set<Kind> faults, Severity severity)
       throws IOException {
+    return run(plan, maxCell, new Schedule(plan.seed(), faults, severity));
+  }
+
+  private Map<String, Long> run(Plan plan, int maxCell, Schedule schedule) throws IOException {
     Parameters parameters =
         new Parameters(
             ClusterSpec.HALVERN,
@@ -89,8 +108,7 @@ class PromisesIT {
             Parameters.DEFAULT_RETENTION_MILLIS,
             ClockSource.WALL);
     Outcome outcome =
-        new ChaosRun(plan, new Schedule(plan.seed(), faults, severity), folder, System.err::println)
-            .run(ClusterSpec.of(parameters));
+        new ChaosRun(plan, schedule, folder, System.err::println).run(ClusterSpec.of(parameters));
     assertThat(outcome.examples()).as("broken promises; the record is in %s", folder).isEmpty();
     return outcome.figures();
   }
