@@ -73,8 +73,36 @@ full-size runs of that commit passed.) A cold start now
 moves on to a term taken from the clock, and a feed turns to another proxy when one can't give a verdict. Both
 seeds then passed, with 15 new short ones, a long one and three at full size.
 
-No run has yet found an acknowledged report lost, a count that differs from storage, a changed answer, a second cloak
-or a leak.
+## Faults that the run lacked
+
+Release 0.3.0 passed 374 rounds, yet lost data and gave wrong answers when it was run as an operator would. The run had four
+blind spots. It had no history, so repair was over at once. After a fault it waited for three copies by its own count, and then an epoch more,
+where an operator waits for "All is well". Every disk that it put back was of the same history. And it broke a node's clock or
+disk only while the node was down. The faults below were written from those symptoms and the docs, and first run against 0.3.0's servers.
+
+| `chaos --seed 1 --once-each --faults` | What 0.3.0 did |
+|---|---|
+| `removals-in-turn` | All was well 2 s after the first removal. After the second kill, 184 blocks had one copy or none. |
+| `kills-in-turn`, with `--epoch 10s --duration 70s` | Each of three rounds lost 8.7 to 8.8% of an epoch, whether the second kill came at 6.0 s or at 9.5 s. |
+| `foreign-files` | An hour of 23,880 people read 23,050. 138 findings of wrong answers, and 134 of changed ones. |
+| `forked-disk` | 1,702 and 756, beginning before the disk came back, since the gateways had run on through the restore. The server never healed. |
+| `clock-jump` | Epochs were published 40 days early, and the reports that followed were all `late`. |
+| `no-descriptors` | Two minutes after a 2 s shortage, a server still could not open an hour's manifests. |
+| `deleted-folder` | The server could not write for the next two minutes. |
+| `lost-hour` | The 503 named no hour. |
+
+Against the fixes they found one more bug: storage now healed a deleted folder, but a proxy waited for ever for its ledger's folder to come
+back (seed 3, with `--faults no-descriptors,deleted-folder --duration 150s`).
+
+| Question | Chosen | Why not the other way |
+|---|---|---|
+| How to get a history | Publish two made-up epochs an hour to the real servers. 48 hours make about 600 files on each, in 15 s. | Real proxies would have to be restarted in each hour, with a jump of the clock that they now refuse. Repair and damage go by files, not by epochs. |
+| How to get a fork | Publish a second history with the cluster's own key, let the gateways serve it, and put the first back | A restore in mid-run would turn acknowledged epochs into gaps, and every check would need an excuse for that. |
+| How to move a running clock | libfaketime, which costs 0.3 µs a reading | The offset in the settings is read at a start, and proxies that start 40 days later are a different case: that may be true. |
+| How to judge "All is well" | Count the copies when it is said, and go on to the next kill | Waiting for a block to be lost for good needs a far longer history. `node remove` waits for the repair, so `status` is watched while it runs. |
+
+`kills-in-turn` needs a restart within the epoch. On two cores a restart under load took 9 to 10 s, and with 6 s epochs 0.3.0 passed. So in CI,
+whose epochs are 2 s, this fault shows only that the cluster survives it. The planted bug runs with 10 s epochs.
 
 ## Bugs found in the checker
 
@@ -87,6 +115,10 @@ or a leak.
 - That allowance covered the whole round, recovery included, and nothing checked the notices that make such blocks safe. A server that
   gave none would have passed unless a loss landed within milliseconds of a release. Every block is now held to its notice.
 - Reports with the verdict `unknown` never counted as missed. They now do, as far as the stored weight has no room for them.
+- The other cluster's seed was the complement of the run's, and both have the same `Long.hashCode`. So the "foreign" segments were
+  the cluster's own, but for the last hour's. A run that failed on 0.3.0 hid this, since it had a fork as well. Each fault is now shown to fail alone.
+- A server that claimed an epoch and gave no block for it counted as a copy. That is just what a foreign segment makes 0.3.0 do.
+- Under `no-descriptors` every server exited without a word. The JDK reads `/proc` to see whether the checker lives, and took it for dead.
 - Seed 3100 failed because the documented rule for device counts had changed, and the checker had not.
 
 ## A wrong guess about noise

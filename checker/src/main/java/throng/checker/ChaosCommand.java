@@ -92,6 +92,13 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--within-budget", description = "Harm at most one proxy and one storage server.")
   private boolean withinBudget;
 
+  @Option(
+      names = "--old-hours",
+      paramLabel = "N",
+      description =
+          "The history to start with, if the faults need one (default: ${DEFAULT-VALUE}).")
+  private int oldHours = Schedule.USUAL_OLD_HOURS;
+
   @Option(names = "--phones", paramLabel = "N", description = "Default: 30000.")
   private @Nullable Integer phones;
 
@@ -176,7 +183,9 @@ public final class ChaosCommand implements Callable<Integer> {
     }
     Schedule schedule =
         onceEach ? Schedule.onceEach(seed, kinds) : new Schedule(seed, kinds, severity);
-    return new ChaosRun(plan(size, parameters), schedule, newFolder(), this::say).run(spec);
+    return new ChaosRun(
+            plan(size, parameters), schedule.withOldHours(oldHours), newFolder(), this::say)
+        .run(spec);
   }
 
   private Outcome withoutFaults(Size size, Path cluster) throws IOException {
@@ -184,6 +193,7 @@ public final class ChaosCommand implements Callable<Integer> {
         List.of(
             "--faults",
             "--once-each",
+            "--old-hours",
             "--within-budget",
             "--proxies",
             "--storage",

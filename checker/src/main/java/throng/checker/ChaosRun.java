@@ -39,11 +39,8 @@ public final class ChaosRun {
   /** Roughly, from a run's start to its first fault. */
   private static final Duration START_UP = Duration.ofSeconds(15);
 
-  /** Likewise, what the old hours add to that. */
-  private static final Duration WRITING_OLD_HOURS = Duration.ofSeconds(20);
-
-  /** Over a day, so that one question takes the path of long windows. */
-  private static final int OLD_HOURS = 48;
+  /** Likewise, what each old hour adds to that. */
+  private static final Duration PER_OLD_HOUR = Duration.ofMillis(600);
 
   private static final Duration LATEST_HOUR = Duration.ofSeconds(40);
   private static final long NOTABLE_STALL_MILLIS = 2_000;
@@ -66,7 +63,7 @@ public final class ChaosRun {
     this.folder = folder;
     this.progress = progress;
     Duration half = plan.duration().dividedBy(2);
-    Duration startUp = schedule.needsOldHours() ? START_UP.plus(WRITING_OLD_HOURS) : START_UP;
+    Duration startUp = START_UP.plus(PER_OLD_HOUR.multipliedBy(schedule.oldHours()));
     clock = RunClock.strikingIn(startUp.plus(half.compareTo(LATEST_HOUR) < 0 ? half : LATEST_HOUR));
   }
 
@@ -74,10 +71,7 @@ public final class ChaosRun {
   public Outcome run(ClusterSpec spec) throws IOException {
     // An hour lies between, so that no relative window reaches them.
     long end = Math.floorDiv(clock.now(), Placement.SPAN_MILLIS) - 1;
-    OldHours old =
-        schedule.needsOldHours()
-            ? new OldHours(spec.parameters(), end - OLD_HOURS, end, plan.seed())
-            : OldHours.none(spec.parameters());
+    OldHours old = new OldHours(spec.parameters(), end - schedule.oldHours(), end, plan.seed());
     Map<String, String> places =
         City.HALVERN.places().stream().collect(toMap(Place::name, Place::shape));
     try (Log<Message> traffic = new Log<>(folder.resolve("storage.jsonl"), Message.class);

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.checker.ChaosRun;
 import throng.checker.Outcome;
 import throng.checker.Plan;
+import throng.checker.evidence.OldHours;
 import throng.checker.fault.Kind;
 import throng.checker.fault.Schedule;
 import throng.checker.fault.Schedule.Severity;
@@ -81,7 +82,10 @@ class PromisesIT {
     Plan plan = new Plan(SEED, Scenario.RUSH, PHONES, Duration.ZERO, PROMISED);
 
     Map<String, Long> figures =
-        run(plan, Parameters.DEFAULT_MAX_CELL, Schedule.onceEach(SEED, faults));
+        run(
+            plan,
+            Parameters.DEFAULT_MAX_CELL,
+            Schedule.onceEach(SEED, faults).withOldHours(OldHours.FEWEST));
 
     if (figures.containsKey("skipped_clock-jump") && !"true".equals(System.getenv("CI"))) {
       System.err.println("SKIPPED: the clock's jump needs faketime");

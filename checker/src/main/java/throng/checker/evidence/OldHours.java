@@ -23,6 +23,8 @@ public final class OldHours {
   /** The oldest hours. A fork shares them, and the partner never asks about them. */
   private static final int SET_ASIDE = 8;
 
+  public static final int FEWEST = SET_ASIDE + 2;
+
   private static final int OBJECTS = 400;
   private static final int MAX_GROUPS = 5;
 

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.checker.evidence.OldHours;
 import throng.checker.fault.Round.Blow;
 
 /**
@@ -29,6 +30,12 @@ public final class Schedule {
     /** Also gateways, majorities and the whole cluster. */
     ANY
   }
+
+  /** Over a day, so that some questions take the path of long windows. */
+  public static final int USUAL_OLD_HOURS = 48;
+
+  /** Within a run's retention. */
+  private static final int MOST_OLD_HOURS = 700;
 
   private static final long SHORTEST_HOLD_MILLIS = 1_000;
   private static final long ONCE_HOLD_MILLIS = 2_000;
@@ -66,6 +73,8 @@ public final class Schedule {
 
   /** The blows still to come, if each kind strikes just once. */
   private @Nullable Queue<Blow> remaining;
+
+  private int oldHours = USUAL_OLD_HOURS;
 
   /** A schedule of the faults in {@code kinds}, which is not empty. */
   public Schedule(long seed, Set<Kind> kinds, Severity severity) {
@@ -112,9 +121,19 @@ public final class Schedule {
     return severity == Severity.ANY || (severity == Severity.WITHIN_BUDGET && blow.kind().inTurn());
   }
 
-  /** Whether the run starts with some old hours in storage. */
-  public boolean needsOldHours() {
-    return kinds.stream().anyMatch(Kind::needsOldHours);
+  /** Sets how many hours storage holds at the start, if the faults need any. */
+  public Schedule withOldHours(int hours) {
+    if (hours < OldHours.FEWEST || hours > MOST_OLD_HOURS) {
+      throw new IllegalArgumentException(
+          "the old hours must be from " + OldHours.FEWEST + " to " + MOST_OLD_HOURS);
+    }
+    oldHours = hours;
+    return this;
+  }
+
+  /** How many hours storage holds at the start. */
+  public int oldHours() {
+    return kinds.stream().anyMatch(Kind::needsOldHours) ? oldHours : 0;
   }
 
   /** Whether another round follows. */
