@@ -84,6 +84,10 @@ public final class Reading {
   /** Some epochs of one named place, by its id. */
   public record PlaceRange(int place, Range range) {}
 
+  /** In the order of their codes on the wire. */
+  private static final List<Ancestry> ANCESTRIES =
+      List.of(Ancestry.INCLUDED, Ancestry.CONFLICTING, Ancestry.UNKNOWN);
+
   private static final Wire<Signed> SIGNED = new Wire<>(Signed::write, Signed::read);
 
   static final Wire<Seen> SEEN =
@@ -107,7 +111,7 @@ public final class Reading {
             SIGNED.putNullable(news.manifest, out);
             SIGNED.putNullable(news.catalog, out);
             news.head.write(out.signed(news.oldest).signed(news.wallMillis));
-            out.unsigned(news.ancestry.ordinal());
+            out.unsigned(ANCESTRIES.indexOf(news.ancestry));
           },
           in ->
               new News(
@@ -116,7 +120,7 @@ public final class Reading {
                   in.signed(),
                   in.signed(),
                   ManifestId.read(in),
-                  Ancestry.values()[in.upTo(Ancestry.UNKNOWN.ordinal())]));
+                  ANCESTRIES.get(in.upTo(ANCESTRIES.size() - 1))));
 
   /**
    * Answers as soon as there is news, and otherwise after {@link #WATCH_MILLIS}, so it is also a
