@@ -261,7 +261,7 @@ final class Chain {
       RangeSet<Long> unknown =
           TreeRangeSet.create(known.complement().subRangeSet(Range.closedOpen(floor, end)));
       unknown.removeAll(catalog.get().gapEpochs());
-      Range<Long> hole = Iterables.getFirst(unknown.asDescendingSetOfRanges(), null);
+      Range<Long> hole = unknown.asDescendingSetOfRanges().stream().findFirst().orElse(null);
       Successor next = hole == null ? null : successor(hole.upperEndpoint());
       if (hole == null || next == null) {
         return null;
