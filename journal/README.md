@@ -44,6 +44,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Old hours on the gateway's disk, against calls to storage](old-hours.md)
 - [The tail of count latency on four cores](count-latency.md)
 - [What a count costs a gateway](count-cost.md)
+- [A step's numbers, whatever the window](steps-and-windows.md)
+- [Place counts apart from summaries](many-places.md)
 - [A gateway that has just started](cold-gateway.md)
 - [Access tokens without a shared secret](camara-tokens.md)
 - [When the map says "withheld"](map-withheld.md)

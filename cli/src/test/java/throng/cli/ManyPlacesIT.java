@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import throng.bench.history.Hour;
 import throng.bench.history.Loader;
@@ -41,6 +42,7 @@ class ManyPlacesIT {
   @TempDir Path home;
 
   @Test
+  @Timeout(600)
   void aLongCountNeedsNoOtherPlacesCounts() throws Exception {
     Parameters parameters =
         new Parameters(
