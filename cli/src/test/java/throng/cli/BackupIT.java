@@ -191,34 +191,21 @@ class BackupIT {
   }
 
   private JsonNode count(int from, int to) throws Exception {
-    return throng
-        .ok(
-            "count",
-            "--dir",
-            DIR,
-            Crowd.CIRCLE,
-            "--json",
-            "--from",
-            Crowd.epoch(from * STEP),
-            "--to",
-            Crowd.epoch(to * STEP))
-        .json();
+    return throng.ok("count", "--dir", DIR, Crowd.CIRCLE, "--json", from(from), to(to)).json();
   }
 
   private String dump(int from, int to) throws Exception {
-    String dump =
-        throng
-            .ok(
-                "dump",
-                "--dir",
-                DIR,
-                "--from",
-                Crowd.epoch(from * STEP),
-                "--to",
-                Crowd.epoch(to * STEP))
-            .out();
+    String dump = throng.ok("dump", "--dir", DIR, from(from), to(to)).out();
     assertThat(dump.lines().count()).isGreaterThan(to - from);
     return dump;
+  }
+
+  private static String from(int epoch) {
+    return "--from=" + Crowd.epoch(epoch * STEP);
+  }
+
+  private static String to(int epoch) {
+    return "--to=" + Crowd.epoch(epoch * STEP);
   }
 
   private String status() throws Exception {
