@@ -32,6 +32,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What "all is well" means, and errors that pass](storage-health.md)
 - [Declaring lost data a gap](declared-gaps.md)
 - [Backing up servers that are running](backups.md)
+- [Tying every answer to one history](one-history.md)
 - [Holding every node to the same parameters](fixed-parameters.md)
 - [Noticing that the feeds have stopped](silent-feeds.md)
 - [History as changes to subtree sums](history-segments.md)

@@ -1,7 +1,7 @@
 package throng.gateway.question;
 
-import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.index.Area;
 import throng.model.Durations;
@@ -50,10 +50,14 @@ public record Plan(Epochs epochs, List<Part> parts, Window window, long step, bo
 
   /** Whether an earlier plan of the same question needs the same epochs of the same place. */
   public boolean hasTheAnswerOf(Plan earlier) {
-    return Lists.transform(parts, Part::place).equals(Lists.transform(earlier.parts, Part::place))
+    return places().equals(earlier.places())
         && window.first() == earlier.window.first()
         && window.end() == earlier.window.end()
         && (earlier.window.closed() || window.newest() == earlier.window.newest());
+  }
+
+  private List<Place> places() {
+    return parts.stream().flatMap(part -> Stream.ofNullable(part.place)).toList();
   }
 
   /** The area of the window's last epoch, and of all that are predicted. */
