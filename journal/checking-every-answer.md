@@ -11,7 +11,7 @@ prediction's 90 epochs.
 | Step | Why it is still plainly right |
 |---|---|
 | Each epoch's objects are listed by tile, with a box around each list. | A list whose box misses the area's adds nothing. |
-| A share is the sum of the areas under the outline's edges. JTS decides only where an edge passes by and the share is within 10⁻⁶ of none or all. | `AreaTest` holds it to JTS's overlay, on shapes with holes and shared sides. |
+| A share is the sum of the areas under the outline's edges. JTS decides only where an edge passes by and the share is within 10⁻⁶ of none or all. | `ScanAreaTest` holds it to JTS's overlay, on shapes with holes and shared sides. |
 | A sweep is the area and one band for each run of leading edges; with one run, a single ring. | The same test holds it to the union of every edge's parallelogram. |
 | Questions about one area share a scan, in batches of 60,000 answers. | Each answer is still compared. |
 

@@ -30,7 +30,7 @@ fifty seeds failed in the same way: one passing replay proves little. Gateways n
 proxy going silent at the very entry that made it a voter. Ratis 3.3.0 promotes a listener by waiting
 for its election timer to end, while it holds a monitor that the timer takes each time it wakes. Two
 stock servers with timeouts of 1 to 2 ms hung in 6 of 20 promotions, and in 0 of 20 with the listener's
-timer stopped first, which is what `Listeners` does. (With 2 to 4 ms, 30 tries had shown nothing.) One
+timer stopped first, which is what `ListenerPromotionFix` does. (With 2 to 4 ms, 30 tries had shown nothing.) One
 hung member was fatal only because `node remove` revoked the old voter in the same step; votes now move
 when a proxy drains. The run hung too, since `drain` waits a day; it now gives up after three minutes.
 

@@ -5,7 +5,7 @@
 An epoch may be cloaked once, so a committed ledger entry must never be replaced. Raft promises that
 only if disks never forget, and the fault model includes a node that returns with yesterday's disk.
 
-`GateTest.aForgetfulMemberCannotUndoACommit` commits an entry on a bare majority, gives one of those
+`StartGateTest.aForgetfulMemberCannotUndoACommit` commits an entry on a bare majority, gives one of those
 members an old or empty disk, and cuts off the others that hold the entry. With the gate switched off
 (opened at once with no answers, and Ratis's votes left as they are):
 
@@ -140,7 +140,7 @@ Each was read in the source of 3.3.0. The last column is the class that settles 
 | The log is purged only after our snapshot returns, and not if we decline | Holds | `StateMachineUpdater.takeSnapshot` |
 | A received snapshot is not synced, drops queued writes, and loads on another thread | Holds; we sync it and wait for both | `SnapshotManager`, `SnapshotInstallationHandler` |
 | A listener that joined stays "unready" under that leader | Holds; we hand the lead over | `LeaderStateImpl.checkStaging` |
-| The election timer takes the server's monitor | Holds; hence `Listeners` | `FollowerState.runImpl` |
+| The election timer takes the server's monitor | Holds; hence `ListenerPromotionFix` | `FollowerState.runImpl` |
 | A long pause closes the server, and a failed bind exits the JVM | Holds; both are switched off | `RaftServerProxy.handleJvmPause`, `GrpcServicesImpl` |
 | Every connection has its certificate checked | **Wrong**: see below | `GrpcUtil.buildSslContextForClient` |
 

@@ -50,7 +50,7 @@ That is `./study FanOutBenchmark 4000000`: one rush-hour epoch of 103,392 object
 These are one run each, back to back, of `./throng bench --warmup 90s --duration 1m --fault pause` at 86e934c with the
 serial collector in the gateway: 4 million phones, 40 storage servers. The machine was a 32-core AMD EPYC shared with other
 work (load average 40 to 50), so trust the CPU figures more than the tails. History was only 80 to 140 s long. For the
-first column, set `Recent.QUESTIONS_TO_START` to `Integer.MAX_VALUE`; that also turns off fetching each new epoch ahead of the
+first column, set `RecentCache.QUESTIONS_TO_START` to `Integer.MAX_VALUE`; that also turns off fetching each new epoch ahead of the
 questions. Both columns have the cache of repeated questions.
 
 Counting in the gateway cost it no more than making the calls had. Storage got back 0.7 of a core.

@@ -59,7 +59,7 @@ areas scattered round the centre. These runs did not check answers; tests and th
 
 The whole hour is 13 MB, so it is cheaper to move the data once than the question every time. What storage still uses is idle
 work, which is why it keeps [the first compiler alone](node-processes.md#storage-without-the-optimizing-compiler).
-For the first two rows on today's code, set `Past.MAX_SPANS_HERE` to 0.
+For the first two rows on today's code, set `HistoryReader.MAX_SPANS_HERE` to 0.
 
 A gateway fetched a segment after 16 questions that needed it. Fetching at the first would move a megabyte for every stray question.
 Fetching single pieces would keep a call in the path of each new tile, and was not built.

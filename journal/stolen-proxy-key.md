@@ -5,7 +5,7 @@
 A feed took the list of proxies from whichever proxy showed the highest catalog version. Its settings may name a proxy that has
 since been revoked. A thief with that proxy's folder and address could claim version 1,000 and a list of one, and get every exact
 position from then on. The manual only told operators to copy new settings to every feed. An operator's commands had the same
-flaw, and wrote what they learned into the feeds' settings. `StolenKeyTest` and `OperatorTest` showed both.
+flaw, and wrote what they learned into the feeds' settings. `StolenKeyTest` and `AdminClientTest` showed both.
 
 ## Options
 

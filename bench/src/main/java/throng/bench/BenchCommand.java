@@ -13,37 +13,37 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
-import throng.bench.phones.Movers;
-import throng.bench.phones.Slice;
-import throng.bench.phones.Story;
+import throng.bench.phones.PhoneDrivers;
+import throng.bench.phones.PhoneSlice;
+import throng.bench.phones.SimulationSpec;
+import throng.bench.questions.AnswerAudit;
+import throng.bench.questions.AnswerLog;
 import throng.bench.questions.Answers;
-import throng.bench.questions.Asker;
-import throng.bench.questions.Audit;
 import throng.bench.questions.PeakSearch;
+import throng.bench.questions.QuestionDriver;
 import throng.bench.questions.QuestionMix;
-import throng.bench.questions.Transcript;
-import throng.bench.servers.Fault;
+import throng.bench.servers.InjectedFault;
 import throng.bench.servers.Meter;
 import throng.bench.servers.MetricsGauge;
 import throng.bench.servers.Pinning;
 import throng.bench.servers.ProcessGauge;
 import throng.bench.servers.ScratchCluster;
-import throng.checker.scan.History;
-import throng.cluster.Addresses;
-import throng.cluster.ClusterSpec;
-import throng.cluster.Folders;
+import throng.checker.scan.StoredObjects;
 import throng.cluster.LocalCluster;
-import throng.cluster.Operator;
-import throng.cluster.Partner;
-import throng.cluster.Progress;
-import throng.cluster.StoredEpochs;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.export.StoredEpochs;
+import throng.cluster.folder.Addresses;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.FolderResolver;
+import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Json;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.net.Credentials;
+import throng.net.tls.Credentials;
 
 /** {@code throng bench}. */
 @Command(
@@ -59,10 +59,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Slice everyone = phones.everyone(options.phones);
+    PhoneSlice everyone = phones.everyone(options.phones);
     options.check(spec.commandLine().getParseResult());
     if (!options.questionsOnly) {
-      Movers.check(everyone, phones.processes(everyone));
+      PhoneDrivers.check(everyone, phones.processes(everyone));
     }
     Result result = options.dir == null ? onOwnCluster() : onRunningCluster(options.dir);
     PrintWriter out = spec.commandLine().getOut();
@@ -89,12 +89,12 @@ public final class BenchCommand implements Callable<Integer> {
         if (pinning != null) {
           cluster.launch(node -> pinning.launch());
         }
-        cluster.start(Progress.throttled(this::say));
+        cluster.start(ProgressThrottle.throttled(this::say));
         List<ProcessGauge> servers = ProcessGauge.of(cluster.nodes());
         if (pinning != null) {
           pinning.pin(servers);
         }
-        Result result = measure(scratch.dir(), cluster.operator(), new Meter(servers), cluster);
+        Result result = measure(scratch.dir(), cluster.admin(), new Meter(servers), cluster);
         correct = result.correct();
         return result;
       } finally {
@@ -107,9 +107,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Result onRunningCluster(Path dir) throws IOException, InterruptedException {
-    try (Operator operator = Operator.open(dir)) {
-      Meter meter = new Meter(MetricsGauge.of(operator.catalog().nodes(), tls(dir)));
-      return measure(dir, operator, meter, null);
+    try (AdminClient admin = AdminClient.open(dir)) {
+      Meter meter = new Meter(MetricsGauge.of(admin.catalog().nodes(), tls(dir)));
+      return measure(dir, admin, meter, null);
     }
   }
 
@@ -119,53 +119,54 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private static SSLContext tls(Path dir) throws IOException {
-    return Credentials.load(Folders.operator(dir)).sslContext();
+    return Credentials.load(FolderResolver.operator(dir)).sslContext();
   }
 
-  private Result measure(Path dir, Operator operator, Meter meter, @Nullable LocalCluster own)
+  private Result measure(Path dir, AdminClient admin, Meter meter, @Nullable LocalCluster own)
       throws IOException, InterruptedException {
-    try (Transcript transcript = new Transcript()) {
-      return measure(dir, operator, meter, own, transcript);
+    try (AnswerLog answerLog = new AnswerLog()) {
+      return measure(dir, admin, meter, own, answerLog);
     }
   }
 
   /** Only a cluster of the benchmark's {@code own} gets the fault. */
   private Result measure(
-      Path dir, Operator operator, Meter meter, @Nullable LocalCluster own, Transcript transcript)
+      Path dir, AdminClient admin, Meter meter, @Nullable LocalCluster own, AnswerLog answerLog)
       throws IOException, InterruptedException {
-    Parameters parameters = operator.parameters();
+    Parameters parameters = admin.parameters();
     if (parameters.clock() != ClockSource.WALL) {
       throw new IllegalArgumentException("bench needs a cluster with --clock wall");
     }
     phones.checkServed(parameters.bounds());
-    Catalog catalog = operator.catalog();
+    Catalog catalog = admin.catalog();
     SSLContext tls = tls(dir);
-    String key = Folders.partnerKey(dir);
+    String key = FolderResolver.partnerKey(dir);
     List<URI> urls = catalog.nodes(Role.GATEWAY).stream().map(BenchCommand::https).toList();
-    List<Partner> gateways = urls.stream().map(url -> new Partner(url, key, tls)).toList();
-    Answers answers = new Answers(transcript);
+    List<GatewayClient> gateways =
+        urls.stream().map(url -> new GatewayClient(url, key, tls)).toList();
+    Answers answers = new Answers(answerLog);
     PeakSearch search = new PeakSearch(options.countsPerSecond, Result.MAX_COUNT_P99_MILLIS);
-    Run run;
-    try (Movers movers =
+    MeasuredRun run;
+    try (PhoneDrivers drivers =
             options.questionsOnly ? null : join(options.feed == null ? dir : options.feed);
-        Asker asker = new Asker(urls, key, tls)) {
-      asker.connect(options.countsPerSecond);
-      Timetable timetable = options.timetable(parameters);
-      long start = timetable.millis(timetable.first());
-      Story story = phones.story(options.phones, start);
+        QuestionDriver driver = new QuestionDriver(urls, key, tls)) {
+      driver.connect(options.countsPerSecond);
+      EpochSchedule schedule = options.timetable(parameters);
+      long start = schedule.millis(schedule.first());
+      SimulationSpec story = phones.story(options.phones, start);
       QuestionMix mix =
           new QuestionMix(story.simulation(), start, options.stadiumShare, phones.seed);
-      run = new Run(timetable, story, meter, this::say);
-      if (movers != null) {
-        run.feed(movers);
+      run = new MeasuredRun(schedule, story, meter, this::say);
+      if (drivers != null) {
+        run.feed(drivers);
       }
       if (options.findPeak) {
-        run.search(asker, mix, search, gateways.get(0), answers);
+        run.search(driver, mix, search, gateways.get(0), answers);
       } else {
-        run.ask(asker, mix, options.countsPerSecond, gateways.get(0), answers);
+        run.ask(driver, mix, options.countsPerSecond, gateways.get(0), answers);
       }
       gateways.forEach(run::watch);
-      if (own == null || options.fault() == Fault.NONE) {
+      if (own == null || options.fault() == InjectedFault.NONE) {
         run.meterOnly();
       } else {
         run.meterAndStrike(own, options.fault(), answers);
@@ -173,35 +174,36 @@ public final class BenchCommand implements Callable<Integer> {
       run.go();
     }
     say("Checking the answers against the stored objects");
-    History history = readHistory(operator, run.timetable());
-    transcript.finish();
-    Audit audit = new Audit(history, run.countableMillis());
-    audit.repeat(transcript, Math.min(MAX_REPEATS, options.samples), gateways.get(0));
-    audit.scan(transcript, options.samples, done -> say("%,d answers checked".formatted(done)));
+    StoredObjects history = readHistory(admin, run.schedule());
+    answerLog.finish();
+    AnswerAudit audit = new AnswerAudit(history, run.countableMillis());
+    audit.repeat(answerLog, Math.min(MAX_REPEATS, options.samples), gateways.get(0));
+    audit.scan(answerLog, options.samples, done -> say("%,d answers checked".formatted(done)));
     run.outcomes().forEach(audit::weigh);
     audit.wrong().forEach(wrong -> say("WRONG: " + wrong));
     run.meter().crashed().forEach(name -> say("CRASHED: " + name));
-    Result result = new Result(describe(catalog, run.timetable()), run, answers, history, audit);
+    Result result = new Result(describe(catalog, run.schedule()), run, answers, history, audit);
     if (options.findPeak) {
       result.addPeak(search);
     }
     return result;
   }
 
-  private Movers join(Path dir) throws IOException {
-    Slice everyone = phones.everyone(options.phones);
-    return Movers.join(Folders.feed(dir), everyone, phones.processes(everyone));
+  private PhoneDrivers join(Path dir) throws IOException {
+    PhoneSlice everyone = phones.everyone(options.phones);
+    return PhoneDrivers.join(FolderResolver.feed(dir), everyone, phones.processes(everyone));
   }
 
-  private static History readHistory(Operator operator, Timetable timetable) throws IOException {
-    History history = new History(operator.parameters());
-    long first = timetable.first() - Result.PAST_SECONDS / timetable.seconds(0, 1);
-    StoredEpochs stored = new StoredEpochs(operator);
+  private static StoredObjects readHistory(AdminClient admin, EpochSchedule schedule)
+      throws IOException {
+    StoredObjects history = new StoredObjects(admin.parameters());
+    long first = schedule.first() - Result.PAST_SECONDS / schedule.seconds(0, 1);
+    StoredEpochs stored = new StoredEpochs(admin);
     stored.read(first, stored.extent().newest(), history::add);
     return history;
   }
 
-  private ObjectNode describe(Catalog catalog, Timetable timetable) {
+  private ObjectNode describe(Catalog catalog, EpochSchedule schedule) {
     return Json.MAPPER
         .createObjectNode()
         .put("phones", options.phones)
@@ -212,8 +214,8 @@ public final class BenchCommand implements Callable<Integer> {
         .put("scenario", phones.scenario.toString())
         .put("time_of_day", phones.timeOfDay().toString())
         .put("seed", phones.seed)
-        .put("warmup_s", timetable.seconds(timetable.first(), timetable.measured()))
-        .put("duration_s", timetable.seconds(timetable.measured(), timetable.end()))
+        .put("warmup_s", schedule.seconds(schedule.first(), schedule.measured()))
+        .put("duration_s", schedule.seconds(schedule.measured(), schedule.end()))
         .put("counts_per_second", options.countsPerSecond)
         .put("stadium_share", options.stadiumShare)
         .put(

@@ -6,9 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
-import throng.bench.phones.WallClock;
-import throng.bench.servers.Fault;
-import throng.cluster.ClusterSpec;
+import throng.bench.phones.DriverClock;
+import throng.bench.servers.InjectedFault;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.Epochs;
 import throng.model.Parameters;
 
@@ -84,7 +84,7 @@ final class BenchOptions {
       description =
           "${COMPLETION-CANDIDATES}: what happens half-way to the leading proxy and the busiest storage server"
               + DEFAULT)
-  private Fault fault = Fault.KILL;
+  private InjectedFault fault = InjectedFault.KILL;
 
   @Option(
       names = "--server-cpus",
@@ -139,20 +139,20 @@ final class BenchOptions {
     }
   }
 
-  Fault fault() {
-    return dir == null && !findPeak ? fault : Fault.NONE;
+  InjectedFault fault() {
+    return dir == null && !findPeak ? fault : InjectedFault.NONE;
   }
 
   /** A run that starts as soon as it can. */
-  Timetable timetable(Parameters parameters) {
+  EpochSchedule timetable(Parameters parameters) {
     Epochs epochs = parameters.epochs();
     long warm = PhoneOptions.epochsIn(warmup, epochs, "--warmup");
     long timed = PhoneOptions.epochsIn(duration, epochs, "--duration");
     require(
         Math.min(warm, timed) >= MIN_EPOCHS,
         "--warmup and --duration must each be at least two epochs");
-    long first = WallClock.nextEpoch(epochs);
-    return new Timetable(parameters, first, first + warm, first + warm + timed);
+    long first = DriverClock.nextEpoch(epochs);
+    return new EpochSchedule(parameters, first, first + warm, first + warm + timed);
   }
 
   private static void require(boolean condition, String otherwise) {

@@ -18,22 +18,22 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import throng.bench.phones.Mover;
-import throng.bench.phones.Slice;
-import throng.bench.questions.Lookout;
+import throng.bench.phones.PhoneDriver;
+import throng.bench.phones.PhoneSlice;
+import throng.bench.questions.FreshnessProbe;
 import throng.bench.questions.Shapes;
 import throng.bench.servers.ScratchCluster;
-import throng.city.Area;
 import throng.city.City;
 import throng.city.Landmark;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.city.Truth;
-import throng.cluster.ClusterSpec;
-import throng.cluster.Launch;
+import throng.city.TruthArea;
+import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
-import throng.cluster.Partner;
-import throng.cluster.Progress;
+import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.partner.GatewayClient;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Json;
@@ -49,9 +49,9 @@ public final class DemoCommand implements Callable<Integer> {
   private static final LocalTime NOW = LocalTime.of(17, 20);
   private static final LocalTime HORIZON = NOW.plusMinutes(15);
   private static final double NEAR_METRES = 500;
-  private static final Launch QUICK_TO_WARM =
-      new Launch(List.of("-XX:TieredStopAtLevel=1"), List.of());
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final LaunchOptions QUICK_TO_WARM =
+      new LaunchOptions(List.of("-XX:TieredStopAtLevel=1"), List.of());
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Spec private CommandSpec spec;
 
@@ -81,7 +81,7 @@ public final class DemoCommand implements Callable<Integer> {
     Simulation simulation =
         new Simulation(CITY, Scenario.STADIUM, seed, phones, at(START).toEpochMilli(), START);
     Truth truth = new Truth(simulation, epochs);
-    Area near = Area.circle(stadium.longitude(), stadium.latitude(), NEAR_METRES);
+    TruthArea near = TruthArea.circle(stadium.longitude(), stadium.latitude(), NEAR_METRES);
     var atStation =
         CompletableFuture.supplyAsync(() -> truth.visitors(station, epoch(START), epoch(NOW)));
     var atStadium = atStation.thenApply(done -> truth.visitors(near, epoch(NOW), epoch(HORIZON)));
@@ -94,15 +94,16 @@ public final class DemoCommand implements Callable<Integer> {
     try (ScratchCluster scratch = new ScratchCluster(smallest.withBasePort(basePort), say)) {
       LocalCluster cluster = scratch.cluster();
       // Only the proxies have enough work to repay the optimising compiler within the replay.
-      cluster.launch(node -> node.role() == Role.PROXY ? Launch.USUAL : QUICK_TO_WARM);
-      cluster.start(Progress.throttled(say));
-      Partner partner = cluster.partner();
+      cluster.launch(node -> node.role() == Role.PROXY ? LaunchOptions.USUAL : QUICK_TO_WARM);
+      cluster.start(ProgressThrottle.throttled(say));
+      GatewayClient partner = cluster.partner();
       say.accept(
           "Replaying %,d phones from %s to %s on a match day.".formatted(phones, START, NOW));
-      try (Mover mover = new Mover(cluster.feedFolder(), Slice.all(seed, phones), (e, o) -> {})) {
-        replay(mover, simulation, Progress.throttled(say));
-        new Lookout(CITY, epochs)
-            .await(partner, epoch(NOW) - 1, System.currentTimeMillis() + PATIENCE.toMillis());
+      try (PhoneDriver driver =
+          new PhoneDriver(cluster.feedFolder(), PhoneSlice.all(seed, phones), (e, o) -> {})) {
+        replay(driver, simulation, ProgressThrottle.throttled(say));
+        new FreshnessProbe(CITY, epochs)
+            .await(partner, epoch(NOW) - 1, System.currentTimeMillis() + TIMEOUT.toMillis());
         printStation(out, partner, atStation.join());
         printStadium(out, partner, atStadium.join());
         out.printf("%nMap: %s/#key=%s%n", partner.url(), cluster.partnerKey());
@@ -113,30 +114,30 @@ public final class DemoCommand implements Callable<Integer> {
               partner.url(), cluster.partnerKey());
           out.println("The city now runs in real time. Ctrl-C stops it and removes its files.");
           out.flush();
-          runLive(mover, simulation);
+          runLive(driver, simulation);
         }
       }
     }
     return 0;
   }
 
-  private void replay(Mover mover, Simulation simulation, Consumer<String> progress) {
+  private void replay(PhoneDriver driver, Simulation simulation, Consumer<String> progress) {
     for (long epoch = epoch(START); epoch < epoch(NOW); epoch++) {
-      mover.replay(simulation, epoch);
+      driver.replay(simulation, epoch);
       Instant reached = Instant.ofEpochMilli(epochs.endMillis(epoch));
       progress.accept("  at " + LocalTime.ofInstant(reached, ZoneOffset.UTC).withSecond(0));
     }
   }
 
   /** Ends only with the process, or an interrupt. */
-  private void runLive(Mover mover, Simulation simulation) throws InterruptedException {
+  private void runLive(PhoneDriver driver, Simulation simulation) throws InterruptedException {
     long shift = System.currentTimeMillis() - at(NOW).toEpochMilli();
     for (long epoch = epoch(NOW); ; epoch++) {
-      mover.live(simulation, epoch, shift);
+      driver.live(simulation, epoch, shift);
     }
   }
 
-  private void printStation(PrintWriter out, Partner partner, Truth.Visitors truth)
+  private void printStation(PrintWriter out, GatewayClient partner, Truth.Visitors truth)
       throws IOException {
     ObjectNode question = Json.MAPPER.createObjectNode().put("place", station.name());
     question.put("from", at(START).toString()).put("to", at(NOW).toString());
@@ -153,7 +154,7 @@ public final class DemoCommand implements Callable<Integer> {
     row(out, "on average", answer.path("mean"), Math.round(present.getAverage()));
   }
 
-  private void printStadium(PrintWriter out, Partner partner, Truth.Visitors truth)
+  private void printStadium(PrintWriter out, GatewayClient partner, Truth.Visitors truth)
       throws IOException {
     ObjectNode near = Shapes.circle(stadium.longitude(), stadium.latitude(), NEAR_METRES);
     JsonNode answer =

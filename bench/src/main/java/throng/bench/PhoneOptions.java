@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.time.LocalTime;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import throng.bench.phones.Slice;
-import throng.bench.phones.Story;
+import throng.bench.phones.PhoneSlice;
+import throng.bench.phones.SimulationSpec;
 import throng.city.City;
 import throng.city.Scenario;
 import throng.model.Bounds;
@@ -50,15 +50,15 @@ final class PhoneOptions {
       description = "Mover processes (default: one, and another for each 4 million phones).")
   @Nullable Integer processes;
 
-  Slice everyone(int phones) {
+  PhoneSlice everyone(int phones) {
     if (phones < 1 || phones > MAX_PHONES) {
       throw new IllegalArgumentException(
           "--phones must be from 1 to " + MAX_PHONES + ", not " + phones);
     }
-    return Slice.all(seed, phones);
+    return PhoneSlice.all(seed, phones);
   }
 
-  int processes(Slice slice) {
+  int processes(PhoneSlice slice) {
     return processes == null ? 1 + slice.size() / PHONES_A_PROCESS : processes;
   }
 
@@ -66,8 +66,9 @@ final class PhoneOptions {
     return timeOfDay == null ? scenario.opening() : timeOfDay;
   }
 
-  Story story(int phones, long startMillis) {
-    return new Story(city, scenario, seed, phones, startMillis, timeOfDay().toSecondOfDay());
+  SimulationSpec story(int phones, long startMillis) {
+    return new SimulationSpec(
+        city, scenario, seed, phones, startMillis, timeOfDay().toSecondOfDay());
   }
 
   /** Refuses a cluster that would refuse every report. */

@@ -9,11 +9,11 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
-import throng.bench.phones.Outcome;
+import throng.bench.phones.FeedOutcome;
+import throng.bench.questions.AnswerAudit;
 import throng.bench.questions.Answers;
-import throng.bench.questions.Audit;
 import throng.bench.questions.PeakSearch;
-import throng.checker.scan.History;
+import throng.checker.scan.StoredObjects;
 import throng.client.Verdict;
 import throng.model.Json;
 
@@ -32,7 +32,12 @@ final class Result {
 
   private final ObjectNode json = Json.MAPPER.createObjectNode();
 
-  Result(ObjectNode options, Run run, Answers answers, History history, Audit audit) {
+  Result(
+      ObjectNode options,
+      MeasuredRun run,
+      Answers answers,
+      StoredObjects history,
+      AnswerAudit audit) {
     json.put("correct", audit.wrong().isEmpty() && run.meter().crashed().isEmpty());
     json.set("options", options);
     addServers(run, options.path("phones").asDouble());
@@ -40,7 +45,7 @@ final class Result {
     addCounts(answers);
     json.set("warmup_count_ms", run.coldAnswers().latencies().get("all"));
     json.put("warmup_counts_failed", run.coldAnswers().failures().size());
-    addHistory(run.timetable(), history);
+    addHistory(run.schedule(), history);
     json.set("checked", audit.totals());
     json.putObject("gates")
         .put("counted", json.path("counted_share").asDouble() >= MIN_COUNTED_SHARE)
@@ -116,7 +121,7 @@ final class Result {
     line(out, "Gates", "%s", "/gates");
   }
 
-  private void addServers(Run run, double phones) {
+  private void addServers(MeasuredRun run, double phones) {
     double cores = run.meter().cores();
     json.put("phones_per_core", Figures.round(phones / cores, 0));
     json.put("server_cores", Figures.round(cores, 3));
@@ -125,17 +130,17 @@ final class Result {
     json.putPOJO("unmetered", run.meter().unread());
   }
 
-  private void addReports(Run run) {
-    Timetable timetable = run.timetable();
-    Outcome total = new Outcome();
+  private void addReports(MeasuredRun run) {
+    EpochSchedule schedule = run.schedule();
+    FeedOutcome total = new FeedOutcome();
     Histogram countable = Figures.histogram();
     run.outcomes()
-        .tailMap(timetable.measured())
+        .tailMap(schedule.measured())
         .forEach(
             (epoch, outcome) -> {
               total.add(outcome);
               long at = requireNonNull(run.countableMillis().get(epoch));
-              countable.add(outcome.countable(at - timetable.millis(epoch)));
+              countable.add(outcome.countable(at - schedule.millis(epoch)));
             });
     double offered = total.offered();
     json.set("reports", total.totals());
@@ -155,11 +160,11 @@ final class Result {
     failures.forEachEntry(causes::put);
   }
 
-  private void addHistory(Timetable timetable, History history) {
-    long epochSeconds = timetable.seconds(0, 1);
+  private void addHistory(EpochSchedule schedule, StoredObjects history) {
+    long epochSeconds = schedule.seconds(0, 1);
     long window = PAST_SECONDS / epochSeconds;
-    long measured = timetable.measured();
-    long end = timetable.end();
+    long measured = schedule.measured();
+    long end = schedule.end();
     // As an epoch starts, the one before it is still open.
     json.putObject("history_s")
         .put("at_start", epochSeconds * stored(history, measured - 1 - window, measured - 1))
@@ -167,7 +172,7 @@ final class Result {
     json.put("gap_epochs", end - measured - stored(history, measured, end));
   }
 
-  private static long stored(History history, long from, long to) {
+  private static long stored(StoredObjects history, long from, long to) {
     return LongStream.range(from, to).filter(epoch -> history.weight(epoch) > 0).count();
   }
 

@@ -18,13 +18,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import throng.bench.phones.Movers;
-import throng.bench.phones.Outcome;
-import throng.bench.phones.Slice;
-import throng.bench.phones.WallClock;
+import throng.bench.phones.DriverClock;
+import throng.bench.phones.FeedOutcome;
+import throng.bench.phones.PhoneDrivers;
+import throng.bench.phones.PhoneSlice;
 import throng.client.Feed;
-import throng.cluster.Folders;
-import throng.cluster.Progress;
+import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.folder.FolderResolver;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -84,28 +84,28 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Slice slice = slice();
-    Path folder = Folders.feed(dir);
+    PhoneSlice slice = slice();
+    Path folder = FolderResolver.feed(dir);
     Parameters parameters = Settings.read(folder).parameters();
     Epochs epochs = parameters.epochs();
     boolean live = parameters.clock() == ClockSource.WALL;
     long length = PhoneOptions.epochsIn(duration, epochs, "--duration");
     options.checkServed(parameters.bounds());
-    Movers.check(slice, options.processes(slice));
+    PhoneDrivers.check(slice, options.processes(slice));
 
-    Outcome total = new Outcome();
+    FeedOutcome total = new FeedOutcome();
     long first;
-    Movers movers;
+    PhoneDrivers drivers;
     // Under the feed clock, this feed holds time still until every mover has joined.
     try (Feed holder = Feed.connect(folder, (tag, epoch, verdict, sent, answered) -> {})) {
       long replayFrom = live ? Epochs.NONE : firstToReplay(epochs, holder.clockEpoch());
-      movers = Movers.join(folder, slice, options.processes(slice));
-      first = live ? WallClock.nextEpoch(epochs) : replayFrom;
+      drivers = PhoneDrivers.join(folder, slice, options.processes(slice));
+      first = live ? DriverClock.nextEpoch(epochs) : replayFrom;
     }
-    try (movers) {
+    try (drivers) {
       long opening = start == null ? epochs.startMillis(first) : start.toEpochMilli();
-      Consumer<String> progress = Progress.throttled(spec.commandLine().getErr()::println);
-      movers.go(
+      Consumer<String> progress = ProgressThrottle.throttled(spec.commandLine().getErr()::println);
+      drivers.go(
           options.story(phones, opening),
           first,
           first + length,
@@ -114,14 +114,14 @@ public final class SimulateCommand implements Callable<Integer> {
             total.add(outcome);
             progress.accept("epoch %d of %d has its verdicts".formatted(epoch - first + 1, length));
           });
-      movers.await();
+      drivers.await();
     }
     print(total.totals(), epochs.start(first), epochs.start(first + length));
     return 0;
   }
 
-  private Slice slice() {
-    Slice everyone = options.everyone(phones);
+  private PhoneSlice slice() {
+    PhoneSlice everyone = options.everyone(phones);
     if (machines < 1 || machines > phones || machine < 0 || machine >= machines) {
       throw new IllegalArgumentException(
           "--machines must be from 1 to --phones, and --machine from 0 to one less");

@@ -21,11 +21,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import throng.checker.fault.Kind;
+import throng.checker.fault.FaultKind;
 import throng.checker.fault.Schedule;
 import throng.checker.fault.Schedule.Severity;
 import throng.city.Scenario;
-import throng.cluster.ClusterSpec;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Json;
 import throng.model.Parameters;
@@ -41,11 +41,21 @@ import throng.model.Parameters;
 public final class ChaosCommand implements Callable<Integer> {
   /** A run's sizes, where no option names them. */
   private record Size(
-      int phones, int proxies, int storage, Duration epoch, Duration duration, Set<Kind> faults) {}
+      int phones,
+      int proxies,
+      int storage,
+      Duration epoch,
+      Duration duration,
+      Set<FaultKind> faults) {}
 
   private static final Size SMALL =
       new Size(
-          30_000, 3, 4, Duration.ofSeconds(2), Duration.ofSeconds(45), EnumSet.allOf(Kind.class));
+          30_000,
+          3,
+          4,
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(45),
+          EnumSet.allOf(FaultKind.class));
   private static final Size FULL =
       new Size(
           4_000_000,
@@ -53,7 +63,7 @@ public final class ChaosCommand implements Callable<Integer> {
           40,
           Duration.ofSeconds(10),
           Duration.ofMinutes(5),
-          EnumSet.of(Kind.KILL, Kind.PAUSE));
+          EnumSet.of(FaultKind.KILL, FaultKind.PAUSE));
 
   private static final int GATEWAYS = 2;
   private static final int MAX_PHONES = 100_000_000;
@@ -84,7 +94,7 @@ public final class ChaosCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "KIND",
       description = "Only these of: ${COMPLETION-CANDIDATES}.")
-  private @Nullable Set<Kind> faults;
+  private @Nullable Set<FaultKind> faults;
 
   @Option(names = "--once-each", description = "One round of each kind, however long that takes.")
   private boolean onceEach;
@@ -143,7 +153,7 @@ public final class ChaosCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Size size = fullSize ? FULL : SMALL;
-    Outcome outcome = dir == null ? withFaults(size) : withoutFaults(size, dir);
+    SeedOutcome outcome = dir == null ? withFaults(size) : withoutFaults(size, dir);
     report(outcome);
     if (outcome.passed() && keep == null) {
       MoreFiles.deleteRecursively(outcome.folder(), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -151,7 +161,7 @@ public final class ChaosCommand implements Callable<Integer> {
     return outcome.passed() ? 0 : 1;
   }
 
-  private Outcome withFaults(Size size) throws IOException {
+  private SeedOutcome withFaults(Size size) throws IOException {
     if (safetyOnly) {
       throw new IllegalArgumentException("--safety-only goes with --dir");
     }
@@ -176,7 +186,7 @@ public final class ChaosCommand implements Callable<Integer> {
             .withBasePort(basePort);
     Severity severity =
         fullSize ? Severity.WORST_MOMENT : withinBudget ? Severity.WITHIN_BUDGET : Severity.ANY;
-    Set<Kind> kinds = Objects.requireNonNullElse(faults, size.faults);
+    Set<FaultKind> kinds = Objects.requireNonNullElse(faults, size.faults);
     if (onceEach && (withinBudget || duration != null)) {
       throw new IllegalArgumentException(
           "--once-each goes with neither --within-budget nor --duration");
@@ -188,7 +198,7 @@ public final class ChaosCommand implements Callable<Integer> {
         .run(spec);
   }
 
-  private Outcome withoutFaults(Size size, Path cluster) throws IOException {
+  private SeedOutcome withoutFaults(Size size, Path cluster) throws IOException {
     for (String option :
         List.of(
             "--faults",
@@ -203,19 +213,19 @@ public final class ChaosCommand implements Callable<Integer> {
         throw new IllegalArgumentException(option + " is for a new cluster, not with --dir");
       }
     }
-    try (Audit audit = new Audit(cluster)) {
+    try (ClusterAudit audit = new ClusterAudit(cluster)) {
       return audit.run(plan(size, audit.parameters()), newFolder(), safetyOnly, this::say);
     }
   }
 
-  private Plan plan(Size size, Parameters parameters) {
+  private LoadPlan plan(Size size, Parameters parameters) {
     int carried = Objects.requireNonNullElse(phones, size.phones);
     if (carried < 1 || carried > MAX_PHONES) {
       throw new IllegalArgumentException("--phones must be from 1 to " + MAX_PHONES);
     }
     List<Scenario> scenarios = List.of(Scenario.values());
     Scenario bySeed = scenarios.get(Math.floorMod(seed, scenarios.size()));
-    return new Plan(
+    return new LoadPlan(
         seed,
         Objects.requireNonNullElse(scenario, fullSize ? Scenario.STADIUM : bySeed),
         carried,
@@ -238,7 +248,7 @@ public final class ChaosCommand implements Callable<Integer> {
     command.commandLine().getErr().println("seed " + seed + ": " + news);
   }
 
-  private void report(Outcome outcome) throws IOException {
+  private void report(SeedOutcome outcome) throws IOException {
     outcome.examples().forEach(this::say);
     Map<String, Object> line = new LinkedHashMap<>();
     line.put("seed", seed);
@@ -248,7 +258,7 @@ public final class ChaosCommand implements Callable<Integer> {
     line.put("phones", outcome.plan().phones());
     line.putAll(outcome.figures());
     if (dir != null) {
-      line.put("not_checked", Audit.NOT_CHECKED);
+      line.put("not_checked", ClusterAudit.NOT_CHECKED);
     }
     if (!outcome.passed()) {
       line.put("record", outcome.folder().toString());

@@ -15,21 +15,21 @@ import throng.checker.evidence.Log;
 import throng.checker.evidence.Message;
 import throng.checker.evidence.OldHours;
 import throng.checker.evidence.RunClock;
-import throng.checker.evidence.Spell;
 import throng.checker.evidence.Stalls;
+import throng.checker.evidence.TimeInterval;
 import throng.checker.fault.Histories;
 import throng.checker.fault.Nemesis;
-import throng.checker.fault.Rig;
 import throng.checker.fault.Schedule;
+import throng.checker.fault.TestBed;
 import throng.checker.promise.Findings;
 import throng.checker.promise.LeakCheck;
 import throng.checker.promise.Promise;
 import throng.checker.promise.TrafficCheck;
 import throng.city.City;
-import throng.cluster.ClusterSpec;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
-import throng.cluster.Partner;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.partner.GatewayClient;
 import throng.model.Place;
 import throng.model.Placement;
 import throng.model.Role;
@@ -45,7 +45,7 @@ public final class ChaosRun {
   private static final Duration LATEST_HOUR = Duration.ofSeconds(40);
   private static final long NOTABLE_STALL_MILLIS = 2_000;
 
-  private final Plan plan;
+  private final LoadPlan plan;
   private final Path folder;
   private final Consumer<String> progress;
   private final Schedule schedule;
@@ -57,7 +57,7 @@ public final class ChaosRun {
    *
    * @param progress is told of each fault
    */
-  public ChaosRun(Plan plan, Schedule schedule, Path folder, Consumer<String> progress) {
+  public ChaosRun(LoadPlan plan, Schedule schedule, Path folder, Consumer<String> progress) {
     this.plan = plan;
     this.schedule = schedule;
     this.folder = folder;
@@ -68,7 +68,7 @@ public final class ChaosRun {
   }
 
   /** Throws only if the cluster can't be started. */
-  public Outcome run(ClusterSpec spec) throws IOException {
+  public SeedOutcome run(ClusterSpec spec) throws IOException {
     // An hour lies between, so that no relative window reaches them.
     long end = Math.floorDiv(clock.now(), Placement.SPAN_MILLIS) - 1;
     OldHours old = new OldHours(spec.parameters(), end - schedule.oldHours(), end, plan.seed());
@@ -76,48 +76,52 @@ public final class ChaosRun {
         City.HALVERN.places().stream().collect(toMap(Place::name, Place::shape));
     try (Log<Message> traffic = new Log<>(folder.resolve("storage.jsonl"), Message.class);
         Log<String> faults = new Log<>(folder.resolve("faults.jsonl"), String.class);
-        Rig rig = new Rig(folder, spec.withPlaces(places), clock, old, schedule, traffic::add)) {
+        TestBed testBed =
+            new TestBed(folder, spec.withPlaces(places), clock, old, schedule, traffic::add)) {
       Consumer<String> notes =
           note -> {
             progress.accept(note);
             faults.add(clock.onMachine(clock.now()) + " (" + clock.now() + ") " + note);
           };
-      new Histories(rig).write(schedule);
-      rig.cluster().start(waiting -> {});
+      new Histories(testBed).write(schedule);
+      testBed.cluster().start(waiting -> {});
       TrafficCheck received =
-          new TrafficCheck(spec.parameters(), rig.cluster().nodes(Role.STORAGE).size(), findings);
-      try (Trial trial = new Trial(plan, access(rig), old, folder, clock, findings)) {
-        Nemesis nemesis = new Nemesis(rig, schedule, findings, notes);
-        List<Spell> excused = strain(trial, nemesis, notes);
-        check(trial, rig, traffic, received, excused, nemesis);
+          new TrafficCheck(
+              spec.parameters(), testBed.cluster().nodes(Role.STORAGE).size(), findings);
+      try (CheckedWorkload workload =
+          new CheckedWorkload(plan, access(testBed), old, folder, clock, findings)) {
+        Nemesis nemesis = new Nemesis(testBed, schedule, findings, notes);
+        List<TimeInterval> excused = strain(workload, nemesis, notes);
+        check(workload, testBed, traffic, received, excused, nemesis);
       } catch (IOException | UncheckedIOException e) {
         findings.add(Promise.AVAILABLE, "the run could not go on: %s", e);
         traffic.replay(received);
       }
     }
-    return Outcome.of(plan, folder, findings);
+    return SeedOutcome.of(plan, folder, findings);
   }
 
-  private static Trial.Access access(Rig rig) throws IOException {
-    LocalCluster cluster = rig.cluster();
+  private static CheckedWorkload.Access access(TestBed testBed) throws IOException {
+    LocalCluster cluster = testBed.cluster();
     String key = cluster.partnerKey();
-    return new Trial.Access(
-        cluster.operator(),
+    return new CheckedWorkload.Access(
+        cluster.admin(),
         cluster.feedFolder(),
-        rig.unrulyFeedFolder(),
-        url -> new Partner(url, key));
+        testBed.unrulyFeedFolder(),
+        url -> new GatewayClient(url, key));
   }
 
   /** Runs the load and the faults, and returns the spells when those were beyond the budget. */
   @SuppressWarnings("try") // the watch needs only to be open
-  private List<Spell> strain(Trial trial, Nemesis nemesis, Consumer<String> notes)
-      throws IOException {
-    long firstEpoch = trial.start();
+  private List<TimeInterval> strain(
+      CheckedWorkload workload, Nemesis nemesis, Consumer<String> notes) throws IOException {
+    long firstEpoch = workload.start();
     try (Stalls watch =
         new Stalls(folder.resolve("stalls"), (what, millis) -> noteStall(what, millis, notes))) {
-      List<Spell> excused =
-          nemesis.run(firstEpoch, trial::newestAnswered, clock.now() + plan.duration().toMillis());
-      trial.stop();
+      List<TimeInterval> excused =
+          nemesis.run(
+              firstEpoch, workload::newestAnswered, clock.now() + plan.duration().toMillis());
+      workload.stop();
       return excused;
     }
   }
@@ -130,31 +134,31 @@ public final class ChaosRun {
   }
 
   private void check(
-      Trial trial,
-      Rig rig,
+      CheckedWorkload workload,
+      TestBed testBed,
       Log<Message> traffic,
       TrafficCheck received,
-      List<Spell> excused,
+      List<TimeInterval> excused,
       Nemesis nemesis)
       throws IOException {
-    LeakCheck leaks = trial.newLeakCheck();
-    for (NodeProcess node : rig.cluster().nodes()) {
+    LeakCheck leaks = workload.newLeakCheck();
+    for (NodeProcess node : testBed.cluster().nodes()) {
       if (node.running()) {
         leaks.search(node.name() + "'s metrics", metrics(node));
       } else {
         findings.add(Promise.AVAILABLE, "%s is down at the end; see %s", node.name(), node.log());
       }
     }
-    rig.killAll();
-    leaks.searchFiles(rig.cluster().folder().path());
-    Map<Long, Long> acknowledged = trial.check(excused, nemesis.cutOff(), nemesis.inTurn());
+    testBed.killAll();
+    leaks.searchFiles(testBed.cluster().folder().path());
+    Map<Long, Long> acknowledged = workload.check(excused, nemesis.cutOff(), nemesis.inTurn());
 
     traffic.replay(
         message -> {
           received.accept(message);
           leaks.search("a message between " + message.caller() + " and storage", message.frame());
         });
-    received.finish(trial.stored(), acknowledged, nemesis.ledgerLost());
+    received.finish(workload.stored(), acknowledged, nemesis.ledgerLost());
   }
 
   private static byte[] metrics(NodeProcess process) throws IOException {

@@ -46,22 +46,24 @@ final class Buildings {
         new ArrayList<>(
             List.of(new Centre(middle, reach / 28, 0.22), new Centre(middle, reach / 8, 0.45)));
     for (int town = 0; town < TOWNS; town++) {
-      long own = Dice.roll(dice, town);
-      Point at = middle.scatter(reach * Dice.between(own, 2, 0.4, 0.9), own);
-      double size = Dice.between(own, 3, 0.3, 1.6);
+      long own = StatelessRandom.roll(dice, town);
+      Point at = middle.scatter(reach * StatelessRandom.between(own, 2, 0.4, 0.9), own);
+      double size = StatelessRandom.between(own, 3, 0.3, 1.6);
       living.add(new Centre(at, 750 * size, 0.40 * size * size / TOWNS));
       working.add(new Centre(at, 400 * size, 0.30 * size * size / TOWNS));
     }
-    homes = build(HOMES, living, stadium, QUIET_SHARE_PER_KM2, Dice.roll(dice, -2));
-    workplaces = build(WORKPLACES, working, stadium, QUIET_SHARE_PER_KM2 / 2, Dice.roll(dice, -3));
+    homes = build(HOMES, living, stadium, QUIET_SHARE_PER_KM2, StatelessRandom.roll(dice, -2));
+    workplaces =
+        build(
+            WORKPLACES, working, stadium, QUIET_SHARE_PER_KM2 / 2, StatelessRandom.roll(dice, -3));
   }
 
   Point home(long person) {
-    return inside(homes[Dice.below(person, 2, HOMES)], 12, person);
+    return inside(homes[StatelessRandom.below(person, 2, HOMES)], 12, person);
   }
 
   Point workplace(long person) {
-    return inside(workplaces[Dice.below(person, 3, WORKPLACES)], 30, person);
+    return inside(workplaces[StatelessRandom.below(person, 3, WORKPLACES)], 30, person);
   }
 
   /** A spot in one of the shops, schools and offices about {@code range} or less from a point. */
@@ -70,8 +72,10 @@ final class Buildings {
     double limit = reach - 2 * SHOPS_EVERY;
     double x = Roads.snap(Math.max(-limit, Math.min(limit, aim.x())), SHOPS_EVERY);
     double y = Roads.snap(Math.max(-limit, Math.min(limit, aim.y())), SHOPS_EVERY);
-    long shop = Dice.roll(dice, ((long) x << 20) + (long) y);
-    return new Point(x, y).scatter(SHOPS_EVERY / 2, shop).scatter(30, Dice.roll(choice, 2));
+    long shop = StatelessRandom.roll(dice, ((long) x << 20) + (long) y);
+    return new Point(x, y)
+        .scatter(SHOPS_EVERY / 2, shop)
+        .scatter(30, StatelessRandom.roll(choice, 2));
   }
 
   private static Point inside(int building, double halfSide, long person) {
@@ -89,7 +93,7 @@ final class Buildings {
       for (Centre centre : centres) {
         density += at.distance(centre.at) < 12 * centre.scale ? centre.sharePerKm2(at) : 0;
       }
-      double luck = StrictMath.exp(0.9 * Dice.bell(seed, block) - 0.4);
+      double luck = StrictMath.exp(0.9 * StatelessRandom.bell(seed, block) - 0.4);
       total += at.distance(stadium) < QUIET_RADIUS ? quiet : density * luck;
       upTo[block] = total;
     }
@@ -99,7 +103,7 @@ final class Buildings {
       while (upTo[block] < (i + 0.5) / count * total) {
         block++;
       }
-      Point at = middleOf(block, side).scatter(0.44 * Roads.BLOCK, Dice.roll(~seed, i));
+      Point at = middleOf(block, side).scatter(0.44 * Roads.BLOCK, StatelessRandom.roll(~seed, i));
       buildings[i] = ((int) at.x() << 16) | ((int) at.y() & 0xffff);
     }
     return buildings;

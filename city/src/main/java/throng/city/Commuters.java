@@ -25,16 +25,17 @@ final class Commuters implements Routine {
   public void follow(long person, double now, Trace trace) {
     double midnight = Routine.midnight(now);
     long today = Routine.occasion(person, midnight);
-    double shift = Dice.bell(person, 5) * 45 * MINUTE + Dice.bell(today, 0) * 7 * MINUTE;
+    double shift =
+        StatelessRandom.bell(person, 5) * 45 * MINUTE + StatelessRandom.bell(today, 0) * 7 * MINUTE;
     double back = midnight + 16.8 * HOUR + shift;
     boolean homeward = now >= back;
     double departure = homeward ? back : back - 9 * HOUR;
-    if (Dice.unit(today, 1) < 0.1) {
+    if (StatelessRandom.unit(today, 1) < 0.1) {
       homeward = false;
       departure = Double.POSITIVE_INFINITY;
     }
-    double mode = Dice.unit(person, 6);
-    long way = Dice.roll(person, 7);
+    double mode = StatelessRandom.unit(person, 6);
+    long way = StatelessRandom.roll(person, 7);
     if (mode < BY_RAIL) {
       byRail(person, way, homeward, departure, now, trace);
       return;
@@ -47,7 +48,7 @@ final class Commuters implements Routine {
     double range = mode < ON_FOOT ? 1500 : mode < BY_BICYCLE ? 4000 : 7000;
     Point work =
         mode < BY_SHORT_DRIVE
-            ? buildings.near(home, range, Dice.roll(person, 8))
+            ? buildings.near(home, range, StatelessRandom.roll(person, 8))
             : buildings.workplace(person);
     trace.start(homeward ? work : home, departure, now);
     if (trace.found()) {
@@ -63,14 +64,15 @@ final class Commuters implements Routine {
 
   private void byRail(
       long person, long way, boolean homeward, double departure, double now, Trace trace) {
-    int line = Dice.below(person, 8, railway.lines());
-    int outer = 2 + Dice.below(person, 9, railway.stops() - 1);
-    int inner = Dice.unit(person, 10) < RIDERS_TO_HUB ? 0 : outer > 4 && way < 0 ? 2 : 1;
+    int line = StatelessRandom.below(person, 8, railway.lines());
+    int outer = 2 + StatelessRandom.below(person, 9, railway.stops() - 1);
+    int inner = StatelessRandom.unit(person, 10) < RIDERS_TO_HUB ? 0 : outer > 4 && way < 0 ? 2 : 1;
     if (line == City.STADIUM_LINE && outer == City.STADIUM_STOP) {
       outer++;
     }
     Point home = railway.station(line, outer).around(550, person);
-    Point work = buildings.near(railway.station(line, inner), 900, Dice.roll(person, 11));
+    Point work =
+        buildings.near(railway.station(line, inner), 900, StatelessRandom.roll(person, 11));
     trace.start(homeward ? work : home, departure, now);
     if (trace.found()) {
       return;
@@ -78,7 +80,7 @@ final class Commuters implements Routine {
     int from = homeward ? inner : outer;
     double speed = Routine.walkingSpeed(person);
     roads.stroll(trace, railway.station(line, from).scatter(90, way), speed, way);
-    railway.ride(trace, line, from, homeward ? outer : inner, Dice.roll(way, 3));
+    railway.ride(trace, line, from, homeward ? outer : inner, StatelessRandom.roll(way, 3));
     roads.stroll(trace, homeward ? home : work, speed, way);
   }
 }

@@ -18,7 +18,10 @@ final class Drivers implements Routine {
   public void follow(long person, double now, Trace trace) {
     double midnight = Routine.midnight(now);
     long today = Routine.occasion(person, midnight);
-    double start = midnight + Dice.between(person, 5, 5, 12) * HOUR + Dice.unit(today, 3) * HOUR;
+    double start =
+        midnight
+            + StatelessRandom.between(person, 5, 5, 12) * HOUR
+            + StatelessRandom.unit(today, 3) * HOUR;
     Point home = buildings.home(person);
     shuttle(home, buildings.near(home, 10_000, today), today, start, 10 * HOUR, now, trace);
   }

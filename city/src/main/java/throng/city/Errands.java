@@ -23,20 +23,21 @@ final class Errands implements Routine {
 
   @Override
   public void follow(long person, double now, Trace trace) {
-    double phase = Dice.below(person, 5, (int) SPELL);
+    double phase = StatelessRandom.below(person, 5, (int) SPELL);
     double start = Math.floor((now - phase) / SPELL) * SPELL + phase;
     long spell = Routine.occasion(person, start);
     Point home = buildings.home(person);
-    if (Dice.unit(spell, 3) >= GOING_OUT[(int) ((start - Routine.midnight(start)) / HOUR)]) {
+    if (StatelessRandom.unit(spell, 3)
+        >= GOING_OUT[(int) ((start - Routine.midnight(start)) / HOUR)]) {
       trace.stay(home);
       return;
     }
-    boolean walks = Dice.unit(spell, 4) < 0.55;
+    boolean walks = StatelessRandom.unit(spell, 4) < 0.55;
     Point shop = buildings.near(home, walks ? 700 : 5000, spell);
-    double back = start + Dice.between(spell, 5, 50, 70) * MINUTE;
+    double back = start + StatelessRandom.between(spell, 5, 50, 70) * MINUTE;
     boolean homeward = now >= back;
     trace.start(homeward ? shop : home, homeward ? back : start, now);
-    long way = Dice.roll(spell, 6);
+    long way = StatelessRandom.roll(spell, 6);
     if (walks) {
       roads.stroll(trace, homeward ? home : shop, Routine.walkingSpeed(person), way);
     } else {

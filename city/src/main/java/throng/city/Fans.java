@@ -32,10 +32,10 @@ final class Fans implements Routine {
     double length = Math.max(1e-9, bearing.distance(new Point(0, 0)));
     double x = bearing.x() / length * City.GROUND_X;
     double y = bearing.y() / length * City.GROUND_Y;
-    double row = Dice.between(today, 2, 0.5, 0.92);
+    double row = StatelessRandom.between(today, 2, 0.5, 0.92);
     Point seat = ground.plus(x * row, y * row);
     Point gate = ground.plus(x * 1.5, y * 1.5);
-    double rise = midnight + WHISTLE + Dice.unit(today, 3) * LAST_TO_RISE;
+    double rise = midnight + WHISTLE + StatelessRandom.unit(today, 3) * LAST_TO_RISE;
     if (now >= rise) {
       trace.start(seat, rise, now);
       trace.go(gate, SHUFFLE_SPEED);
@@ -43,7 +43,7 @@ final class Fans implements Routine {
       return;
     }
     // Fans set out by how long the way takes, and most cut it fine.
-    double arrival = midnight + KICK_OFF - (1 - Math.sqrt(Dice.unit(today, 4))) * HOUR;
+    double arrival = midnight + KICK_OFF - (1 - Math.sqrt(StatelessRandom.unit(today, 4))) * HOUR;
     trace.start(gate, 0, Double.POSITIVE_INFINITY);
     travel(person, gate, true, trace);
     trace.start(new Point(trace.x, trace.y), arrival - trace.clock() - 3 * MINUTE, now);
@@ -52,16 +52,17 @@ final class Fans implements Routine {
   }
 
   private void travel(long person, Point gate, boolean homeward, Trace trace) {
-    double mode = Dice.unit(person, 6);
-    long way = Dice.roll(person, 7);
+    double mode = StatelessRandom.unit(person, 6);
+    long way = StatelessRandom.roll(person, 7);
     double speed = 0.85 * Routine.walkingSpeed(person);
     if (mode < BY_RAIL) {
       int line = City.STADIUM_LINE;
-      int stop = Dice.below(person, 8, railway.stops());
+      int stop = StatelessRandom.below(person, 8, railway.stops());
       stop += stop >= City.STADIUM_STOP ? 1 : 0;
       int from = homeward ? City.STADIUM_STOP : stop;
       roads.stroll(trace, railway.station(line, from).scatter(90, way), speed, way);
-      railway.ride(trace, line, from, homeward ? stop : City.STADIUM_STOP, Dice.roll(way, 3));
+      railway.ride(
+          trace, line, from, homeward ? stop : City.STADIUM_STOP, StatelessRandom.roll(way, 3));
       Point home = railway.station(line, stop).around(550, person);
       roads.stroll(trace, homeward ? home : gate, speed, way);
     } else if (mode >= BY_CAR) {

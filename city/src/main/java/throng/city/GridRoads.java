@@ -16,17 +16,17 @@ final class GridRoads implements Roads {
   @Override
   public void drive(Trace trace, Point to, long dice) {
     double distance = Math.abs(to.x() - trace.x) + Math.abs(to.y() - trace.y);
-    double pace = Dice.between(dice, 1, 0.75, 1.2);
+    double pace = StatelessRandom.between(dice, 1, 0.75, 1.2);
     if (distance < 2 * AVENUES) {
       stroll(trace, to, STREET_SPEED * pace, dice);
       return;
     }
-    double red = Dice.between(dice, 2, 0, 30);
+    double red = StatelessRandom.between(dice, 2, 0, 30);
     double street = STREET_SPEED * pace;
     double avenue = AVENUE_SPEED * pace;
     double lastStreet = Roads.snap(to.x(), BLOCK);
     double lastAvenue = Roads.snap(to.y(), AVENUES);
-    double turn = trace.x + Dice.unit(dice, 0) * (to.x() - trace.x);
+    double turn = trace.x + StatelessRandom.unit(dice, 0) * (to.x() - trace.x);
     trace.go(Roads.snap(trace.x, BLOCK), trace.y, street);
     trace.go(trace.x, Roads.snap(trace.y, AVENUES), street);
     if (distance < 3 * MOTORWAYS) {

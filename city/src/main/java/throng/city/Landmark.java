@@ -8,18 +8,18 @@ import org.locationtech.jts.geom.Polygon;
 import throng.model.Place;
 
 /** A place that partners ask about. Its outline is in longitude and latitude. */
-public final class Landmark implements Area {
+public final class Landmark implements TruthArea {
   /** No landmark reaches further from its middle, in metres. */
   private static final double MAX_RADIUS = 300;
 
   private final String name;
   private final Polygon outline;
-  private final Area surroundings;
+  private final TruthArea surroundings;
 
   Landmark(String name, Polygon outline) {
     this.name = name;
     this.outline = outline;
-    surroundings = Area.circle(longitude(), latitude(), MAX_RADIUS);
+    surroundings = TruthArea.circle(longitude(), latitude(), MAX_RADIUS);
   }
 
   public String name() {

@@ -8,12 +8,14 @@ record Point(double x, double y) {
 
   /** A point at most {@code reach} away along each axis. */
   Point scatter(double reach, long dice) {
-    return plus(Dice.between(dice, 0, -reach, reach), Dice.between(dice, 1, -reach, reach));
+    return plus(
+        StatelessRandom.between(dice, 0, -reach, reach),
+        StatelessRandom.between(dice, 1, -reach, reach));
   }
 
   /** A point that is most likely close by, and at most {@code 3 * spread} away along each axis. */
   Point around(double spread, long dice) {
-    return plus(spread * Dice.bell(dice, 0), spread * Dice.bell(dice, 1));
+    return plus(spread * StatelessRandom.bell(dice, 0), spread * StatelessRandom.bell(dice, 1));
   }
 
   double distance(Point other) {

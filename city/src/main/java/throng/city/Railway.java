@@ -52,10 +52,10 @@ final class Railway {
 
   /** Adds the legs from the door of one station to that of another on the same line. */
   void ride(Trace trace, int line, int from, int to, long dice) {
-    double carriage = Dice.between(dice, 0, -HALF_TRAIN, HALF_TRAIN);
+    double carriage = StatelessRandom.between(dice, 0, -HALF_TRAIN, HALF_TRAIN);
     if (from == 0) {
       trace.go(inHall(dice), INDOOR_SPEED);
-      trace.pause(Dice.between(dice, 1, 0, 240));
+      trace.pause(StatelessRandom.between(dice, 1, 0, 240));
     }
     trace.go(along(line, from * STOP_EVERY + carriage), INDOOR_SPEED);
     if (trace.found()) {
@@ -75,7 +75,8 @@ final class Railway {
 
   private Point inHall(long dice) {
     return hub.plus(
-        Dice.between(dice, 2, -0.85, 0.85) * HALL_X, Dice.between(dice, 3, -0.85, 0.85) * HALL_Y);
+        StatelessRandom.between(dice, 2, -0.85, 0.85) * HALL_X,
+        StatelessRandom.between(dice, 3, -0.85, 0.85) * HALL_Y);
   }
 
   private Point along(int line, double distance) {

@@ -13,7 +13,7 @@ interface Roads {
 
   /** Adds the legs of a walk or a ride along streets, with two turns on the way. */
   default void stroll(Trace trace, Point to, double speed, long dice) {
-    double share = Dice.unit(dice, 0);
+    double share = StatelessRandom.unit(dice, 0);
     if (dice < 0) {
       double across = snap(trace.y + share * (to.y() - trace.y), BLOCK);
       double last = snap(to.x(), BLOCK);

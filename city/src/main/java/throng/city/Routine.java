@@ -16,10 +16,10 @@ interface Routine {
 
   /** Dice for what a person does differently in the day, or other period, that starts then. */
   static long occasion(long person, double start) {
-    return Dice.roll(~person, (long) start);
+    return StatelessRandom.roll(~person, (long) start);
   }
 
   static double walkingSpeed(long person) {
-    return Dice.between(person, 4, 1.05, 1.65);
+    return StatelessRandom.between(person, 4, 1.05, 1.65);
   }
 }

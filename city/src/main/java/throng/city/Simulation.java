@@ -54,9 +54,9 @@ public final class Simulation {
     this.city = city;
     this.scenario = scenario;
     this.phones = phones;
-    people = Dice.roll(seed, 0);
+    people = StatelessRandom.roll(seed, 0);
     midnightMillis = startMillis - timeOfDay.toSecondOfDay() * 1000L;
-    Buildings buildings = new Buildings(city.reach(), city.ground(), Dice.roll(seed, 1));
+    Buildings buildings = new Buildings(city.reach(), city.ground(), StatelessRandom.roll(seed, 1));
     commuters = new Commuters(city, buildings);
     errands = new Errands(city, buildings);
     fans = new Fans(city, buildings);
@@ -79,7 +79,7 @@ public final class Simulation {
 
   /** Fills in where a phone really is. */
   public void locate(int phone, long timeMillis, Fix fix) {
-    follow(phone, Dice.roll(people, phone), timeMillis, fix);
+    follow(phone, StatelessRandom.roll(people, phone), timeMillis, fix);
     place(0, 0, fix);
   }
 
@@ -88,18 +88,18 @@ public final class Simulation {
    * fires, but within the epoch.
    */
   public void report(int phone, Epochs epochs, long epoch, Fix fix) {
-    long person = Dice.roll(people, phone);
-    long noise = Dice.roll(person ^ people, epoch);
-    long fired = dueMillis(phone, epochs, epoch) - Dice.below(noise, 0, JITTER_MILLIS);
+    long person = StatelessRandom.roll(people, phone);
+    long noise = StatelessRandom.roll(person ^ people, epoch);
+    long fired = dueMillis(phone, epochs, epoch) - StatelessRandom.below(noise, 0, JITTER_MILLIS);
     follow(phone, person, Math.max(fired, epochs.startMillis(epoch)), fix);
     boolean bad = (noise & (BAD_FIX_ONE_IN - 1)) == 0;
     double error = bad ? BAD_ERROR : FRESH_ERROR;
     double drift = bad ? 0.25 : 0.1;
-    fix.trace.vx += drift * Dice.bell(noise, 1);
-    fix.trace.vy += drift * Dice.bell(noise, 2);
+    fix.trace.vx += drift * StatelessRandom.bell(noise, 1);
+    fix.trace.vy += drift * StatelessRandom.bell(noise, 2);
     place(
-        STEADY_ERROR * Dice.bell(person, -2) + error * Dice.bell(noise, 3),
-        STEADY_ERROR * Dice.bell(person, -3) + error * Dice.bell(noise, 4),
+        STEADY_ERROR * StatelessRandom.bell(person, -2) + error * StatelessRandom.bell(noise, 3),
+        STEADY_ERROR * StatelessRandom.bell(person, -3) + error * StatelessRandom.bell(noise, 4),
         fix);
   }
 
@@ -116,7 +116,7 @@ public final class Simulation {
     if (scenario == Scenario.NIGHT && phone == LONE_DRIVER) {
       return loneDriver;
     }
-    double kind = Dice.unit(person, -4);
+    double kind = StatelessRandom.unit(person, -4);
     return kind < COMMUTERS ? commuters : kind < COMMUTERS + DRIVERS ? drivers : errands;
   }
 

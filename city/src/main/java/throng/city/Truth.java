@@ -36,12 +36,12 @@ public record Truth(Simulation simulation, Epochs epochs) {
   }
 
   /** The phones whose report for an epoch is in an area. */
-  public long present(Area area, long epoch) {
+  public long present(TruthArea area, long epoch) {
     return visitors(area, epoch, epoch + 1).different();
   }
 
   /** Who was in an area from the epoch {@code from} to just before the epoch {@code to}. */
-  public Visitors visitors(Area area, long from, long to) {
+  public Visitors visitors(TruthArea area, long from, long to) {
     int length = Math.toIntExact(to - from);
     return IntStream.rangeClosed(0, (simulation.phones() - 1) / PHONES_A_TASK)
         .parallel()
@@ -50,7 +50,7 @@ public record Truth(Simulation simulation, Epochs epochs) {
         .orElseThrow();
   }
 
-  private Visitors replay(int first, Area area, long from, int length) {
+  private Visitors replay(int first, TruthArea area, long from, int length) {
     double metresAnEpoch = TOP_SPEED * epochs.lengthMillis() / 1000;
     City city = simulation.city();
     Fix fix = new Fix();

@@ -15,7 +15,7 @@ final class WindingRoads implements Roads {
 
   @Override
   public void drive(Trace trace, Point to, long dice) {
-    double pace = Dice.between(dice, 1, 0.7, 1.25);
+    double pace = StatelessRandom.between(dice, 1, 0.7, 1.25);
     if (Math.abs(to.x() - trace.x) + Math.abs(to.y() - trace.y) > 2 * BOULEVARDS) {
       Point on = junction(trace.x, trace.y);
       Point off = junction(to.x(), to.y());
@@ -23,7 +23,7 @@ final class WindingRoads implements Roads {
       double dy = off.y() - on.y();
       double diagonal = Math.min(Math.abs(dx), Math.abs(dy));
       double speed = BOULEVARD_SPEED * pace;
-      double wait = Dice.between(dice, 2, 0, 40);
+      double wait = StatelessRandom.between(dice, 2, 0, 40);
       stroll(trace, on, STREET_SPEED * pace, dice);
       trace.go(on.plus(Math.copySign(diagonal, dx), Math.copySign(diagonal, dy)), speed);
       trace.go(off.x(), off.y(), speed, BOULEVARDS, wait);

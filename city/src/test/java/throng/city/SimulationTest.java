@@ -102,7 +102,7 @@ class SimulationTest {
             new Simulation(city, Scenario.STADIUM, 6, PHONES, 0, LocalTime.of(17, 15)), EPOCHS);
     Truth ordinary = new Truth(new Simulation(city, Scenario.RUSH, 6, PHONES, 0), EPOCHS);
     Landmark ground = city.stadium();
-    Area district = Area.circle(ground.longitude(), ground.latitude(), 900);
+    TruthArea district = TruthArea.circle(ground.longitude(), ground.latitude(), 900);
     long fans = PHONES * 60_000L / 4_000_000;
 
     assertThat(match.present(ground, -3 * 360)).isLessThan(fans / 20);
@@ -155,8 +155,8 @@ class SimulationTest {
   void skippingDistantPhonesChangesNoTruth(City city) {
     Truth truth = new Truth(new Simulation(city, Scenario.STADIUM, 10, 20_000, 0), EPOCHS);
     Landmark ground = city.stadium();
-    for (Area area :
-        List.of(city.station(), Area.circle(ground.longitude(), ground.latitude(), 2000))) {
+    for (TruthArea area :
+        List.of(city.station(), TruthArea.circle(ground.longitude(), ground.latitude(), 2000))) {
       assertThat(truth.visitors(area, 0, 90))
           .usingRecursiveComparison()
           .isEqualTo(truth.visitors(area::contains, 0, 90));

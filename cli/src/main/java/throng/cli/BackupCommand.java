@@ -7,8 +7,8 @@ import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import throng.cluster.Backup;
-import throng.cluster.Operator;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.backup.Backup;
 
 /** {@code throng backup}. */
 @Command(
@@ -27,16 +27,16 @@ final class BackupCommand extends ClusterCommand {
   private boolean verify;
 
   @Override
-  protected void run() throws IOException {
-    try (Operator operator = Operator.open(dir())) {
+  public void run() throws IOException {
+    try (AdminClient admin = AdminClient.open(dir())) {
       Backup.Result result =
-          Backup.run(operator, folder, verify ? Duration.ZERO : Backup.RECHECK, Output::note);
+          Backup.run(admin, folder, verify ? Duration.ZERO : Backup.RECHECK, OutputOption::note);
       System.out.printf(
           Locale.ROOT,
           "%s holds %d h of history, up to %s. This run copied %,d bytes of blocks.%n",
           folder,
           result.hours(),
-          operator.parameters().epochs().start(result.newest() + 1),
+          admin.parameters().epochs().start(result.newest() + 1),
           result.bytes());
     }
   }

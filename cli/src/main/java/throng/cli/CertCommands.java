@@ -8,10 +8,10 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import throng.cluster.Certificates;
-import throng.cluster.Certificates.Issued;
-import throng.cluster.ClusterFolder;
-import throng.cluster.Operator;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.CertificateAdmin;
+import throng.cluster.admin.CertificateAdmin.Issued;
+import throng.cluster.folder.ClusterFolder;
 import throng.model.Json;
 import throng.model.Role;
 
@@ -35,10 +35,10 @@ final class CertCommands {
     private String name;
 
     @Override
-    protected void run() throws IOException {
-      Certificates certificates = new Certificates(ClusterFolder.open(dir()));
-      try (Operator operator = Operator.open(dir())) {
-        Path folder = certificates.addClient(operator, name, role);
+    public void run() throws IOException {
+      CertificateAdmin certificates = new CertificateAdmin(ClusterFolder.open(dir()));
+      try (AdminClient admin = AdminClient.open(dir())) {
+        Path folder = certificates.addClient(admin, name, role);
         System.out.println(folder);
       }
     }
@@ -50,13 +50,14 @@ final class CertCommands {
     private String name;
 
     @Override
-    protected void run() throws IOException {
-      Certificates.Revoked revoked = Certificates.revoke(dir(), name);
-      Output.noteUnreached(revoked.unreached());
+    public void run() throws IOException {
+      CertificateAdmin.Revoked revoked = CertificateAdmin.revoke(dir(), name);
+      OutputOption.noteUnreached(revoked.unreached());
       System.out.println("Revoked " + name);
       revoked.keys().forEach(key -> System.out.println("Revoked its partner key, " + key));
       if (!ClusterFolder.exists(dir()) && revoked.keys().isEmpty()) {
-        Output.note("Check the spelling: only the cluster's folder knows which feeds there are.");
+        OutputOption.note(
+            "Check the spelling: only the cluster's folder knows which feeds there are.");
       }
     }
   }
@@ -66,25 +67,25 @@ final class CertCommands {
     @Parameters(paramLabel = "NAME", description = "Nodes, feeds or operators. Default: all.")
     private List<String> names = new ArrayList<>();
 
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
-      print(output, new Certificates(ClusterFolder.open(dir())).renew(names));
+    public void run() throws IOException {
+      print(output, new CertificateAdmin(ClusterFolder.open(dir())).renew(names));
     }
   }
 
   @Command(name = "list", description = "List the certificates, and when each expires.")
   static final class Show extends ClusterCommand {
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
-      print(output, new Certificates(ClusterFolder.open(dir())).list());
+    public void run() throws IOException {
+      print(output, new CertificateAdmin(ClusterFolder.open(dir())).list());
     }
   }
 
-  private static void print(Output output, List<Issued> certificates) {
+  private static void print(OutputOption output, List<Issued> certificates) {
     ArrayNode json = Json.MAPPER.createArrayNode();
     Table table = new Table("NAME", "ROLE", "EXPIRES");
     for (Issued issued : certificates) {

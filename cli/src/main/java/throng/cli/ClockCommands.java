@@ -2,8 +2,8 @@ package throng.cli;
 
 import java.io.IOException;
 import picocli.CommandLine.Command;
-import throng.cluster.Clocks;
-import throng.cluster.Operator;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.ClockAdmin;
 
 /** {@code throng clock}. */
 @Command(
@@ -18,9 +18,9 @@ final class ClockCommands {
               + " good, so look at 'throng status' first.")
   static final class Accept extends ClusterCommand {
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        System.out.println("The cluster's time is " + Clocks.accept(operator) + ".");
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        System.out.println("The cluster's time is " + ClockAdmin.accept(admin) + ".");
       }
     }
   }

@@ -15,11 +15,11 @@ public abstract class ClusterCommand implements Callable<Integer> {
       description = "The cluster's folder, or one from it that 'init' wrote.")
   private Path dir;
 
-  protected final Path dir() {
+  public final Path dir() {
     return dir;
   }
 
-  protected abstract void run() throws IOException, InterruptedException;
+  public abstract void run() throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {

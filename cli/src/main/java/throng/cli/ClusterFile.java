@@ -18,10 +18,10 @@ import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.ScalarNode;
-import throng.cluster.Blueprint;
-import throng.cluster.ClusterSpec;
-import throng.cluster.Failures;
-import throng.cluster.Topology;
+import throng.cluster.ErrorMessages;
+import throng.cluster.folder.ClusterDefinition;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.TopologyRules;
 import throng.model.ClockSource;
 import throng.model.Durations;
 import throng.model.Node;
@@ -57,8 +57,8 @@ final class ClusterFile {
   private final YamlSection top;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, String> listen = new HashMap<>();
-  private final Map<String, Role> clients = new HashMap<>(Blueprint.FIRST_CLIENTS);
-  private final Set<String> names = new HashSet<>(Blueprint.RESERVED_NAMES);
+  private final Map<String, Role> clients = new HashMap<>(ClusterDefinition.FIRST_CLIENTS);
+  private final Set<String> names = new HashSet<>(ClusterDefinition.RESERVED_NAMES);
 
   private ClusterFile(Path file) throws IOException {
     this.file = file;
@@ -78,8 +78,8 @@ final class ClusterFile {
     }
   }
 
-  static Blueprint read(Path file) throws IOException {
-    return new ClusterFile(file).blueprint();
+  static ClusterDefinition read(Path file) throws IOException {
+    return new ClusterFile(file).definition();
   }
 
   /** A tile is as many cells wide as by default, unless it is given. */
@@ -88,7 +88,7 @@ final class ClusterFile {
         (long) minCell * (Parameters.DEFAULT_MAX_CELL / Parameters.DEFAULT_MIN_CELL));
   }
 
-  private Blueprint blueprint() {
+  private ClusterDefinition definition() {
     Parameters parameters = parameters();
     Map<String, String> places = top.get("places", this::places, Map.of());
     readNodes("gateways", Role.GATEWAY);
@@ -97,7 +97,8 @@ final class ClusterFile {
     readClients("feeds", Role.FEED);
     readClients("operators", Role.OPERATOR);
     problems.check(file.toString());
-    return new Blueprint(parameters, Topology.withVoters(nodes), listen, clients, places);
+    return new ClusterDefinition(
+        parameters, TopologyRules.withVoters(nodes), listen, clients, places);
   }
 
   private Parameters parameters() {
@@ -138,18 +139,18 @@ final class ClusterFile {
     try {
       return Inputs.places(file.resolveSibling(name));
     } catch (IOException e) {
-      throw new IllegalArgumentException(Failures.describe(e), e);
+      throw new IllegalArgumentException(ErrorMessages.describe(e), e);
     }
   }
 
   private void readNodes(String key, Role role) {
     var items = top.items(key);
-    Topology.sizeProblem(role, items.size()).ifPresent(problem -> top.problem(key, problem));
+    TopologyRules.sizeProblem(role, items.size()).ifPresent(problem -> top.problem(key, problem));
     for (int i = 0; i < items.size(); i++) {
       var item = items.get(i);
       String name = role + "-" + (i + 1);
       String host;
-      int port = Topology.defaultPort(role);
+      int port = TopologyRules.defaultPort(role);
       String rack = "";
       if (item instanceof ScalarNode onlyHost) {
         host = onlyHost.getValue();
@@ -161,9 +162,9 @@ final class ClusterFile {
         rack = node.get("rack", text -> text, rack);
         listen.put(name, node.get("listen", text -> text, ""));
       }
-      Node node = new Node(name, role, host, port, Topology.rack(rack, host), false, false);
+      Node node = new Node(name, role, host, port, TopologyRules.rack(rack, host), false, false);
       claim(name).ifPresent(problem -> problems.add(item, problem));
-      Topology.problems(node, nodes).forEach(problem -> problems.add(item, problem));
+      TopologyRules.problems(node, nodes).forEach(problem -> problems.add(item, problem));
       nodes.add(node);
     }
   }
@@ -172,8 +173,8 @@ final class ClusterFile {
     for (var item : top.items(key)) {
       if (!(item instanceof ScalarNode name)) {
         problems.add(item, key + " is a list of names");
-      } else if (Blueprint.FIRST_CLIENTS.get(name.getValue()) != role) {
-        Topology.nameProblem(name.getValue())
+      } else if (ClusterDefinition.FIRST_CLIENTS.get(name.getValue()) != role) {
+        TopologyRules.nameProblem(name.getValue())
             .or(() -> claim(name.getValue()))
             .ifPresent(problem -> problems.add(item, problem));
         clients.put(name.getValue(), role);

@@ -19,9 +19,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import throng.cluster.Folders;
-import throng.cluster.Gateways;
-import throng.cluster.Partner;
+import throng.cluster.folder.FolderResolver;
+import throng.cluster.partner.GatewayClient;
+import throng.cluster.partner.GatewaySelector;
 import throng.model.Json;
 
 /** {@code throng count}. */
@@ -64,7 +64,7 @@ final class CountCommand implements Callable<Integer> {
       description = "Estimate people present in the future, as --step does.")
   private @Nullable Boolean forecast;
 
-  @Mixin private Output output;
+  @Mixin private OutputOption output;
 
   private static final class Where {
     @Option(names = "--area", paramLabel = "FILE", description = "An area, as GeoJSON.")
@@ -83,7 +83,7 @@ final class CountCommand implements Callable<Integer> {
     try {
       JsonNode answer = partner().count(question);
       output.print(answer, AnswerText.of(answer));
-    } catch (Partner.Refusal refusal) {
+    } catch (GatewayClient.Refusal refusal) {
       if (output.json()) {
         System.out.println(refusal.body());
       }
@@ -107,18 +107,18 @@ final class CountCommand implements Callable<Integer> {
     return question.put("forecast", forecast).removeNulls();
   }
 
-  private Partner partner() throws IOException {
+  private GatewayClient partner() throws IOException {
     String secret = key != null ? key : System.getenv(KEY_VARIABLE);
     if (secret == null && dir != null) {
-      secret = Folders.partnerKey(dir);
+      secret = FolderResolver.partnerKey(dir);
     }
     if (secret != null && url != null) {
       return authority == null
-          ? new Partner(url, secret)
-          : new Partner(url, secret, trust(authority));
+          ? new GatewayClient(url, secret)
+          : new GatewayClient(url, secret, trust(authority));
     }
     if (secret != null && dir != null) {
-      return Gateways.partner(dir, secret);
+      return GatewaySelector.partner(dir, secret);
     }
     throw new IllegalArgumentException("give --dir, or --url and --key");
   }

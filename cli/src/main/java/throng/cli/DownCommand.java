@@ -2,8 +2,8 @@ package throng.cli;
 
 import java.io.IOException;
 import picocli.CommandLine.Command;
-import throng.cluster.Addresses;
 import throng.cluster.LocalCluster;
+import throng.cluster.folder.Addresses;
 
 /** {@code throng down}. */
 @Command(
@@ -11,7 +11,7 @@ import throng.cluster.LocalCluster;
     description = "Stop every node of a cluster on this machine. The data stays.")
 final class DownCommand extends ClusterCommand {
   @Override
-  protected void run() throws IOException {
+  public void run() throws IOException {
     try (LocalCluster cluster = LocalCluster.open(dir())) {
       if (!cluster.nodes().stream().allMatch(node -> Addresses.loopback(node.node().host()))) {
         throw new IllegalArgumentException(

@@ -9,9 +9,9 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import throng.cluster.Dump;
-import throng.cluster.Operator;
-import throng.cluster.StoredEpochs;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.export.CsvDump;
+import throng.cluster.export.StoredEpochs;
 import throng.model.Epochs;
 import throng.model.Times;
 
@@ -31,13 +31,13 @@ final class DumpCommand extends ClusterCommand {
   private boolean places;
 
   @Override
-  protected void run() throws IOException {
+  public void run() throws IOException {
     if (from == null && to != null) {
       throw new IllegalArgumentException("--to needs --from");
     }
-    try (Operator operator = Operator.open(dir())) {
-      Epochs epochs = operator.parameters().epochs();
-      StoredEpochs stored = new StoredEpochs(operator);
+    try (AdminClient admin = AdminClient.open(dir())) {
+      Epochs epochs = admin.parameters().epochs();
+      StoredEpochs stored = new StoredEpochs(admin);
       StoredEpochs.Extent extent = stored.extent();
       long now = extent.newest() == Epochs.NONE ? 0 : epochs.endMillis(extent.newest());
       long start = from == null ? now - 1 : millis(from, now);
@@ -52,12 +52,12 @@ final class DumpCommand extends ClusterCommand {
         if (last < extent.expiredBefore()) {
           throw new IllegalArgumentException(expired);
         }
-        Output.note(expired);
+        OutputOption.note(expired);
       }
       // Unlike System.out, this fails when the disk is full or the reader has gone.
       Writer out =
           new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8);
-      Dump dump = new Dump(operator.parameters(), out);
+      CsvDump dump = new CsvDump(admin.parameters(), out);
       if (places) {
         dump.places(stored, first, last, stored.catalog().places());
       } else {

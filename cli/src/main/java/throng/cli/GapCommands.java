@@ -8,8 +8,8 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import throng.cluster.Gaps;
-import throng.cluster.Operator;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.GapAdmin;
 import throng.model.Epochs;
 import throng.model.Gap;
 import throng.model.Json;
@@ -22,14 +22,14 @@ import throng.model.Json;
 final class GapCommands {
   @Command(name = "list", description = "List the hours with no copy left, and the declared gaps.")
   static final class Show extends ClusterCommand {
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        Gaps.Listing listing = new Gaps(operator).list();
-        print(output, listing.hours(), operator.parameters().epochs());
-        listing.caveats().forEach(caveat -> Output.note("this list may change: " + caveat));
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        GapAdmin.Listing listing = new GapAdmin(admin).list();
+        print(output, listing.hours(), admin.parameters().epochs());
+        listing.caveats().forEach(caveat -> OutputOption.note("this list may change: " + caveat));
       }
     }
   }
@@ -41,22 +41,22 @@ final class GapCommands {
     @Parameters(paramLabel = "HOUR", arity = "1..*", description = "A time in the hour (RFC 3339).")
     private List<Instant> hours;
 
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        Gaps.Listing declared = new Gaps(operator).declare(hours);
-        print(output, declared.hours(), operator.parameters().epochs());
-        Output.noteUnreached(declared.caveats());
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        GapAdmin.Listing declared = new GapAdmin(admin).declare(hours);
+        print(output, declared.hours(), admin.parameters().epochs());
+        OutputOption.noteUnreached(declared.caveats());
       }
     }
   }
 
-  private static void print(Output output, List<Gaps.Hour> hours, Epochs epochs) {
+  private static void print(OutputOption output, List<GapAdmin.Hour> hours, Epochs epochs) {
     ArrayNode json = Json.MAPPER.createArrayNode();
     Table table = new Table("HOUR", "STATE", "FROM", "TO");
-    for (Gaps.Hour hour : hours) {
+    for (GapAdmin.Hour hour : hours) {
       Gap gap = hour.gap();
       Optional<String> from =
           gap.previous() == Epochs.NONE

@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import throng.cluster.Addresses;
-import throng.cluster.Blueprint;
-import throng.cluster.ClusterFolder;
+import throng.cluster.folder.Addresses;
+import throng.cluster.folder.ClusterDefinition;
+import throng.cluster.folder.ClusterFolder;
 import throng.model.Node;
 
 /** {@code throng init}. */
@@ -20,17 +20,17 @@ final class InitCommand extends ClusterCommand {
   private Path file;
 
   @Override
-  protected void run() throws IOException {
-    Blueprint blueprint = ClusterFile.read(file);
-    ClusterFolder.create(dir(), blueprint);
+  public void run() throws IOException {
+    ClusterDefinition definition = ClusterFile.read(file);
+    ClusterFolder.create(dir(), definition);
     Table table = new Table("FOLDER", "ROLE", "ADDRESS", "RACK");
-    for (Node node : blueprint.nodes()) {
+    for (Node node : definition.nodes()) {
       String role = node.role() + (node.voter() ? ", voter" : "");
       table.add("nodes/" + node.name(), role, Addresses.of(node), node.rack());
     }
-    new TreeMap<>(blueprint.clients()).forEach((name, role) -> table.add(name, role, "", ""));
+    new TreeMap<>(definition.clients()).forEach((name, role) -> table.add(name, role, "", ""));
     System.out.println(table);
-    Output.note(
+    OutputOption.note(
         "\nCopy each node's folder in %s to its host, and run 'throng serve --dir FOLDER' there."
             .formatted(dir()));
   }

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import throng.index.GeoJson;
+import throng.index.area.GeoJson;
 import throng.model.Json;
 import throng.model.JsonInput;
 

@@ -6,8 +6,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import throng.cluster.Keys;
-import throng.cluster.Operator;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.KeyAdmin;
 import throng.model.Json;
 import throng.model.PartnerKey;
 
@@ -26,21 +26,21 @@ final class KeyCommands {
         names = "--rate",
         paramLabel = "N",
         description = "Requests a second, at each gateway. Default: ${DEFAULT-VALUE}.")
-    private double rate = Keys.DEFAULT_REQUESTS_PER_SECOND;
+    private double rate = KeyAdmin.DEFAULT_REQUESTS_PER_SECOND;
 
     @Option(
         names = "--cost",
         paramLabel = "N",
         description = "Work a second, in small counts, at each gateway. Default: ${DEFAULT-VALUE}.")
-    private double cost = Keys.DEFAULT_COST_PER_SECOND;
+    private double cost = KeyAdmin.DEFAULT_COST_PER_SECOND;
 
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        Keys.Created key = new Keys(operator).create(name, rate, cost);
-        Output.noteUnreached(key.unreached());
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        KeyAdmin.Created key = new KeyAdmin(admin).create(name, rate, cost);
+        OutputOption.noteUnreached(key.unreached());
         output.print(
             Json.MAPPER.createObjectNode().put("name", name).put("key", key.secret()),
             key.secret());
@@ -50,14 +50,14 @@ final class KeyCommands {
 
   @Command(name = "list", description = "List the keys and their limits.")
   static final class Show extends ClusterCommand {
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
+    public void run() throws IOException {
       ArrayNode json = Json.MAPPER.createArrayNode();
       Table table = new Table("KEY", "RATE", "COST", "STATE");
-      try (Operator operator = Operator.open(dir())) {
-        for (PartnerKey key : operator.catalog().keys()) {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        for (PartnerKey key : admin.catalog().keys()) {
           json.addObject()
               .put("name", key.name())
               .put("rate", key.requestsPerSecond())
@@ -80,9 +80,9 @@ final class KeyCommands {
     private String name;
 
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        Output.noteUnreached(new Keys(operator).revoke(name));
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        OutputOption.noteUnreached(new KeyAdmin(admin).revoke(name));
       }
       System.out.println("Revoked " + name);
     }

@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import throng.cluster.Addresses;
-import throng.cluster.ClusterFolder;
 import throng.cluster.LocalCluster;
-import throng.cluster.Membership;
+import throng.cluster.NodeAdmin;
 import throng.cluster.NodeProcess;
-import throng.cluster.Operator;
-import throng.cluster.Recovery;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.folder.Addresses;
+import throng.cluster.folder.ClusterFolder;
+import throng.cluster.folder.LedgerRecovery;
 import throng.model.Node;
 import throng.model.Role;
 
@@ -41,15 +41,15 @@ final class NodeCommands {
       description = "Start a node on this machine that was stopped, killed, drained or wiped.")
   static final class Start extends OfNode {
     @Override
-    protected void run() throws IOException {
+    public void run() throws IOException {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
-        cluster.startNode(name, Output::note);
+        cluster.startNode(name, OutputOption::note);
         if (cluster.node(name).node().draining()) {
-          new Membership(cluster.operator()).resume(name);
-          cluster.startNode(name, Output::note);
+          new NodeAdmin(cluster.admin()).resume(name);
+          cluster.startNode(name, OutputOption::note);
         }
-        cluster.awaitCalm(Output::note);
-        System.out.println(cluster.operator().ask(cluster.node(name).node()).describe());
+        cluster.awaitCalm(OutputOption::note);
+        System.out.println(cluster.admin().ask(cluster.node(name).node()).describe());
       }
     }
   }
@@ -57,7 +57,7 @@ final class NodeCommands {
   @Command(name = "stop", description = "Stop a node on this machine.")
   static final class Stop extends OfNode {
     @Override
-    protected void run() throws IOException {
+    public void run() throws IOException {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
         NodeProcess node = cluster.node(name);
         boolean running = node.running();
@@ -70,9 +70,9 @@ final class NodeCommands {
   @Command(name = "drain", description = "Move a node's work away; return when it is safe to stop.")
   static final class Drain extends OfNode {
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        new Membership(operator).drain(name, Output::note);
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        new NodeAdmin(admin).drain(name, OutputOption::note);
       }
       System.out.println(name + " is drained, and safe to stop");
     }
@@ -81,9 +81,9 @@ final class NodeCommands {
   @Command(name = "resume", description = "Give work to a drained node again.")
   static final class Resume extends OfNode {
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        new Membership(operator).resume(name);
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        new NodeAdmin(admin).resume(name);
       }
       System.out.println(name + " takes work again");
     }
@@ -115,21 +115,20 @@ final class NodeCommands {
     private boolean noStart;
 
     @Override
-    protected void run() throws IOException {
+    public void run() throws IOException {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
         Node node =
-            new Membership(cluster.operator())
+            new NodeAdmin(cluster.admin())
                 .add(
-                    cluster.folder(),
-                    new Membership.Newcomer(role, name, host, port, rack, listen));
+                    cluster.folder(), new NodeAdmin.Newcomer(role, name, host, port, rack, listen));
         if (noStart || !Addresses.loopback(node.host())) {
           System.out.printf(
               "%s is added. Copy %s to %s, and run 'throng serve' on it%n",
               node.name(), cluster.folder().node(node.name()), node.host());
         } else {
-          cluster.startNode(node.name(), Output::note);
-          cluster.awaitCalm(Output::note);
-          System.out.println(cluster.operator().ask(node).describe());
+          cluster.startNode(node.name(), OutputOption::note);
+          cluster.awaitCalm(OutputOption::note);
+          System.out.println(cluster.admin().ask(node).describe());
         }
       }
     }
@@ -143,20 +142,23 @@ final class NodeCommands {
     private boolean force;
 
     @Override
-    protected void run() throws IOException {
+    public void run() throws IOException {
       if (ClusterFolder.exists(dir())) {
         try (LocalCluster cluster = LocalCluster.open(dir())) {
-          cluster.removeNode(name, force, Output::note);
+          cluster.removeNode(name, force, OutputOption::note);
         }
       } else {
-        try (Operator operator = Operator.open(dir())) {
-          new Membership(operator).remove(name, force, Output::note);
+        try (AdminClient admin = AdminClient.open(dir())) {
+          new NodeAdmin(admin).remove(name, force, OutputOption::note);
         }
       }
       System.out.println(name + " is removed, and its certificate revoked");
-      try (Operator operator = Operator.open(dir())) {
-        new Membership(operator).awaitCopies(Output::note);
-        operator.status().troubles().forEach(trouble -> Output.note("not healthy yet: " + trouble));
+      try (AdminClient admin = AdminClient.open(dir())) {
+        new NodeAdmin(admin).awaitCopies(OutputOption::note);
+        admin
+            .status()
+            .troubles()
+            .forEach(trouble -> OutputOption.note("not healthy yet: " + trouble));
       }
     }
   }
@@ -167,8 +169,8 @@ final class NodeCommands {
       footer = "%nRun it where the proxy's folder is, and give that or the cluster's as --dir.")
   static final class Recover extends OfNode {
     @Override
-    protected void run() throws IOException {
-      Recovery.request(dir(), name);
+    public void run() throws IOException {
+      LedgerRecovery.request(dir(), name);
       System.out.println(name + " will restart the ledger once a majority of the voters run");
     }
   }

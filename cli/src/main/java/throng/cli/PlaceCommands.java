@@ -10,8 +10,8 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import throng.cluster.Operator;
-import throng.cluster.Places;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.PlaceAdmin;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Place;
@@ -27,13 +27,13 @@ final class PlaceCommands {
     @Parameters(paramLabel = "FILE", description = "GeoJSON Features, each with a name property.")
     private Path file;
 
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
+    public void run() throws IOException {
       Map<String, String> shapes = Inputs.places(file);
-      try (Operator operator = Operator.open(dir())) {
-        print(output, new Places(operator).add(shapes));
+      try (AdminClient admin = AdminClient.open(dir())) {
+        print(output, new PlaceAdmin(admin).add(shapes));
       }
     }
   }
@@ -43,29 +43,29 @@ final class PlaceCommands {
     @Parameters(paramLabel = "NAME", description = "The place.")
     private String name;
 
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        print(output, List.of(new Places(operator).retire(name)));
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        print(output, List.of(new PlaceAdmin(admin).retire(name)));
       }
     }
   }
 
   @Command(name = "list", description = "List the places, and when each is counted.")
   static final class Show extends ClusterCommand {
-    @Mixin private Output output;
+    @Mixin private OutputOption output;
 
     @Override
-    protected void run() throws IOException {
-      try (Operator operator = Operator.open(dir())) {
-        print(output, operator.catalog().places());
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        print(output, admin.catalog().places());
       }
     }
   }
 
-  private static void print(Output output, List<Place> places) {
+  private static void print(OutputOption output, List<Place> places) {
     ArrayNode json = Json.MAPPER.createArrayNode();
     Table table = new Table("PLACE", "FROM", "UNTIL");
     for (Place place : places) {

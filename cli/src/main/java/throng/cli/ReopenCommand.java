@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import throng.cluster.Operator;
+import throng.cluster.admin.AdminClient;
 import throng.model.Epochs;
 
 /** {@code throng reopen}. */
@@ -22,10 +22,10 @@ final class ReopenCommand extends ClusterCommand {
   private Instant after;
 
   @Override
-  protected void run() throws IOException {
-    try (Operator operator = Operator.open(dir())) {
-      Epochs epochs = operator.parameters().epochs();
-      long closed = operator.reopen(epochs.at(after.toEpochMilli()));
+  public void run() throws IOException {
+    try (AdminClient admin = AdminClient.open(dir())) {
+      Epochs epochs = admin.parameters().epochs();
+      long closed = admin.reopen(epochs.at(after.toEpochMilli()));
       System.out.println("It takes reports from " + epochs.start(closed + 1) + " on.");
     }
   }

@@ -7,10 +7,10 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import throng.cluster.ClusterFolder;
 import throng.cluster.LocalCluster;
-import throng.cluster.Operator;
-import throng.cluster.Restore;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.backup.Restore;
+import throng.cluster.folder.ClusterFolder;
 import throng.model.ClockSource;
 
 /** {@code throng restore}. */
@@ -30,24 +30,24 @@ final class RestoreCommand extends ClusterCommand {
   private boolean partial;
 
   @Override
-  protected void run() throws IOException {
-    try (Operator operator = Operator.open(dir());
-        Restore restore = new Restore(operator, folder, Output::note)) {
+  public void run() throws IOException {
+    try (AdminClient admin = AdminClient.open(dir());
+        Restore restore = new Restore(admin, folder, OutputOption::note)) {
       List<String> damage = restore.check();
       if (!damage.isEmpty() && !partial) {
         throw damaged(damage, "Nothing was changed; --partial restores the rest");
       }
       Restore.Result result = withStorage(restore);
-      Output.noteUnreached(result.leftOut());
+      OutputOption.noteUnreached(result.leftOut());
       if (!damage.isEmpty()) {
         throw damaged(damage, "The rest is restored; see 'throng gap list'");
       }
       System.out.printf(
           "Storage has all of the backup, up to %s. It lacked some or all of %s h.%n",
-          operator.parameters().epochs().start(result.newest() + 1), result.hours());
+          admin.parameters().epochs().start(result.newest() + 1), result.hours());
       if (result.ahead()) {
-        Output.note(
-            operator.parameters().clock() == ClockSource.FEED
+        OutputOption.note(
+            admin.parameters().clock() == ClockSource.FEED
                 ? "Start any nodes that are stopped, and run 'throng reopen' before you feed it."
                 : "Start the nodes that are stopped.");
       }

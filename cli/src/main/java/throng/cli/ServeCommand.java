@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import throng.cluster.Folders;
 import throng.cluster.NodeJvm;
+import throng.cluster.folder.FolderResolver;
 
 /**
  * {@code throng serve}. A node needs a JVM with its role's options, and a supervisor needs the node
@@ -28,9 +28,9 @@ final class ServeCommand extends ClusterCommand {
   private @Nullable String name;
 
   @Override
-  protected void run() throws IOException {
-    Path folder = (name == null ? dir() : Folders.node(dir(), name)).toRealPath();
-    ProcessBuilder node = NodeJvm.foreground(folder, Folders.node(folder).role());
+  public void run() throws IOException {
+    Path folder = (name == null ? dir() : FolderResolver.node(dir(), name)).toRealPath();
+    ProcessBuilder node = NodeJvm.foreground(folder, FolderResolver.node(folder).role());
     String script = System.getProperty(SCRIPT);
     if (script == null) {
       throw new IllegalArgumentException("run 'serve' through the throng launcher");

@@ -9,34 +9,34 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import throng.cluster.Addresses;
-import throng.cluster.ClusterFolder;
-import throng.cluster.ClusterStatus;
-import throng.cluster.ClusterStatus.Member;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
-import throng.cluster.Operator;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.ClusterStatus;
+import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.folder.Addresses;
+import throng.cluster.folder.ClusterFolder;
 import throng.model.Epochs;
 import throng.model.Json;
 
 /** {@code throng status}. */
 @Command(name = "status", description = "Show how every node is doing, and what is wrong.")
 final class StatusCommand extends ClusterCommand {
-  @Mixin private Output output;
+  @Mixin private OutputOption output;
 
   @Option(names = "--check", description = "Exit with 1 unless the cluster is healthy.")
   private boolean check;
 
   @Override
-  protected void run() throws IOException {
+  public void run() throws IOException {
     View view;
     if (ClusterFolder.exists(dir())) {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
         view = new View(cluster.status(), cluster.nodes(), cluster.parameters().epochs());
       }
     } else {
-      try (Operator operator = Operator.open(dir())) {
-        view = new View(operator.status(), List.of(), operator.parameters().epochs());
+      try (AdminClient admin = AdminClient.open(dir())) {
+        view = new View(admin.status(), List.of(), admin.parameters().epochs());
       }
     }
     output.print(view.json(), view.text());

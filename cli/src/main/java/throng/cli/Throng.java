@@ -25,7 +25,7 @@ import throng.bench.SimulateCommand;
 import throng.bench.history.HistoryCommand;
 import throng.checker.ChaosCommand;
 import throng.cli.feed.FeedCommand;
-import throng.cluster.Failures;
+import throng.cluster.ErrorMessages;
 import throng.model.Bounds;
 import throng.model.Durations;
 
@@ -72,8 +72,9 @@ public final class Throng {
     int code = commandLine().execute(args);
     IOException unwritten = out.failure().orElse(null);
     if (unwritten != null && !readerLeft(unwritten)) {
-      Output.note("throng: can't write to standard output: " + Failures.describe(unwritten));
-      code = Math.max(code, Failures.FAILED);
+      OutputOption.note(
+          "throng: can't write to standard output: " + ErrorMessages.describe(unwritten));
+      code = Math.max(code, ErrorMessages.FAILED);
     }
     System.exit(code);
   }
@@ -84,7 +85,7 @@ public final class Throng {
 
   /** Whether the reader has had enough, as with "throng dump | head". */
   private static boolean readerLeft(Exception failure) {
-    return Failures.describe(failure).equals("Broken pipe");
+    return ErrorMessages.describe(failure).equals("Broken pipe");
   }
 
   static CommandLine commandLine() {
@@ -121,14 +122,16 @@ public final class Throng {
     } else {
       command.usage(command.getErr());
     }
-    return Failures.USERS_MISTAKE;
+    return ErrorMessages.USERS_MISTAKE;
   }
 
   private static int failed(Exception failure, CommandLine command) {
     if (readerLeft(failure)) {
-      return Failures.FAILED;
+      return ErrorMessages.FAILED;
     }
-    Failures.describe(failure).lines().forEach(line -> command.getErr().println("throng: " + line));
+    ErrorMessages.describe(failure)
+        .lines()
+        .forEach(line -> command.getErr().println("throng: " + line));
     boolean foreseen =
         failure instanceof IllegalArgumentException
             || failure instanceof IOException
@@ -136,7 +139,7 @@ public final class Throng {
     if (!foreseen) {
       failure.printStackTrace(command.getErr());
     }
-    return Failures.exitCode(failure);
+    return ErrorMessages.exitCode(failure);
   }
 
   static final class Version implements CommandLine.IVersionProvider {

@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import throng.cluster.ClusterFolder;
-import throng.cluster.ClusterSpec;
 import throng.cluster.LocalCluster;
+import throng.cluster.folder.ClusterFolder;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
@@ -97,15 +97,15 @@ final class UpCommand extends ClusterCommand {
   private final List<String> contradictions = new ArrayList<>();
 
   @Override
-  protected void run() throws IOException {
+  public void run() throws IOException {
     boolean exists = ClusterFolder.exists(dir());
     try (LocalCluster cluster =
         exists ? LocalCluster.open(dir()) : LocalCluster.create(dir(), spec())) {
       if (exists) {
-        checkAgainst(cluster.parameters(), cluster.operator().knownCatalog());
+        checkAgainst(cluster.parameters(), cluster.admin().knownCatalog());
       }
-      cluster.start(Output::note);
-      cluster.awaitCalm(Output::note);
+      cluster.start(OutputOption::note);
+      cluster.awaitCalm(OutputOption::note);
       System.out.printf(
           "Ready: %d nodes. Partners ask %s, with the key in %s%n",
           cluster.nodes().size(), cluster.status().url(), dir().resolve("partner.key"));

@@ -24,7 +24,7 @@ final class Browser implements AutoCloseable {
   static final int WIDTH = 1400;
   static final int HEIGHT = 1000;
 
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final ChromeDriver driver;
 
@@ -57,7 +57,7 @@ final class Browser implements AutoCloseable {
                 .usingDriverExecutable(chromedriver.orElseThrow())
                 .build(),
             options);
-    driver.manage().timeouts().implicitlyWait(PATIENCE);
+    driver.manage().timeouts().implicitlyWait(TIMEOUT);
   }
 
   private static Optional<File> onPath(String... names) {
@@ -110,7 +110,7 @@ final class Browser implements AutoCloseable {
     long started = System.nanoTime();
     String shown = text(selector);
     while (!Stream.of(texts).allMatch(shown::contains)
-        && System.nanoTime() - started < PATIENCE.toNanos()) {
+        && System.nanoTime() - started < TIMEOUT.toNanos()) {
       Thread.sleep(100);
       shown = text(selector);
     }

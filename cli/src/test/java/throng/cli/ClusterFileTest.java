@@ -9,8 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import throng.cluster.Blueprint;
-import throng.cluster.ClusterSpec;
+import throng.cluster.folder.ClusterDefinition;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -29,28 +29,30 @@ class ClusterFileTest {
 
   @Test
   void theExampleShowsTheDefaults() throws IOException {
-    Blueprint blueprint = ClusterFile.read(Path.of("../examples/cluster.yaml"));
-    assertThat(blueprint.parameters())
+    ClusterDefinition definition = ClusterFile.read(Path.of("../examples/cluster.yaml"));
+    assertThat(definition.parameters())
         .isEqualTo(Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL));
-    assertThat(blueprint.nodes()).hasSize(13).filteredOn(Node::voter).hasSize(5);
-    assertThat(blueprint.places()).containsKey("Quay Station");
-    assertThat(blueprint.listen()).containsEntry("gateway-2", "0.0.0.0");
-    assertThat(blueprint.clients()).hasSize(5).containsEntry("on-call", Role.OPERATOR);
+    assertThat(definition.nodes()).hasSize(13).filteredOn(Node::voter).hasSize(5);
+    assertThat(definition.places()).containsKey("Quay Station");
+    assertThat(definition.listen()).containsEntry("gateway-2", "0.0.0.0");
+    assertThat(definition.clients()).hasSize(5).containsEntry("on-call", Role.OPERATOR);
   }
 
   @Test
   void readsAFileSavedOnWindowsAndKeepsTextAsText() throws IOException {
-    Blueprint blueprint = read("\uFEFF" + (SMALLEST + "Min_Cell: 50\n").replace("\n", "\r\n"));
-    assertThat(blueprint.parameters().maxCell()).isEqualTo(800);
-    assertThat(blueprint.nodes())
+    ClusterDefinition definition =
+        read("\uFEFF" + (SMALLEST + "Min_Cell: 50\n").replace("\n", "\r\n"));
+    assertThat(definition.parameters().maxCell()).isEqualTo(800);
+    assertThat(definition.nodes())
         .contains(new Node("storage-4", Role.STORAGE, "d", 7420, "01", false, false));
   }
 
   @Test
   void serversOnOneHostShareARack() throws IOException {
-    Blueprint blueprint = read(SMALLEST.replace("[a, b, c, {", "[a, b, {host: A, port: 7430}, {"));
+    ClusterDefinition definition =
+        read(SMALLEST.replace("[a, b, c, {", "[a, b, {host: A, port: 7430}, {"));
 
-    assertThat(blueprint.nodes())
+    assertThat(definition.nodes())
         .filteredOn(node -> node.role() == Role.STORAGE)
         .map(Node::rack)
         .containsExactly("a", "b", "a", "01");
@@ -107,7 +109,7 @@ class ClusterFileTest {
         .withMessageContaining("line 6: not YAML");
   }
 
-  private Blueprint read(String text) throws IOException {
+  private ClusterDefinition read(String text) throws IOException {
     return ClusterFile.read(Files.writeString(dir.resolve("cluster.yaml"), text));
   }
 }

@@ -21,14 +21,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import throng.checker.scan.AnswerCheck;
-import throng.checker.scan.History;
+import throng.checker.scan.StoredObjects;
 import throng.city.City;
 import throng.city.Fix;
 import throng.city.Landmark;
 import throng.city.Scenario;
 import throng.city.Simulation;
-import throng.cluster.ClusterSpec;
-import throng.cluster.Jvm;
+import throng.cluster.JvmLauncher;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Json;
@@ -47,7 +47,7 @@ class ExactCountsIT {
 
   private record Row(long epoch, double longitude, double latitude) {}
 
-  private static final History HISTORY = new History(PARAMETERS);
+  private static final StoredObjects HISTORY = new StoredObjects(PARAMETERS);
   private static final List<Row> COUNTED = new ArrayList<>();
 
   @TempDir static Path folder;
@@ -177,7 +177,9 @@ class ExactCountsIT {
     arguments.add("--dir=" + folder.resolve("cluster"));
     Path errors = folder.resolve("errors");
     Process process =
-        Jvm.command(List.of(), Throng.class, arguments).redirectError(errors.toFile()).start();
+        JvmLauncher.command(List.of(), Throng.class, arguments)
+            .redirectError(errors.toFile())
+            .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as("%s: %s", arguments, Files.readString(errors)).isZero();
     return output;

@@ -19,10 +19,10 @@ import throng.city.City;
 import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
-import throng.cluster.ClusterSpec;
-import throng.cluster.Launch;
+import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
-import throng.cluster.Partner;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.partner.GatewayClient;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Json;
@@ -34,8 +34,8 @@ class FixtureWriter {
       Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
   private static final int PHONES = 5_000;
   private static final int CONVOY = 60;
-  private static final Launch EARLY_SNAPSHOTS =
-      new Launch(List.of("-Dthrong.ledger.snapshotAfterBytes=50000"), List.of());
+  private static final LaunchOptions EARLY_SNAPSHOTS =
+      new LaunchOptions(List.of("-Dthrong.ledger.snapshotAfterBytes=50000"), List.of());
 
   /** The hour turns at 17:00. The last circle lies in the convoy's way. */
   private static final String QUESTIONS =
@@ -73,7 +73,7 @@ class FixtureWriter {
         cluster.stop();
 
         // What follows is in the ledger's log, and in no snapshot.
-        cluster.launch(node -> Launch.USUAL);
+        cluster.launch(node -> LaunchOptions.USUAL);
         cluster.start(progress -> {});
         String key = throng.ok("key", "create", "--dir", dir, "test-only").out().strip();
         Files.writeString(fixture.testKey("partner.key"), key + "\n");
@@ -94,7 +94,7 @@ class FixtureWriter {
     Fixture.tar(dir, words.toArray(String[]::new));
   }
 
-  private static void saveAnswers(Partner partner, Path file) throws IOException {
+  private static void saveAnswers(GatewayClient partner, Path file) throws IOException {
     ArrayNode saved = Json.MAPPER.createArrayNode();
     for (JsonNode question : Json.MAPPER.readTree(QUESTIONS)) {
       saved.addObject().putPOJO("question", question).set("answer", partner.count(question));

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import throng.index.GeoJson;
+import throng.index.area.GeoJson;
 
 /** Files of places as other programs write them. In the JSON here, ' stands for ". */
 class InputsTest {

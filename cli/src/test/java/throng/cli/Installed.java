@@ -18,7 +18,7 @@ import throng.model.Json;
 
 /** The release archive, unpacked outside the checkout and run as a user runs it. */
 public final class Installed {
-  private static final Duration PATIENCE = Duration.ofMinutes(6);
+  private static final Duration TIMEOUT = Duration.ofMinutes(6);
 
   /** How a command ended. */
   public record Result(int code, String out, String err) {
@@ -67,7 +67,7 @@ public final class Installed {
         command(args).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
     process.getOutputStream().close();
     try {
-      assertThat(process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+      assertThat(process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
           .as("%s ends", Arrays.asList(args))
           .isTrue();
     } finally {
@@ -106,7 +106,7 @@ public final class Installed {
   public static void await(String what, Callable<Boolean> condition) throws Exception {
     long started = System.nanoTime();
     while (!condition.call()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - started)).as(what).isLessThan(PATIENCE);
+      assertThat(Duration.ofNanos(System.nanoTime() - started)).as(what).isLessThan(TIMEOUT);
       Thread.sleep(200);
     }
   }

@@ -12,31 +12,31 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import throng.bench.history.Hour;
+import throng.bench.history.ClusterWaiter;
 import throng.bench.history.Loader;
-import throng.bench.history.Waiter;
+import throng.bench.history.SimulatedHour;
 import throng.city.City;
 import throng.city.Scenario;
 import throng.city.Simulation;
-import throng.cluster.ClusterSpec;
-import throng.cluster.Launch;
+import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
-import throng.cluster.Partner;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.partner.GatewayClient;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.net.Endpoint;
+import throng.net.node.ClientEndpoint;
 
 /** A long history of the most places allowed, whose counts would fill these heaps twice over. */
 class ManyPlacesIT {
   private static final int PLACES = 2000;
   private static final int HOURS = Integer.getInteger("hours", 36);
   private static final long EPOCH_MILLIS = Long.getLong("epochMillis", Epochs.SLOT_MILLIS);
-  private static final Launch SMALL_HEAP =
-      new Launch(List.of("-Xms64m", "-Xmn24m", "-Xmx96m"), List.of());
+  private static final LaunchOptions SMALL_HEAP =
+      new LaunchOptions(List.of("-Xms64m", "-Xmn24m", "-Xmx96m"), List.of());
   private static final Instant START = Instant.parse("2027-01-04T00:00:00Z");
 
   @TempDir Path home;
@@ -61,11 +61,11 @@ class ManyPlacesIT {
       cluster.tether();
       cluster.launch(node -> SMALL_HEAP);
       try {
-        Waiter waiter = new Waiter(cluster, progress -> {});
+        ClusterWaiter waiter = new ClusterWaiter(cluster, progress -> {});
         waiter.start(cluster.nodes(Role.STORAGE));
         load(cluster);
         waiter.start(cluster.nodes(Role.GATEWAY));
-        Partner partner = cluster.partner();
+        GatewayClient partner = cluster.partner();
 
         JsonNode whole = partner.count(question("stop 7", HOURS));
         JsonNode firstHour = partner.count(question("stop 1999", 1));
@@ -99,9 +99,9 @@ class ManyPlacesIT {
   private static void load(LocalCluster cluster) throws Exception {
     long first = cluster.parameters().epochs().at(START.toEpochMilli());
     Simulation city = new Simulation(City.HALVERN, Scenario.RUSH, 1, 2000, START.toEpochMilli());
-    Hour hour = Hour.simulate(city, cluster.parameters(), first);
+    SimulatedHour hour = SimulatedHour.simulate(city, cluster.parameters(), first);
     long length = hour.releases().size();
-    try (Endpoint proxy = Endpoint.open(cluster.nodes(Role.PROXY).get(0).folder())) {
+    try (ClientEndpoint proxy = ClientEndpoint.open(cluster.nodes(Role.PROXY).get(0).folder())) {
       Loader loader = new Loader(proxy, hour);
       for (int done = 0; done < HOURS; done++) {
         loader.publish(first + done * length, first + (done + 1) * length);

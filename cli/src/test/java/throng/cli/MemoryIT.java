@@ -29,7 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.model.Json;
-import throng.net.Credentials;
+import throng.net.tls.Credentials;
 
 /** Clients that keep to every stated limit, against real nodes with little memory. */
 class MemoryIT {

@@ -29,7 +29,7 @@ import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.Node;
-import throng.net.Ports;
+import throng.net.ReservedPorts;
 import throng.net.Settings;
 
 /** The steps of docs/operations.md. */
@@ -53,7 +53,7 @@ class OperationsIT {
   @Test
   void deployFromOneFile() throws Exception {
     List<Process> served = new ArrayList<>();
-    try (Ports ports = Ports.reserve(8 * Node.PORTS)) {
+    try (ReservedPorts ports = ReservedPorts.reserve(8 * Node.PORTS)) {
       List<String> nodes = new ArrayList<>();
       for (int i = 0; i < 8; i++) {
         nodes.add(

@@ -14,14 +14,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.checker.ChaosRun;
-import throng.checker.Outcome;
-import throng.checker.Plan;
+import throng.checker.LoadPlan;
+import throng.checker.SeedOutcome;
 import throng.checker.evidence.OldHours;
-import throng.checker.fault.Kind;
+import throng.checker.fault.FaultKind;
 import throng.checker.fault.Schedule;
 import throng.checker.fault.Schedule.Severity;
 import throng.city.Scenario;
-import throng.cluster.ClusterSpec;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Parameters;
 
@@ -44,19 +44,19 @@ class PromisesIT {
   void atNightSparseReportsWaitAndAreThenRefused(int maxCell) throws IOException {
     // It takes more phones to fill any 100 m cell.
     int phones = maxCell == Parameters.DEFAULT_MIN_CELL ? 10 * PHONES : PHONES;
-    Plan plan = new Plan(SEED, Scenario.NIGHT, phones, Duration.ZERO, PROMISED);
+    LoadPlan plan = new LoadPlan(SEED, Scenario.NIGHT, phones, Duration.ZERO, PROMISED);
 
-    Map<String, Long> figures = run(plan, maxCell, Set.of(Kind.KILL), Severity.ANY);
+    Map<String, Long> figures = run(plan, maxCell, Set.of(FaultKind.KILL), Severity.ANY);
 
     assertThat(figures).containsKeys("verdict_sparse", "verdict_counted");
   }
 
   @Test
   void killingTheLeaderAndAStorageServerLosesNoAcknowledgedReport() throws IOException {
-    Plan plan = new Plan(SEED, Scenario.STADIUM, PHONES, Duration.ofSeconds(5), PROMISED);
+    LoadPlan plan = new LoadPlan(SEED, Scenario.STADIUM, PHONES, Duration.ofSeconds(5), PROMISED);
 
     Map<String, Long> figures =
-        run(plan, Parameters.DEFAULT_MAX_CELL, Set.of(Kind.KILL), Severity.WORST_MOMENT);
+        run(plan, Parameters.DEFAULT_MAX_CELL, Set.of(FaultKind.KILL), Severity.WORST_MOMENT);
 
     assertThat(figures.get("fault_kill")).isGreaterThanOrEqualTo(2);
     assertThat(figures).containsKeys("verdict_counted", "bounds_checked_series");
@@ -64,13 +64,13 @@ class PromisesIT {
 
   @Test
   void everyPromiseHoldsUnderMixedFaults() throws IOException {
-    Plan plan = new Plan(SEED, Scenario.RUSH, PHONES, Duration.ofSeconds(45), PROMISED);
+    LoadPlan plan = new LoadPlan(SEED, Scenario.RUSH, PHONES, Duration.ofSeconds(45), PROMISED);
 
     Map<String, Long> figures =
         run(
             plan,
             Parameters.DEFAULT_MAX_CELL,
-            EnumSet.range(Kind.KILL, Kind.REPLACE),
+            EnumSet.range(FaultKind.KILL, FaultKind.REPLACE),
             Severity.ANY);
 
     assertThat(figures).containsKeys("slowest_recovery_ms", "closed_answers_repeated");
@@ -78,8 +78,8 @@ class PromisesIT {
 
   @Test
   void otherHistoriesLostFilesClockJumpsAndFaultsInTurnBreakNoPromise() throws IOException {
-    Set<Kind> faults = EnumSet.range(Kind.FOREIGN_FILES, Kind.REMOVALS_IN_TURN);
-    Plan plan = new Plan(SEED, Scenario.RUSH, PHONES, Duration.ZERO, PROMISED);
+    Set<FaultKind> faults = EnumSet.range(FaultKind.FOREIGN_FILES, FaultKind.REMOVALS_IN_TURN);
+    LoadPlan plan = new LoadPlan(SEED, Scenario.RUSH, PHONES, Duration.ZERO, PROMISED);
 
     Map<String, Long> figures =
         run(
@@ -89,17 +89,17 @@ class PromisesIT {
 
     if (figures.containsKey("skipped_clock-jump") && !"true".equals(System.getenv("CI"))) {
       System.err.println("SKIPPED: the clock's jump needs faketime");
-      faults.remove(Kind.CLOCK_JUMP);
+      faults.remove(FaultKind.CLOCK_JUMP);
     }
     assertThat(faults).allSatisfy(kind -> assertThat(figures).containsKey("fault_" + kind));
   }
 
-  private Map<String, Long> run(Plan plan, int maxCell, Set<Kind> faults, Severity severity)
-      throws IOException {
+  private Map<String, Long> run(
+      LoadPlan plan, int maxCell, Set<FaultKind> faults, Severity severity) throws IOException {
     return run(plan, maxCell, new Schedule(plan.seed(), faults, severity));
   }
 
-  private Map<String, Long> run(Plan plan, int maxCell, Schedule schedule) throws IOException {
+  private Map<String, Long> run(LoadPlan plan, int maxCell, Schedule schedule) throws IOException {
     Parameters parameters =
         new Parameters(
             ClusterSpec.HALVERN,
@@ -111,7 +111,7 @@ class PromisesIT {
             Parameters.DEFAULT_GRACE_MILLIS,
             Parameters.DEFAULT_RETENTION_MILLIS,
             ClockSource.WALL);
-    Outcome outcome =
+    SeedOutcome outcome =
         new ChaosRun(plan, schedule, folder, System.err::println).run(ClusterSpec.of(parameters));
     assertThat(outcome.examples()).as("broken promises; the record is in %s", folder).isEmpty();
     return outcome.figures();

@@ -15,17 +15,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import throng.cluster.ClusterSpec;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
-import throng.cluster.Partner;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
 import throng.model.Json;
 import throng.model.Node;
 import throng.model.Role;
-import throng.net.Ports;
-import throng.net.Server;
+import throng.net.ReservedPorts;
 import throng.net.Settings;
+import throng.net.node.NodeServer;
 
 /** Runs today's code on the data that each release wrote. */
 class SavedDataIT {
@@ -52,11 +52,11 @@ class SavedDataIT {
       cluster.tether();
       try {
         cluster.start(progress -> {});
-        assertThat(cluster.operator().catalog()).isEqualTo(settings.catalog());
+        assertThat(cluster.admin().catalog()).isEqualTo(settings.catalog());
         assertThat(dump(throng, dir)).isEqualTo(fixture.dump());
         assertThat(dump(throng, dir, "--places")).isEqualTo(Files.readString(fixture.placesDump()));
         String key = Files.readString(fixture.testKey("partner.key")).strip();
-        Partner partner = new Partner(cluster.partner().url(), key);
+        GatewayClient partner = new GatewayClient(cluster.partner().url(), key);
         JsonNode answers = Corrections.answersOf(fixture);
         assertThat(answers).isNotEmpty();
         for (JsonNode each : answers) {
@@ -105,7 +105,8 @@ class SavedDataIT {
     }
     for (Node node : fresh.nodes()) {
       Path name = Path.of("nodes", node.name());
-      Files.move(saved.resolve(name).resolve(Server.DATA), dir.resolve(name).resolve(Server.DATA));
+      Files.move(
+          saved.resolve(name).resolve(NodeServer.DATA), dir.resolve(name).resolve(NodeServer.DATA));
       adapt(fixture, dir.resolve(name), fresh, routes);
     }
     // An operator that learned of a newer catalog would write its addresses into every folder.
@@ -119,7 +120,7 @@ class SavedDataIT {
   /** A new address that was also a saved one would be routed on to another node. */
   private static int portsApartFrom(List<Node> saved) throws IOException {
     int count = saved.size() * Node.PORTS;
-    int first = Ports.reserve(count).first();
+    int first = ReservedPorts.reserve(count).first();
     boolean apart = saved.stream().allMatch(node -> Math.abs(node.port() - first) >= count);
     return apart ? first : portsApartFrom(saved);
   }

@@ -36,7 +36,7 @@ final class Docket {
   }
 
   /** Enters a parcel that was made in time, or got a receipt all the same. */
-  void enter(Pending parcel) {
+  void enter(PendingParcel parcel) {
     if (!parcel.due) {
       parcel.due = true;
       page(parcel.epoch).entered += parcel.size();

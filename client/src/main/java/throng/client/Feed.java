@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Parameters;
-import throng.net.Endpoint;
-import throng.net.Loop;
-import throng.net.Network;
 import throng.net.Settings;
+import throng.net.loop.Loop;
+import throng.net.node.ClientEndpoint;
+import throng.net.rpc.Network;
 
 /**
  * Sends phones' reports to a cluster, and hears one verdict for each. It finds the proxies,
@@ -38,7 +38,7 @@ public final class Feed implements AutoCloseable {
   /** The {@link #phone} of a text that names none. A report with it is invalid. */
   public static final long NO_PHONE = Long.MIN_VALUE + 1;
 
-  private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
 
   /** By default, a position may be off by this many sides of the minimum area. */
   private static final int MAX_ERROR_CELLS = 2;
@@ -49,8 +49,8 @@ public final class Feed implements AutoCloseable {
   private final Loop loop;
   private final HashFunction phoneHash;
   private final VerdictListener listener;
-  private final Session session;
-  private @Nullable Endpoint endpoint;
+  private final FeedSession session;
+  private @Nullable ClientEndpoint endpoint;
   private volatile double maxError;
   private volatile @Nullable RuntimeException listenerFailure;
 
@@ -82,7 +82,7 @@ public final class Feed implements AutoCloseable {
             listenerFailure = e;
           }
         };
-    session = new Session(id, settings, loop, network, listener);
+    session = new FeedSession(id, settings, loop, network, listener);
   }
 
   /**
@@ -91,7 +91,7 @@ public final class Feed implements AutoCloseable {
    * @throws IOException if the folder can't be read, or the proxies don't answer within 20 s
    */
   public static Feed connect(Path folder, VerdictListener listener) throws IOException {
-    Endpoint endpoint = Endpoint.open(folder);
+    ClientEndpoint endpoint = ClientEndpoint.open(folder);
     try {
       Feed feed =
           new Feed(
@@ -188,7 +188,7 @@ public final class Feed implements AutoCloseable {
 
   /** Whether {@link #send} would not wait. */
   public boolean hasRoom() {
-    return session.outbox.hasRoom();
+    return session.accumulator.hasRoom();
   }
 
   /** Sends a report without waiting. The caller obeys back-pressure by asking {@link #hasRoom}. */
@@ -210,12 +210,12 @@ public final class Feed implements AutoCloseable {
    * wall clock, this only sends what is buffered.
    */
   public void advanceTo(long epoch) {
-    session.outbox.advanceTo(Math.min(epoch, Epochs.MAX));
+    session.accumulator.advanceTo(Math.min(epoch, Epochs.MAX));
   }
 
   /** Ends the feed. The future completes, on its loop, when every report has its verdict. */
   public CompletableFuture<Void> finish() {
-    session.outbox.end();
+    session.accumulator.end();
     return session.finished();
   }
 
@@ -234,7 +234,7 @@ public final class Feed implements AutoCloseable {
 
   private void awaitProxies() throws IOException {
     try {
-      Uninterruptibles.getUninterruptibly(session.connected(), CONNECT_PATIENCE);
+      Uninterruptibles.getUninterruptibly(session.connected(), CONNECT_TIMEOUT);
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException("the proxies don't answer (" + session.proxies.lastFailure() + ")", e);
     }
@@ -242,7 +242,7 @@ public final class Feed implements AutoCloseable {
 
   private void awaitRoom() {
     try {
-      session.outbox.awaitRoom();
+      session.accumulator.awaitRoom();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted while waiting to send");
@@ -277,7 +277,8 @@ public final class Feed implements AutoCloseable {
       boolean moving = Report.knownMotion(speed, heading);
       int speedCm = moving ? (int) (speed * 100 + 0.5) : 0;
       int hundredths = moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0;
-      refusal = session.outbox.add(tag, phone, epoch, latitude, longitude, speedCm, hundredths);
+      refusal =
+          session.accumulator.add(tag, phone, epoch, latitude, longitude, speedCm, hundredths);
     }
     if (refusal != null) {
       long now = loop.wallMillis();

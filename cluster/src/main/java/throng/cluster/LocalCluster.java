@@ -8,6 +8,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.ClusterStatus;
+import throng.cluster.folder.Addresses;
+import throng.cluster.folder.ClusterDefinition;
+import throng.cluster.folder.ClusterFolder;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.LocalPorts;
+import throng.cluster.partner.GatewayClient;
+import throng.cluster.partner.GatewaySelector;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -15,13 +25,13 @@ import throng.model.Role;
 /** A cluster whose nodes are processes on this machine. They outlive this object and this JVM. */
 public final class LocalCluster implements Closeable {
   private final ClusterFolder folder;
-  private final Operator operator;
-  private volatile Function<Node, Launch> launches = node -> Launch.USUAL;
+  private final AdminClient admin;
+  private volatile Function<Node, LaunchOptions> launches = node -> LaunchOptions.USUAL;
   private volatile List<String> tether = List.of();
 
   private LocalCluster(ClusterFolder folder) throws IOException {
     this.folder = folder;
-    this.operator = Operator.open(folder.path());
+    this.admin = AdminClient.open(folder.path());
   }
 
   /** Writes a new cluster's folder, and starts nothing. */
@@ -32,9 +42,10 @@ public final class LocalCluster implements Closeable {
             : spec.basePort();
     List<Node> nodes = spec.nodes(firstPort);
     // Before anything is written, so that the user can simply try other ports.
-    Startup.checkPorts(nodes);
+    NodeStarter.checkPorts(nodes);
     return new LocalCluster(
-        ClusterFolder.create(dir, Blueprint.local(spec.parameters(), nodes, spec.places())));
+        ClusterFolder.create(
+            dir, ClusterDefinition.local(spec.parameters(), nodes, spec.places())));
   }
 
   public static LocalCluster open(Path dir) throws IOException {
@@ -45,31 +56,31 @@ public final class LocalCluster implements Closeable {
     return folder;
   }
 
-  public Operator operator() {
-    return operator;
+  public AdminClient admin() {
+    return admin;
   }
 
   public Parameters parameters() {
-    return operator.parameters();
+    return admin.parameters();
   }
 
   public Path feedFolder() {
-    return Folders.feed(folder.path());
+    return FolderResolver.feed(folder.path());
   }
 
   public String partnerKey() throws IOException {
-    return Folders.partnerKey(folder.path());
+    return FolderResolver.partnerKey(folder.path());
   }
 
   /**
    * A new client of a gateway, a ready one if there is one, with the first partner key; keep it.
    */
-  public Partner partner() throws IOException {
-    return Gateways.partner(folder.path(), partnerKey());
+  public GatewayClient partner() throws IOException {
+    return GatewaySelector.partner(folder.path(), partnerKey());
   }
 
   /** Says how the JVMs of nodes that are started from now on differ from the usual. */
-  public void launch(Function<Node, Launch> launches) {
+  public void launch(Function<Node, LaunchOptions> launches) {
     this.launches = launches;
   }
 
@@ -107,12 +118,12 @@ public final class LocalCluster implements Closeable {
         .filter(process -> process.name().equals(name))
         .findFirst()
         .orElseThrow(
-            () -> Operator.noSuchNode(name, nodes.stream().map(NodeProcess::node).toList()));
+            () -> AdminClient.noSuchNode(name, nodes.stream().map(NodeProcess::node).toList()));
   }
 
   /** Starts the nodes that do not run, and returns when all are ready. */
   public void start(Consumer<String> progress) throws IOException {
-    new Startup(this, progress).start(nodes());
+    new NodeStarter(this, progress).start(nodes());
   }
 
   /**
@@ -120,7 +131,7 @@ public final class LocalCluster implements Closeable {
    * become ready; then it is enough that it answers.
    */
   public void startNode(String name, Consumer<String> progress) throws IOException {
-    new Startup(this, progress).start(List.of(node(name)));
+    new NodeStarter(this, progress).start(List.of(node(name)));
   }
 
   /**
@@ -129,14 +140,14 @@ public final class LocalCluster implements Closeable {
    * keeps the cluster from being healthy is told to {@code progress}.
    */
   public void awaitCalm(Consumer<String> progress) throws IOException {
-    new Startup(this, progress).awaitCalm();
+    new NodeStarter(this, progress).awaitCalm();
     status().troubles().forEach(trouble -> progress.accept("not healthy yet: " + trouble));
   }
 
-  /** As {@link Membership#remove}; then stops the node, and moves its folder to removed/. */
+  /** As {@link NodeAdmin#remove}; then stops the node, and moves its folder to removed/. */
   public void removeNode(String name, boolean force, Consumer<String> progress) throws IOException {
     List<NodeProcess> process = nodes().stream().filter(node -> node.name().equals(name)).toList();
-    new Membership(operator).remove(name, force, progress);
+    new NodeAdmin(admin).remove(name, force, progress);
     NodeProcess.stop(process);
     folder.setAside(name);
   }
@@ -149,7 +160,7 @@ public final class LocalCluster implements Closeable {
       return step.run();
     }
     try {
-      new Startup(this, line -> {}).startAlone(servers);
+      new NodeStarter(this, line -> {}).startAlone(servers);
       return step.run();
     } finally {
       NodeProcess.stop(servers);
@@ -167,7 +178,7 @@ public final class LocalCluster implements Closeable {
   public void stop(List<NodeProcess> nodes) throws IOException {
     NodeProcess.stop(nodes);
     List<String> running =
-        operator.ask(nodes.stream().map(NodeProcess::node).toList()).stream()
+        admin.ask(nodes.stream().map(NodeProcess::node).toList()).stream()
             .filter(member -> member.answer() != null)
             .map(ClusterStatus.Member::name)
             .toList();
@@ -178,14 +189,14 @@ public final class LocalCluster implements Closeable {
     }
   }
 
-  /** As {@link Operator#status}, but it knows which nodes have no process. */
+  /** As {@link AdminClient#status}, but it knows which nodes have no process. */
   public ClusterStatus status() throws IOException {
     // A command that was given only the operator's folder could not update the others.
-    ClusterFolder.remember(folder.path(), operator.knownCatalog());
+    ClusterFolder.remember(folder.path(), admin.knownCatalog());
     List<String> down =
         nodes().stream().filter(process -> !process.running()).map(NodeProcess::name).toList();
     List<ClusterStatus.Member> members = new ArrayList<>();
-    for (ClusterStatus.Member member : operator.status().nodes()) {
+    for (ClusterStatus.Member member : admin.status().nodes()) {
       boolean gone =
           member.answer() == null
               && down.contains(member.name())
@@ -202,6 +213,6 @@ public final class LocalCluster implements Closeable {
   /** Closes this object's connections. The nodes run on. */
   @Override
   public void close() {
-    operator.close();
+    admin.close();
   }
 }

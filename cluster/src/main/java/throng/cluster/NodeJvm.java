@@ -114,7 +114,7 @@ public final class NodeJvm {
         WITHOUT_CORE_DUMPS,
         folder,
         role,
-        Launch.USUAL,
+        LaunchOptions.USUAL,
         role == Role.PROXY ? servingHeap() : List.of());
   }
 
@@ -134,7 +134,7 @@ public final class NodeJvm {
 
   /** {@code servers} is the number of storage servers that share this machine. */
   static ProcessBuilder detached(
-      Path folder, Role role, int servers, Launch launch, List<String> options) {
+      Path folder, Role role, int servers, LaunchOptions launch, List<String> options) {
     int nice = role == Role.STORAGE ? storageNice(servers) : 0;
     String detach = DETACHED.formatted(nice > 0 ? YIELDING.formatted(nice) : "");
     List<String> all =
@@ -157,7 +157,7 @@ public final class NodeJvm {
   }
 
   private static ProcessBuilder command(
-      String script, Path folder, Role role, Launch launch, List<String> more) {
+      String script, Path folder, Role role, LaunchOptions launch, List<String> more) {
     List<String> options = new ArrayList<>(EVERY_ROLE);
     options.addAll(ofRole(role));
     options.addAll(more);
@@ -165,8 +165,8 @@ public final class NodeJvm {
     options.addAll(fromEnvironment("THRONG_" + role.toString().toUpperCase(Locale.ROOT) + "_OPTS"));
     options.addAll(launch.jvmOptions());
     ProcessBuilder builder =
-        Jvm.command(
-            new Launch(options, launch.classPathFirst()),
+        JvmLauncher.command(
+            new LaunchOptions(options, launch.classPathFirst()),
             NodeMain.class,
             List.of(folder.toString()));
     builder.command().addAll(0, List.of("/bin/sh", "-c", script, "throng"));

@@ -5,9 +5,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import throng.cluster.folder.FolderResolver;
 import throng.gateway.GatewayService;
 import throng.model.Role;
-import throng.net.Server;
+import throng.net.node.NodeServer;
 import throng.proxy.ProxyService;
 import throng.storage.StorageService;
 
@@ -32,8 +33,8 @@ public final class NodeMain {
       inBackground("log-rotation", () -> keepBounded(log));
     }
     try {
-      Server.Factory role = factory(Folders.node(folder).role());
-      Server.run(
+      NodeServer.Factory role = factory(FolderResolver.node(folder).role());
+      NodeServer.run(
           folder,
           (context, credentials, http) -> {
             // Only now, with the data locked, is this sure to be the node's one process.
@@ -41,16 +42,16 @@ public final class NodeMain {
             return role.start(context, credentials, http);
           });
     } catch (IOException | IllegalArgumentException e) {
-      System.err.println("throng: " + Failures.describe(e));
-      System.exit(Failures.exitCode(e));
+      System.err.println("throng: " + ErrorMessages.describe(e));
+      System.exit(ErrorMessages.exitCode(e));
     } catch (RuntimeException e) {
       // Threads that were already started would keep a half-built node alive.
       e.printStackTrace();
-      System.exit(Failures.exitCode(e));
+      System.exit(ErrorMessages.exitCode(e));
     }
   }
 
-  private static Server.Factory factory(Role role) {
+  private static NodeServer.Factory factory(Role role) {
     return switch (role) {
       case PROXY -> ProxyService::start;
       case STORAGE -> StorageService::start;
@@ -64,7 +65,7 @@ public final class NodeMain {
     try {
       NodeProcess.notePid(folder, ProcessHandle.current());
     } catch (IOException e) {
-      System.err.println("can't note the pid: " + Failures.describe(e));
+      System.err.println("can't note the pid: " + ErrorMessages.describe(e));
     }
   }
 
@@ -87,7 +88,7 @@ public final class NodeMain {
       try {
         log.rotateIfFull();
       } catch (IOException e) {
-        System.err.println("can't rotate the log: " + Failures.describe(e));
+        System.err.println("can't rotate the log: " + ErrorMessages.describe(e));
       }
       Uninterruptibles.sleepUninterruptibly(LOG_CHECK_INTERVAL);
     }

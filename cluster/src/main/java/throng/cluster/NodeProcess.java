@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import throng.cluster.admin.Polling;
+import throng.cluster.folder.FolderResolver;
 import throng.model.Node;
 import throng.net.Settings;
 
@@ -133,6 +135,6 @@ public final class NodeProcess {
 
   /** Changes the settings that the node will read at its next start. */
   public void editSettings(UnaryOperator<Settings> edit) throws IOException {
-    Folders.editSettings(folder, edit);
+    FolderResolver.editSettings(folder, edit);
   }
 }

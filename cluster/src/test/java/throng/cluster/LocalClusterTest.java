@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.LocalPorts;
 import throng.model.ClockSource;
 import throng.model.Parameters;
 import throng.model.PartnerKey;

@@ -11,27 +11,27 @@ import throng.gateway.answer.SeriesCsv;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Cost;
-import throng.gateway.question.Plan;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Question;
-import throng.gateway.read.Follower;
-import throng.index.Frame;
+import throng.gateway.question.QuestionPlan;
+import throng.gateway.read.ManifestFollower;
+import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** {@code POST /v1/count}, answered as JSON or, on request, as a series in CSV. */
-final class CountRoute implements Front.Handler {
+final class CountRoute implements RequestPipeline.Handler {
   private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
 
-  private final Frame frame;
-  private final Follower follower;
-  private final Counter counter;
-  private final Repeats repeats = new Repeats();
+  private final ReferenceFrame frame;
+  private final ManifestFollower follower;
+  private final CountExecutor countExecutor;
+  private final AnswerCache answerCache = new AnswerCache();
 
-  CountRoute(Frame frame, Follower follower, Counter counter) {
+  CountRoute(ReferenceFrame frame, ManifestFollower follower, CountExecutor countExecutor) {
     this.follower = follower;
     this.frame = frame;
-    this.counter = counter;
+    this.countExecutor = countExecutor;
   }
 
   @Override
@@ -42,20 +42,20 @@ final class CountRoute implements Front.Handler {
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     boolean csv = AnswerFormat.of(request, FORMATS) == AnswerFormat.CSV;
-    Repeats.Asking asking =
-        new Repeats.Asking(
+    AnswerCache.Asking asking =
+        new AnswerCache.Asking(
             follower.history(), caller.key().hash(), csv, ByteBuffer.wrap(request.body()));
-    Repeats.Last last = repeats.find(asking);
+    AnswerCache.Last last = answerCache.find(asking);
     if (last == null) {
       return caller
           .read(request.body(), body -> read(body, csv))
           .thenCompose(
               question ->
-                  counter
+                  countExecutor
                       .plan(question)
                       .thenCompose(plan -> count(caller, asking, question, plan)));
     }
-    return counter
+    return countExecutor
         .plan(last.question())
         .thenCompose(
             plan ->
@@ -65,12 +65,12 @@ final class CountRoute implements Front.Handler {
   }
 
   private CompletableFuture<Response> count(
-      Caller caller, Repeats.Asking asking, Question question, Plan plan) {
-    return counter
+      Caller caller, AnswerCache.Asking asking, Question question, QuestionPlan plan) {
+    return countExecutor
         .count(caller, plan, asking.csv() ? CountRoute::csv : AnswerJson::response)
         .thenApply(
             response -> {
-              repeats.offer(asking, new Repeats.Last(question, plan, response));
+              answerCache.offer(asking, new AnswerCache.Last(question, plan, response));
               return response;
             });
   }

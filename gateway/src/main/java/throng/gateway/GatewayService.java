@@ -14,59 +14,60 @@ import throng.gateway.camara.Camara;
 import throng.gateway.map.MapPage;
 import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Partners;
-import throng.gateway.read.Follower;
-import throng.gateway.read.Store;
-import throng.index.Frame;
+import throng.gateway.read.ManifestFollower;
+import throng.gateway.read.StorageReaders;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Durations;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.net.Credentials;
-import throng.net.NodeContext;
-import throng.net.NodeStatus;
-import throng.net.Service;
 import throng.net.http.Response;
 import throng.net.http.Routes;
+import throng.net.node.NodeContext;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
+import throng.net.tls.Credentials;
 
 /** A gateway: the partners' HTTP API. It keeps nothing that another gateway would miss. */
 public final class GatewayService implements Service {
   private final NodeContext context;
-  private final Follower follower;
+  private final ManifestFollower follower;
   private final Partners partners;
   private final AuditLog audit;
-  private final Rehearsal rehearsal;
+  private final WarmUp warmUp;
 
   private GatewayService(NodeContext context, Routes http) throws IOException {
     this.context = context;
     Parameters parameters = context.settings().parameters();
-    Frame frame = new Frame(parameters);
-    Store store = Store.open(context, frame);
-    follower = store.follower();
+    ReferenceFrame frame = new ReferenceFrame(parameters);
+    StorageReaders readers = StorageReaders.open(context, frame);
+    follower = readers.follower();
     partners = new Partners(context.loop(), follower);
     audit = new AuditLog(context.loop(), context.data().resolve("audit"), AuditLog.MAX_FILE_BYTES);
-    Places places = new Places(frame, follower);
-    Counter counter = new Counter(frame, store, places);
+    NamedPlaces places = new NamedPlaces(frame, follower);
+    CountExecutor countExecutor = new CountExecutor(frame, readers, places);
 
-    Front front = new Front(context, http, follower, partners, audit);
-    CountRoute counts = new CountRoute(frame, follower, counter);
-    front.on("POST", "/v1/count", counts);
-    front.on("POST", "/v1/grid", new GridRoute(parameters, frame, store));
-    front.on(
+    RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
+    CountRoute counts = new CountRoute(frame, follower, countExecutor);
+    pipeline.on("POST", "/v1/count", counts);
+    pipeline.on("POST", "/v1/grid", new GridRoute(parameters, frame, readers));
+    pipeline.on(
         "GET",
         "/v1/info",
         (caller, request) ->
-            completedFuture(AnswerJson.response(Info.of(parameters, store, caller.key()))));
-    front.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list()));
-    new Camara(context, front, http, partners).addRoutes(frame, store.calendar(), counter);
+            completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller.key()))));
+    pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list()));
+    new Camara(context, pipeline, http, partners)
+        .addRoutes(frame, readers.resolver(), countExecutor);
     Response openApi =
         Response.of(
             200,
             "application/json",
             Resources.toByteArray(Resources.getResource(GatewayService.class, "openapi.json")));
-    front.onPublic("/openapi.json", openApi);
+    pipeline.onPublic("/openapi.json", openApi);
     MapPage.serve(http);
-    registerMetrics(store);
-    rehearsal = new Rehearsal(context.loop(), frame, store, partners, counts);
-    rehearsal.start();
+    registerMetrics(readers);
+    warmUp = new WarmUp(context.loop(), frame, readers, partners, counts);
+    warmUp.start();
   }
 
   /** Starts a gateway on the node's loop, and adds its routes to {@code http}. */
@@ -74,7 +75,10 @@ public final class GatewayService implements Service {
     return new GatewayService(context, http);
   }
 
-  /** As a {@link throng.net.Server.Factory}. A gateway holds no secret beyond its certificate. */
+  /**
+   * As a {@link throng.net.node.NodeServer.Factory}. A gateway holds no secret beyond its
+   * certificate.
+   */
   public static GatewayService start(NodeContext context, Credentials credentials, Routes http)
       throws IOException {
     return start(context, http);
@@ -89,9 +93,9 @@ public final class GatewayService implements Service {
           "only %d of %d storage servers answer, so open windows are refused"
               .formatted(
                   follower.majority().answering(), follower.catalog().nodes(Role.STORAGE).size()));
-    } else if (!rehearsal.isOver()) {
+    } else if (!warmUp.isOver()) {
       ready = false;
-      problems.add("it is warming up, for at most " + Durations.text(Rehearsal.MAX_MILLIS));
+      problems.add("it is warming up, for at most " + Durations.text(WarmUp.MAX_MILLIS));
     }
     if (audit.problem() != null) {
       problems.add(audit.problem());
@@ -101,7 +105,7 @@ public final class GatewayService implements Service {
     return new NodeStatus(
         ready && !draining,
         false,
-        follower.tip().newest(),
+        follower.range().newest(),
         follower.catalog().version(),
         draining && partners.inFlight() == 0,
         problems);
@@ -110,13 +114,13 @@ public final class GatewayService implements Service {
   @Override
   public void close() {
     follower.majority().close();
-    rehearsal.end();
+    warmUp.end();
     audit.close();
   }
 
-  private void registerMetrics(Store store) {
-    gauge("held_objects", "Recent objects that are kept in memory.", store.past()::heldObjects);
-    gauge("held_segments", "Segments that are copied to its disk.", store.past()::heldSegments);
+  private void registerMetrics(StorageReaders readers) {
+    gauge("held_objects", "Recent objects that are kept in memory.", readers.past()::heldObjects);
+    gauge("held_segments", "Segments that are copied to its disk.", readers.past()::heldSegments);
     gauge("requests_in_flight", "Partners' requests that are under way.", partners::inFlight);
     gauge("heavy_waiting", "Heavy questions that wait for their turn.", partners::waiting);
     gauge(
@@ -127,9 +131,9 @@ public final class GatewayService implements Service {
         "newest_end_timestamp_seconds",
         "The end of the newest epoch that this gateway knows, or 0.",
         () ->
-            follower.tip().isEmpty()
+            follower.range().isEmpty()
                 ? 0
-                : context.settings().parameters().epochs().endMillis(follower.tip().newest())
+                : context.settings().parameters().epochs().endMillis(follower.range().newest())
                     / 1000.0);
     CounterWithCallback.builder()
         .name("throng_gateway_audit_dropped_total")

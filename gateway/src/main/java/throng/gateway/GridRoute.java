@@ -6,24 +6,24 @@ import throng.gateway.answer.GridAnswer;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
 import throng.gateway.question.GridQuestion;
+import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Window;
-import throng.gateway.question.Worker;
-import throng.gateway.read.Store;
-import throng.index.Frame;
+import throng.gateway.read.StorageReaders;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Parameters;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** {@code POST /v1/grid}: a heat map of one epoch, stored or predicted. */
-final class GridRoute implements Front.Handler {
+final class GridRoute implements RequestPipeline.Handler {
   private final Parameters parameters;
-  private final Frame frame;
-  private final Store store;
+  private final ReferenceFrame frame;
+  private final StorageReaders readers;
 
-  GridRoute(Parameters parameters, Frame frame, Store store) {
+  GridRoute(Parameters parameters, ReferenceFrame frame, StorageReaders readers) {
     this.parameters = parameters;
     this.frame = frame;
-    this.store = store;
+    this.readers = readers;
   }
 
   @Override
@@ -35,14 +35,15 @@ final class GridRoute implements Front.Handler {
 
   private CompletableFuture<Response> ask(Caller caller, GridQuestion question) {
     double cost = Cost.ofGrid(question.cells(), question.regions());
-    return store
-        .calendar()
+    return readers
+        .resolver()
         .window(question.when(), "time", "time")
         .thenCompose(window -> caller.spend(cost, worker -> answer(question, window, worker)));
   }
 
-  private CompletableFuture<Response> answer(GridQuestion question, Window window, Worker worker) {
-    return store
+  private CompletableFuture<Response> answer(
+      GridQuestion question, Window window, QuestionWorker worker) {
+    return readers
         .snapshots()
         .read(Math.min(window.first(), window.newest()))
         .thenCompose(

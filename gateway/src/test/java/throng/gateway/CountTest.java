@@ -1,9 +1,9 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
-import static throng.gateway.Cluster.time;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
+import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -19,12 +19,12 @@ import throng.model.ClockSource;
 class CountTest {
   private static final Bounds BOX = new Bounds(10.0503, 45.0301, 10.1207, 45.0902);
   private static final long NEWEST = START + 29;
-  private static Cluster cluster;
+  private static GatewayCluster cluster;
 
   @BeforeAll
   static void publish() {
-    cluster = new Cluster(1, ClockSource.FEED);
-    Publisher publisher = cluster.publisher;
+    cluster = new GatewayCluster(1, ClockSource.FEED);
+    FakePublisher publisher = cluster.publisher;
     publisher.publish(START - 20, START + 5);
     publisher.publishGap(START + 5);
     publisher.publish(START + 6, START + 10);
@@ -36,7 +36,8 @@ class CountTest {
   }
 
   private static JsonNode count(String fields) {
-    Cluster.Reply reply = cluster.count("{'area':" + Cluster.polygon(BOX) + fields + "}");
+    GatewayCluster.Reply reply =
+        cluster.count("{'area':" + GatewayCluster.polygon(BOX) + fields + "}");
     assertThat(reply.status()).as(reply.text()).isEqualTo(200);
     return reply.json();
   }
@@ -45,12 +46,12 @@ class CountTest {
   void everyWindowEqualsAPlainScan() {
     RandomGenerator random = cluster.world.random();
     for (int i = 0; i < 200; i++) {
-      Bounds box = Scan.randomBox(random);
+      Bounds box = PublishedScan.randomBox(random);
       long first = START + random.nextInt(-30, 45);
       long end = first + random.nextInt(1, 50);
       long step = random.nextInt(8);
       String body = question(box, first, end, step == 0 ? "" : ",'step':'" + step * 10 + "s'");
-      new Scan(cluster, box).check(cluster.count(i % 2, body).json(), first, end, step);
+      new PublishedScan(cluster, box).check(cluster.count(i % 2, body).json(), first, end, step);
     }
   }
 
@@ -77,7 +78,7 @@ class CountTest {
   void aWindowIsEveryEpochThatItOverlaps(String times, long first, long end, String method) {
     JsonNode answer = count(times);
 
-    new Scan(cluster, BOX).check(answer, START + first, START + end, 0);
+    new PublishedScan(cluster, BOX).check(answer, START + first, START + end, 0);
     assertThat(answer.at("/people/method").asText()).isEqualTo(method);
     assertThat(answer.path("as_of").asText()).isEqualTo(end > 30 ? time(NEWEST) : "");
   }
@@ -93,7 +94,8 @@ class CountTest {
 
   @Test
   void aWindowThatIsAllGapHasNullsAndNeverZeros() {
-    Cluster.Reply reply = cluster.count(question(BOX, START + 10, START + 12, ",'step':'20s'"));
+    GatewayCluster.Reply reply =
+        cluster.count(question(BOX, START + 10, START + 12, ",'step':'20s'"));
 
     assertThat(reply.text().replace('"', '\''))
         .isEqualTo(
@@ -113,9 +115,10 @@ class CountTest {
   void thePeakHasTheTimeOfTheHighestCount() {
     JsonNode answer = count(",'from':'-5m','to':'now'");
 
-    long epoch = Scan.epoch(answer.at("/peak/time"));
-    Scan.checkMeans(count(",'from':'" + time(epoch) + "'").get("people"), rows(epoch, epoch + 1));
-    Scan.checkNumber(answer.at("/peak/count"), rows(epoch, epoch + 1).get(0).count());
+    long epoch = PublishedScan.epoch(answer.at("/peak/time"));
+    PublishedScan.checkMeans(
+        count(",'from':'" + time(epoch) + "'").get("people"), rows(epoch, epoch + 1));
+    PublishedScan.checkNumber(answer.at("/peak/count"), rows(epoch, epoch + 1).get(0).count());
   }
 
   @Test
@@ -123,9 +126,10 @@ class CountTest {
     for (long end : new long[] {NEWEST, NEWEST + 20}) {
       JsonNode people = cluster.count(question(BOX, START, end, "")).json().get("people");
 
-      List<Scan.Row> rows = rows(START, end);
-      Scan.checkHighest(people.get("min"), rows, Scan.Row::min);
-      Scan.checkNumber(people.get("max"), rows.stream().mapToDouble(Scan.Row::max).sum());
+      List<PublishedScan.Row> rows = rows(START, end);
+      PublishedScan.checkHighest(people.get("min"), rows, PublishedScan.Row::min);
+      PublishedScan.checkNumber(
+          people.get("max"), rows.stream().mapToDouble(PublishedScan.Row::max).sum());
       assertThat(people.get("count").asDouble())
           .isGreaterThan(rows.get(0).count())
           .isBetween(people.get("min").asDouble(), people.get("max").asDouble());
@@ -135,7 +139,8 @@ class CountTest {
   @Test
   void predictedPeopleIncludePassersByButNobodyTwice() {
     JsonNode answer = count(",'from':'now','to':'+15m'");
-    JsonNode everyone = cluster.count("{'area':" + Cluster.polygon(Cluster.BOUNDS) + "}").json();
+    JsonNode everyone =
+        cluster.count("{'area':" + GatewayCluster.polygon(GatewayCluster.BOUNDS) + "}").json();
 
     assertThat(answer.at("/people/count").asDouble())
         .isGreaterThan(answer.at("/peak/count").asDouble())
@@ -144,7 +149,8 @@ class CountTest {
 
   @Test
   void anAreaThatIsPartlyOutsideIsClippedAndSaysSo() {
-    JsonNode whole = cluster.count("{'area':" + Cluster.polygon(Cluster.BOUNDS) + "}").json();
+    JsonNode whole =
+        cluster.count("{'area':" + GatewayCluster.polygon(GatewayCluster.BOUNDS) + "}").json();
     JsonNode earth =
         cluster.count("{'area':{'type':'Circle','center':[10.1,45.1],'radius':5e7}}").json();
 
@@ -160,7 +166,7 @@ class CountTest {
     JsonNode point = answer.at("/series/0");
     String caveats = "," + answer.get("coverage") + "," + answer.get("withheld_at_most");
 
-    Cluster.Reply reply = cluster.post("/v1/count?format=csv", body);
+    GatewayCluster.Reply reply = cluster.post("/v1/count?format=csv", body);
 
     assertThat(reply.response().headers()).containsEntry("Content-Type", "text/csv; charset=utf-8");
     assertThat(reply.text().lines())
@@ -206,13 +212,13 @@ class CountTest {
                 ys.get(row).asDouble(),
                 xs.get(column + 1).asDouble(),
                 ys.get(row + 1).asDouble());
-        Scan.Row expected =
-            new Scan(cluster, cell).rows(START + epoch, START + epoch + 1, NEWEST).get(0);
+        PublishedScan.Row expected =
+            new PublishedScan(cluster, cell).rows(START + epoch, START + epoch + 1, NEWEST).get(0);
         String at = "/" + row + "/" + column;
-        Scan.checkNumber(grid.at("/cells/count" + at), expected.count());
-        Scan.checkNumber(grid.at("/cells/min" + at), expected.min());
-        Scan.checkNumber(grid.at("/cells/max" + at), expected.max());
-        Scan.checkNumber(grid.at("/cells/withheld_at_most" + at), expected.withheld());
+        PublishedScan.checkNumber(grid.at("/cells/count" + at), expected.count());
+        PublishedScan.checkNumber(grid.at("/cells/min" + at), expected.min());
+        PublishedScan.checkNumber(grid.at("/cells/max" + at), expected.max());
+        PublishedScan.checkNumber(grid.at("/cells/withheld_at_most" + at), expected.withheld());
       }
     }
   }
@@ -220,7 +226,8 @@ class CountTest {
   @Test
   void theRegionsOfAHeatMapHoldEverybody() {
     JsonNode regions = cluster.post("/v1/grid", "{'regions':true}").json().get("regions");
-    JsonNode everyone = cluster.count("{'area':" + Cluster.polygon(Cluster.BOUNDS) + "}").json();
+    JsonNode everyone =
+        cluster.count("{'area':" + GatewayCluster.polygon(GatewayCluster.BOUNDS) + "}").json();
 
     assertThat(regions).hasSize(cluster.publisher.releases().get(NEWEST).objects().size() + 1);
     assertThat(regions.findValues("weight").stream().mapToInt(JsonNode::asInt).sum())
@@ -234,7 +241,7 @@ class CountTest {
     assertThat(grid.get("cells").isNull()).isTrue();
   }
 
-  private static List<Scan.Row> rows(long first, long end) {
-    return new Scan(cluster, BOX).rows(first, end, NEWEST);
+  private static List<PublishedScan.Row> rows(long first, long end) {
+    return new PublishedScan(cluster, BOX).rows(first, end, NEWEST);
   }
 }

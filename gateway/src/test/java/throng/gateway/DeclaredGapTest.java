@@ -1,9 +1,9 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
-import static throng.gateway.Cluster.time;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
+import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.storage.StorageService;
-import throng.testkit.Disk;
-import throng.testkit.Machine;
+import throng.testkit.SimDisk;
+import throng.testkit.SimMachine;
 
 /** An hour that every server has lost is named, and once declared is a gap wherever it is asked. */
 class DeclaredGapTest {
@@ -30,7 +30,7 @@ class DeclaredGapTest {
   private static final String ALL =
       question(MOST, START, START + (HOURS - 1) * HOUR + EPOCHS, ",'step':'1h'");
 
-  private final Cluster cluster = new Cluster(1, ClockSource.FEED);
+  private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
   private JsonNode whole;
 
   /** Gateway 0 is left with every answer in its caches. */
@@ -49,16 +49,16 @@ class DeclaredGapTest {
   @ParameterizedTest(name = "hour {0} loses {1}")
   @CsvSource({"0,*", "1,*.segment", "1,*", "2,manifests", "3,block-log"})
   void aLostHourIsNamedAndThenIsAGapForGood(int hour, String files) throws IOException {
-    List<Disk> before = cluster.servers.stream().map(at -> at.disk().snapshot()).toList();
-    cluster.servers.forEach(Machine::crash);
-    for (Machine<StorageService> server : cluster.servers) {
+    List<SimDisk> before = cluster.servers.stream().map(at -> at.disk().snapshot()).toList();
+    cluster.servers.forEach(SimMachine::crash);
+    for (SimMachine<StorageService> server : cluster.servers) {
       delete(server.disk().folder(), first(hour) / HOUR + "." + files);
     }
-    cluster.servers.forEach(Machine::start);
+    cluster.servers.forEach(SimMachine::start);
     cluster.gateways.get(1).restart();
     cluster.world.runFor(15_000);
 
-    Cluster.Reply refused = cluster.count(1, ALL);
+    GatewayCluster.Reply refused = cluster.count(1, ALL);
     assertThat(refused.status()).isEqualTo(503);
     assertThat(refused.text()).contains("the hour from " + time(first(hour)));
     assertThat(problems()).anyMatch(problem -> problem.contains(time(first(hour))));
@@ -70,7 +70,7 @@ class DeclaredGapTest {
     checkEverywhere(withGap);
 
     // Servers in turn get all the rest from the others, across the gap.
-    for (Machine<StorageService> server : cluster.servers.subList(0, 4)) {
+    for (SimMachine<StorageService> server : cluster.servers.subList(0, 4)) {
       server.crash();
       server.disk().wipe();
       server.start();
@@ -95,7 +95,7 @@ class DeclaredGapTest {
     cluster.publisher.declareGap(first(hour) + 1, first(hour) + 2);
     cluster.publisher.publish(first(hour) + EPOCHS);
     cluster.publisher.publish(first(hour + 1));
-    for (Machine<StorageService> server : cluster.servers) {
+    for (SimMachine<StorageService> server : cluster.servers) {
       server.disk().wipe();
       cluster.world.runUntil(() -> problems().isEmpty(), 60_000);
     }

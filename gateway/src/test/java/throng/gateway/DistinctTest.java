@@ -1,8 +1,8 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.time;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -19,11 +19,11 @@ import throng.model.PlaceCount;
 class DistinctTest {
   private static final int SLOT = 30;
   private static final long FIRST_SLOT = START / SLOT;
-  private static Cluster cluster;
+  private static GatewayCluster cluster;
 
   @BeforeAll
   static void publish() {
-    cluster = new Cluster(1, ClockSource.FEED);
+    cluster = new GatewayCluster(1, ClockSource.FEED);
     cluster.publisher.change(
         List.of(
             cluster.world.catalog().places().get(0),
@@ -39,7 +39,7 @@ class DistinctTest {
   }
 
   private static Place market(int id, Bounds shape, long from, long until) {
-    return new Place(id, "Market", Cluster.wkt(shape), from, until);
+    return new Place(id, "Market", GatewayCluster.wkt(shape), from, until);
   }
 
   private static void slot(int slot, PlaceCount... counts) {

@@ -1,8 +1,8 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
@@ -23,8 +23,8 @@ import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.protocol.Ancestry;
-import throng.protocol.Reading;
-import throng.testkit.Machine;
+import throng.protocol.ReadProtocol;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /** Whatever happens to storage, an answer is exact or is a 503. Times are the world's own. */
@@ -35,7 +35,7 @@ class FaultTest {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void answersEqualAPlainScanOrAreRefused(long seed) {
-    Cluster cluster = new Cluster(seed, ClockSource.FEED);
+    GatewayCluster cluster = new GatewayCluster(seed, ClockSource.FEED);
     RandomGenerator random = cluster.world.random();
     Map<String, String> closed = new HashMap<>();
     long next = START - 12;
@@ -60,24 +60,24 @@ class FaultTest {
   }
 
   /** Asks enough that gateway 0 starts to hold recent epochs itself. */
-  private static void keepBusy(Cluster cluster) {
+  private static void keepBusy(GatewayCluster cluster) {
     for (int i = 0; i < 100; i++) {
       cluster.count("{'place':'Quay Station','max_staleness':" + (1000 + i) + "}");
     }
   }
 
-  private static boolean askAndCheck(Cluster cluster, Map<String, String> closed) {
+  private static boolean askAndCheck(GatewayCluster cluster, Map<String, String> closed) {
     RandomGenerator random = cluster.world.random();
-    Bounds box = Scan.randomBox(random);
+    Bounds box = PublishedScan.randomBox(random);
     long first = random.nextLong(START - 15, cluster.publisher.newest() + 3);
     long end = first + random.nextInt(1, 12);
     String body = question(box, first, end, ",'step':'20s'");
-    Cluster.Reply reply = cluster.count(random.nextInt(2), body);
+    GatewayCluster.Reply reply = cluster.count(random.nextInt(2), body);
     if (reply.status() != 200) {
       assertUnavailable(reply);
       return false;
     }
-    new Scan(cluster, box).check(reply.json(), first, end, 2);
+    new PublishedScan(cluster, box).check(reply.json(), first, end, 2);
     boolean acknowledged = end <= cluster.publisher.newest() + 1;
     assertThat(reply.json().get("closed").booleanValue()).isEqualTo(acknowledged);
     if (acknowledged) {
@@ -86,20 +86,20 @@ class FaultTest {
     return true;
   }
 
-  private static void breakSomething(Cluster cluster, boolean wipe) {
+  private static void breakSomething(GatewayCluster cluster, boolean wipe) {
     World world = cluster.world;
     RandomGenerator random = world.random();
     if (wipe) {
-      Machine<?> server = cluster.servers.get(random.nextInt(cluster.servers.size()));
+      SimMachine<?> server = cluster.servers.get(random.nextInt(cluster.servers.size()));
       server.crash();
       server.disk().wipe();
       server.start();
     }
-    Machine<?> gateway = cluster.gateways.get(random.nextInt(2));
+    SimMachine<?> gateway = cluster.gateways.get(random.nextInt(2));
     if (random.nextBoolean()) {
       gateway.restart();
     }
-    for (Machine<?> server : cluster.servers) {
+    for (SimMachine<?> server : cluster.servers) {
       switch (random.nextInt(12)) {
         case 0 -> server.crash();
         case 1 -> server.pause();
@@ -111,9 +111,9 @@ class FaultTest {
     }
   }
 
-  private static void mend(Cluster cluster) {
+  private static void mend(GatewayCluster cluster) {
     cluster.world.heal();
-    for (Machine<?> server : cluster.servers) {
+    for (SimMachine<?> server : cluster.servers) {
       if (server.isUp()) {
         server.resume();
       } else {
@@ -125,8 +125,8 @@ class FaultTest {
 
   @Test
   void aPausedOrDeadServerCostsOneHedgeAndIsThenAvoided() {
-    Cluster cluster = published(ClockSource.FEED);
-    for (Machine<?> server : cluster.servers) {
+    GatewayCluster cluster = published(ClockSource.FEED);
+    for (SimMachine<?> server : cluster.servers) {
       server.pause();
       long start = cluster.world.nowMillis();
       for (int i = 0; i < 6; i++) {
@@ -142,14 +142,14 @@ class FaultTest {
 
   @Test
   void anEpochWhoseManifestReachedOneServerIsCountedEvenIfThatServerThenGoesDeaf() {
-    Cluster cluster = published(ClockSource.FEED);
-    for (Machine<?> server : cluster.servers) {
+    GatewayCluster cluster = published(ClockSource.FEED);
+    for (SimMachine<?> server : cluster.servers) {
       long epoch = cluster.publisher.newest() + 1;
       cluster.publisher.publishToOne(epoch, server.node());
       cluster.world.machines().forEach(other -> cluster.world.cut(other.name(), server.name()));
       cluster.world.runFor(20);
 
-      Cluster.Reply reply = cluster.count(question(MOST, epoch, epoch + 1, ""));
+      GatewayCluster.Reply reply = cluster.count(question(MOST, epoch, epoch + 1, ""));
 
       assertThat(reply.status()).as(reply.text()).isEqualTo(200);
       assertThat(reply.json().path("closed").asBoolean()).isTrue();
@@ -159,7 +159,7 @@ class FaultTest {
 
   @Test
   void withEveryCopyOfOnePartitionGoneThereIsNoPartialSum() {
-    Cluster cluster = published(ClockSource.FEED);
+    GatewayCluster cluster = published(ClockSource.FEED);
     Placement placement =
         new Placement(cluster.world.catalog(), cluster.world.parameters().epochs());
     for (Node home : placement.rank(0, placement.span(START - 1)).subList(0, Placement.COPIES)) {
@@ -171,7 +171,7 @@ class FaultTest {
 
   @Test
   void withoutAMajorityOnlyClosedWindowsAreAnswered() {
-    Cluster cluster = published(ClockSource.FEED);
+    GatewayCluster cluster = published(ClockSource.FEED);
     Placement placement =
         new Placement(cluster.world.catalog(), cluster.world.parameters().epochs());
     String corner = question(new Bounds(10.01, 45.01, 10.02, 45.02), START - 6, START, "");
@@ -191,25 +191,25 @@ class FaultTest {
 
   @Test
   void anAcknowledgedEpochIsNeverPredicted() {
-    Cluster cluster = published(ClockSource.FEED);
+    GatewayCluster cluster = published(ClockSource.FEED);
     cluster.servers.forEach(server -> cluster.world.cut(server.name(), "gateway-0"));
     cluster.publisher.publish(START);
     cluster.world.schedule(200, cluster.world::heal);
 
-    Cluster.Reply reply = cluster.count(question(MOST, START, START + 1, ""));
+    GatewayCluster.Reply reply = cluster.count(question(MOST, START, START + 1, ""));
 
     assertThat(reply.json().path("closed").booleanValue()).as(reply.text()).isTrue();
   }
 
   @Test
   void predictionsShareARoundOfCallsButNotOneFromBeforeAnAcknowledgedEpoch() {
-    Cluster cluster = published(ClockSource.FEED);
+    GatewayCluster cluster = published(ClockSource.FEED);
     String body = question(MOST, START, START + 1, "");
     cluster.count(body);
     int[] calls = {0};
     cluster.world.tap(
         call ->
-            call.request(Reading.WATCH)
+            call.request(ReadProtocol.WATCH)
                 .ifPresent(seen -> calls[0] += seen.epoch() == Epochs.NONE ? 1 : 0));
     for (int i = 0; i < 20; i++) {
       assertThat(cluster.count(body).json().path("closed").booleanValue()).isFalse();
@@ -225,7 +225,7 @@ class FaultTest {
   @ParameterizedTest(name = "after {0} ms")
   @ValueSource(longs = {100, 2500})
   void aQuestionWaitsForTheHomesToHearOfTheNewestEpoch(long delayMillis) {
-    Cluster cluster = published(ClockSource.FEED);
+    GatewayCluster cluster = published(ClockSource.FEED);
     World world = cluster.world;
     Placement placement = new Placement(world.catalog(), world.parameters().epochs());
     List<Node> ranking = placement.rank(0, placement.span(START));
@@ -240,29 +240,31 @@ class FaultTest {
     world.schedule(delayMillis, world::heal);
     world.schedule(delayMillis + 20, cluster.publisher::announceAgain);
 
-    Cluster.Reply reply = cluster.count(question(MOST, START, START + 3, ""));
+    GatewayCluster.Reply reply = cluster.count(question(MOST, START, START + 3, ""));
 
     assertThat(reply.status()).as(reply.text()).isEqualTo(200);
-    new Scan(cluster, MOST).check(reply.json(), START, START + 3, 0);
+    new PublishedScan(cluster, MOST).check(reply.json(), START, START + 3, 0);
   }
 
   @Test
   void aGatewayThatWasPausedDoesNotTrustWhatItHeardBefore() {
-    Cluster cluster = published(ClockSource.FEED);
-    Machine<?> gateway = cluster.gateways.get(0);
+    GatewayCluster cluster = published(ClockSource.FEED);
+    SimMachine<?> gateway = cluster.gateways.get(0);
     gateway.pause();
     cluster.world.runFor(5000);
     cluster.publisher.publish(START);
     gateway.resume();
 
-    Cluster.Reply reply = cluster.count(NEWEST);
+    GatewayCluster.Reply reply = cluster.count(NEWEST);
 
-    assertThat(reply.json().path("from").asText()).as(reply.text()).isEqualTo(Cluster.time(START));
+    assertThat(reply.json().path("from").asText())
+        .as(reply.text())
+        .isEqualTo(GatewayCluster.time(START));
   }
 
   @Test
   void staleDataIsRefusedUnlessThePartnerAllowsIt() {
-    Cluster cluster = published(ClockSource.WALL);
+    GatewayCluster cluster = published(ClockSource.WALL);
     assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
 
     cluster.world.runFor(61_000);
@@ -276,21 +278,22 @@ class FaultTest {
 
   @Test
   void aNewServerIsFollowedButNotBelievedWithoutTheProxiesSignature() {
-    Cluster cluster = published(ClockSource.FEED);
+    GatewayCluster cluster = published(ClockSource.FEED);
     Manifest invented =
         new Manifest(START + 99, START - 1, Digest.NONE, List.of(), null, 1, 1, 0, List.of());
     Signed forged =
         new Signed(
             invented.encode(), Signed.sign(new byte[1], cluster.world.signingKey()).signature());
-    Machine<?> liar = cluster.world.client("storage-new", Role.STORAGE);
+    SimMachine<?> liar = cluster.world.client("storage-new", Role.STORAGE);
     AtomicInteger lies = new AtomicInteger();
     liar.context()
         .router()
         .answer(
-            Reading.WATCH,
+            ReadProtocol.WATCH,
             seen -> {
               lies.incrementAndGet();
-              return new Reading.News(forged, null, START, 0, invented.id(), Ancestry.INCLUDED);
+              return new ReadProtocol.News(
+                  forged, null, START, 0, invented.id(), Ancestry.INCLUDED);
             });
 
     cluster.publisher.add(liar.node());
@@ -298,12 +301,12 @@ class FaultTest {
 
     assertThat(lies).hasPositiveValue();
     assertThat(cluster.count(NEWEST).json().get("from").asText())
-        .isEqualTo(Cluster.time(START - 1));
+        .isEqualTo(GatewayCluster.time(START - 1));
   }
 
   @Test
   void anExpiredWindowIsAnErrorAndNeverASmallerCount() {
-    Cluster cluster = published(ClockSource.FEED);
+    GatewayCluster cluster = published(ClockSource.FEED);
     String body = question(MOST, START - 6, START, "");
     for (int i = 0; i < 3; i++) {
       assertThat(cluster.count(body).status()).isEqualTo(200);
@@ -315,14 +318,14 @@ class FaultTest {
 
     assertThat(cluster.count(body).status()).isEqualTo(410);
     assertThat(cluster.get("/v1/info").json().get("oldest").asText())
-        .isEqualTo(Cluster.time(START - 5));
+        .isEqualTo(GatewayCluster.time(START - 5));
     JsonNode kept = cluster.count(question(MOST, START - 5, START, "")).json();
-    new Scan(cluster, MOST).check(kept, START - 5, START, 0);
+    new PublishedScan(cluster, MOST).check(kept, START - 5, START, 0);
   }
 
   @Test
   void whileABusyGatewayFetchesAnEpochOnlyQuestionsThatNameItWait() {
-    Cluster cluster = published(ClockSource.WALL);
+    GatewayCluster cluster = published(ClockSource.WALL);
     keepBusy(cluster);
     cluster.world.runFor(2000);
     Placement placement =
@@ -338,14 +341,15 @@ class FaultTest {
     JsonNode named = cluster.count(question(MOST, START, START + 1, "")).json();
     cluster.world.runFor(200);
 
-    assertThat(relative.get("from").asText()).isEqualTo(Cluster.time(START - 1));
+    assertThat(relative.get("from").asText()).isEqualTo(GatewayCluster.time(START - 1));
     assertThat(named.get("closed").booleanValue()).isTrue();
-    assertThat(cluster.count(NEWEST).json().get("from").asText()).isEqualTo(Cluster.time(START));
+    assertThat(cluster.count(NEWEST).json().get("from").asText())
+        .isEqualTo(GatewayCluster.time(START));
   }
 
   @Test
   void oneBadClockMakesNothingStale() {
-    Cluster cluster = published(ClockSource.WALL);
+    GatewayCluster cluster = published(ClockSource.WALL);
     cluster.gateways.get(0).setClockOffset(3_600_000);
     cluster.servers.get(0).setClockOffset(3_600_000);
     cluster.world.runFor(5000);
@@ -355,28 +359,29 @@ class FaultTest {
 
   @Test
   void beforeTheFirstEpochThereIsNothingToCount() {
-    assertUnavailable(new Cluster(1, ClockSource.FEED).count(NEWEST));
+    assertUnavailable(new GatewayCluster(1, ClockSource.FEED).count(NEWEST));
   }
 
   @Test
   void predictionsFromAGapAreGaps() {
-    Cluster cluster = published(ClockSource.FEED);
+    GatewayCluster cluster = published(ClockSource.FEED);
     cluster.publisher.publishGap(START);
 
-    Cluster.Reply reply = cluster.count(question(MOST, START - 2, START + 5, ",'step':'10s'"));
+    GatewayCluster.Reply reply =
+        cluster.count(question(MOST, START - 2, START + 5, ",'step':'10s'"));
 
-    new Scan(cluster, MOST).check(reply.json(), START - 2, START + 5, 1);
-    assertThat(reply.json().at("/gaps/0/from").asText()).isEqualTo(Cluster.time(START));
+    new PublishedScan(cluster, MOST).check(reply.json(), START - 2, START + 5, 1);
+    assertThat(reply.json().at("/gaps/0/from").asText()).isEqualTo(GatewayCluster.time(START));
   }
 
-  private static Cluster published(ClockSource clock) {
-    Cluster cluster = new Cluster(7, clock);
+  private static GatewayCluster published(ClockSource clock) {
+    GatewayCluster cluster = new GatewayCluster(7, clock);
     cluster.publisher.publish(START - 6, START);
     cluster.world.runFor(100);
     return cluster;
   }
 
-  private static void assertUnavailable(Cluster.Reply reply) {
+  private static void assertUnavailable(GatewayCluster.Reply reply) {
     assertThat(reply.status()).as(reply.text()).isEqualTo(503);
     assertThat(reply.response().headers()).containsKey("Retry-After");
   }

@@ -1,7 +1,7 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
+import static throng.gateway.GatewayCluster.START;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -20,9 +20,10 @@ import throng.net.http.Request;
 
 class KeysTest {
   private static final String LIGHT = "{'place':'Quay Station'}";
-  private static final String HEAVY = Cluster.question(Cluster.BOUNDS, START - 8640, START, "");
+  private static final String HEAVY =
+      GatewayCluster.question(GatewayCluster.BOUNDS, START - 8640, START, "");
 
-  private final Cluster cluster = new Cluster(1, ClockSource.FEED);
+  private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
 
   @BeforeEach
   void publish() {
@@ -38,11 +39,11 @@ class KeysTest {
     return new PartnerKey(name, PartnerKey.hashOf(name), requestsPerSecond, costPerSecond, false);
   }
 
-  private CompletableFuture<Cluster.Reply> send(String key, String body) {
-    return cluster.send(0, Cluster.request(key, "POST", "/v1/count", body));
+  private CompletableFuture<GatewayCluster.Reply> send(String key, String body) {
+    return cluster.send(0, GatewayCluster.request(key, "POST", "/v1/count", body));
   }
 
-  private Cluster.Reply count(String key, String body) {
+  private GatewayCluster.Reply count(String key, String body) {
     return cluster.world.await(send(key, body));
   }
 
@@ -51,8 +52,10 @@ class KeysTest {
     for (String route :
         List.of("POST /v1/count", "POST /v1/grid", "GET /v1/info", "GET /v1/places")) {
       String[] parts = route.split(" ", 2);
-      Cluster.Reply none = cluster.call(Request.of(parts[0], parts[1], Map.of(), new byte[0]));
-      Cluster.Reply wrong = cluster.call(Cluster.request("guess", parts[0], parts[1], "{}"));
+      GatewayCluster.Reply none =
+          cluster.call(Request.of(parts[0], parts[1], Map.of(), new byte[0]));
+      GatewayCluster.Reply wrong =
+          cluster.call(GatewayCluster.request("guess", parts[0], parts[1], "{}"));
 
       assertThat(none.status()).isEqualTo(401);
       assertThat(none.response().headers()).containsEntry("WWW-Authenticate", "Bearer");
@@ -70,14 +73,14 @@ class KeysTest {
 
     cluster.gateways.get(0).restart();
     assertThat(count("new", LIGHT).status()).isIn(403, 503);
-    assertThat(count(Cluster.KEY, LIGHT).status()).isIn(401, 503);
+    assertThat(count(GatewayCluster.KEY, LIGHT).status()).isIn(401, 503);
   }
 
   @Test
   void aKeyOverItsRateWaitsAndOthersDoNot() {
     setKeys(key("eager", 5, 1000), key("calm", 5, 1000));
 
-    List<Cluster.Reply> replies =
+    List<GatewayCluster.Reply> replies =
         IntStream.range(0, 20).mapToObj(i -> count("eager", LIGHT)).toList();
 
     assertThat(replies.subList(0, 10)).allMatch(reply -> reply.status() == 200);
@@ -92,7 +95,7 @@ class KeysTest {
     setKeys(key("heavy", 100, 20));
 
     assertThat(count("heavy", HEAVY).status()).isEqualTo(200);
-    Cluster.Reply refused = count("heavy", LIGHT);
+    GatewayCluster.Reply refused = count("heavy", LIGHT);
 
     assertThat(refused.status()).isEqualTo(429);
     waitAsTold(refused);
@@ -102,9 +105,12 @@ class KeysTest {
   @Test
   void oneKeysBacklogDoesNotHoldUpAnother() {
     setKeys(key("greedy", 1e6, 1e9), key("modest", 1e6, 1e9));
-    List<CompletableFuture<Cluster.Reply>> backlog = new ArrayList<>();
+    List<CompletableFuture<GatewayCluster.Reply>> backlog = new ArrayList<>();
     for (int i = 0; i < 80; i++) {
-      backlog.add(send("greedy", Cluster.question(Cluster.BOUNDS, START - 8000 - i, START, "")));
+      backlog.add(
+          send(
+              "greedy",
+              GatewayCluster.question(GatewayCluster.BOUNDS, START - 8000 - i, START, "")));
     }
 
     assertThat(count("modest", LIGHT).status()).isEqualTo(200);
@@ -124,14 +130,14 @@ class KeysTest {
         Files.readAllLines(
             cluster.gateways.get(0).context().data().resolve("audit/questions.jsonl"));
 
-    assertThat(lines).hasSize(2).noneMatch(line -> line.contains(Cluster.KEY));
+    assertThat(lines).hasSize(2).noneMatch(line -> line.contains(GatewayCluster.KEY));
     JsonNode second = Json.MAPPER.readTree(lines.get(1));
     assertThat(second.get("key").asText()).isEqualTo("harborline");
     assertThat(second.get("status").asInt()).isEqualTo(400);
     assertThat(second.get("question").asText()).isEqualTo("{\n\"place\":\"nowhere\"}");
   }
 
-  private void waitAsTold(Cluster.Reply refused) {
+  private void waitAsTold(GatewayCluster.Reply refused) {
     cluster.world.runFor(1000 * Long.parseLong(refused.response().headers().get("Retry-After")));
   }
 }

@@ -1,8 +1,8 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
@@ -13,19 +13,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
-import throng.protocol.Anchored;
-import throng.protocol.Reading;
-import throng.testkit.Machine;
+import throng.protocol.AnchoredRead;
+import throng.protocol.ReadProtocol;
+import throng.testkit.SimMachine;
 
 /** Nine days with a few epochs in some hours: longer than a day, and than one page of reading. */
 class LongWindowTest {
   private static final Bounds BOX = new Bounds(10.0503, 45.0301, 10.1207, 45.0902);
   private static final int HOUR = 360;
-  private static Cluster cluster;
+  private static GatewayCluster cluster;
 
   @BeforeAll
   static void publish() {
-    cluster = new Cluster(1, ClockSource.FEED);
+    cluster = new GatewayCluster(1, ClockSource.FEED);
     for (int hour : new int[] {-216, -215, -214, -100, -35, -34, -33, -20, -3, -2, -1}) {
       for (int offset : new int[] {0, 100, 101, HOUR - 1}) {
         cluster.publisher.publish(START + (long) hour * HOUR + offset);
@@ -49,22 +49,25 @@ class LongWindowTest {
     JsonNode answer =
         cluster.count(question(BOX, first, end, step == 0 ? "" : ",'step':" + step * 10)).json();
 
-    new Scan(cluster, BOX).check(answer, first, end, step);
+    new PublishedScan(cluster, BOX).check(answer, first, end, step);
     assertThat(answer.at("/peak/over").asText()).isEqualTo("10s");
     assertThat(answer.at("/people/min")).isEqualTo(answer.at("/peak/min"));
   }
 
   @Test
   void aRestartedGatewayHasTheLastWeeksSummariesByTheTimeItIsReady() {
-    Machine<GatewayService> gateway = cluster.gateways.get(1);
+    SimMachine<GatewayService> gateway = cluster.gateways.get(1);
     gateway.restart();
-    cluster.world.runUntil(() -> gateway.service().status().ready(), Rehearsal.MAX_MILLIS);
-    List<Reading.Range> fetched = new ArrayList<>();
+    cluster.world.runUntil(() -> gateway.service().status().ready(), WarmUp.MAX_MILLIS);
+    List<ReadProtocol.Range> fetched = new ArrayList<>();
     cluster.world.tap(
         delivery ->
-            delivery.request(Reading.SUMMARIES).map(Anchored::request).ifPresent(fetched::add));
+            delivery
+                .request(ReadProtocol.SUMMARIES)
+                .map(AnchoredRead::request)
+                .ifPresent(fetched::add));
 
-    Cluster.Reply reply =
+    GatewayCluster.Reply reply =
         cluster.count(1, question(BOX, START - 169 * HOUR, START - HOUR, ",'step':'1h'"));
 
     assertThat(reply.status()).isEqualTo(200);

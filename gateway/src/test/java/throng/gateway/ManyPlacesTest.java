@@ -1,9 +1,9 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
-import static throng.gateway.Cluster.time;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
+import static throng.gateway.GatewayCluster.time;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,18 +16,18 @@ import throng.model.Node;
 import throng.model.PlaceCount;
 import throng.model.Role;
 import throng.net.CallException;
-import throng.protocol.Anchored;
-import throng.protocol.Reading;
+import throng.protocol.AnchoredRead;
+import throng.protocol.ReadProtocol;
 
 /** Three hours in which every slot has the counts of 2,000 places. */
 class ManyPlacesTest {
   private static final int SLOT = 30;
   private static final long END = START + 36 * SLOT;
-  private static Cluster cluster;
+  private static GatewayCluster cluster;
 
   @BeforeAll
   static void publish() {
-    cluster = new Cluster(1, ClockSource.FEED);
+    cluster = new GatewayCluster(1, ClockSource.FEED);
     cluster.publisher.places =
         IntStream.rangeClosed(1, 2000)
             .mapToObj(id -> new PlaceCount(id, Collections.nCopies(PlaceCount.SLOTS, 20 * id)))
@@ -36,21 +36,28 @@ class ManyPlacesTest {
       cluster.publisher.publish(end - 1);
     }
     cluster.gateways.get(0).restart();
-    cluster.world.runFor(Rehearsal.MAX_MILLIS);
+    cluster.world.runFor(WarmUp.MAX_MILLIS);
   }
 
   @Test
   void aQuestionFetchesOnlyItsOwnPlacesCountsAndOnlyOnce() {
-    List<Reading.Range> ofAll = new ArrayList<>();
-    List<Reading.PlaceRange> ofOne = new ArrayList<>();
+    List<ReadProtocol.Range> ofAll = new ArrayList<>();
+    List<ReadProtocol.PlaceRange> ofOne = new ArrayList<>();
     cluster.world.tap(
         delivery -> {
-          delivery.request(Reading.FULL_SUMMARIES).map(Anchored::request).ifPresent(ofAll::add);
-          delivery.request(Reading.PLACE_SUMMARIES).map(Anchored::request).ifPresent(ofOne::add);
+          delivery
+              .request(ReadProtocol.FULL_SUMMARIES)
+              .map(AnchoredRead::request)
+              .ifPresent(ofAll::add);
+          delivery
+              .request(ReadProtocol.PLACE_SUMMARIES)
+              .map(AnchoredRead::request)
+              .ifPresent(ofOne::add);
         });
     String named = "{'place':'Quay Station','from':'%s','to':'%s'}";
 
-    assertThat(cluster.count(question(Cluster.STATION, START, END, "")).status()).isEqualTo(200);
+    assertThat(cluster.count(question(GatewayCluster.STATION, START, END, "")).status())
+        .isEqualTo(200);
     for (int slots : new int[] {12, 3}) {
       String body = named.formatted(time(START), time(START + (long) slots * SLOT));
       assertThat(cluster.count(body).json().at("/people/count").asInt()).isEqualTo(20 * slots);
@@ -58,22 +65,23 @@ class ManyPlacesTest {
 
     assertThat(ofAll).isEmpty();
     assertThat(ofOne)
-        .containsExactly(new Reading.PlaceRange(1, new Reading.Range(START, START + 12 * SLOT)));
+        .containsExactly(
+            new ReadProtocol.PlaceRange(1, new ReadProtocol.Range(START, START + 12 * SLOT)));
   }
 
   @Test
   void aServerSendsNoMorePlaceCountsThanAreAskedForOrAllowed() {
     Node server = cluster.world.catalog().nodes(Role.STORAGE).get(0);
     var network = cluster.world.client("operator", Role.OPERATOR).network();
-    var all = new Anchored<>(cluster.publisher.head(), new Reading.Range(START, END));
-    var none = network.call(server, Reading.SUMMARIES, all, 5000);
+    var all = new AnchoredRead<>(cluster.publisher.head(), new ReadProtocol.Range(START, END));
+    var none = network.call(server, ReadProtocol.SUMMARIES, all, 5000);
     var one =
         network.call(
             server,
-            Reading.PLACE_SUMMARIES,
-            new Anchored<>(all.anchor(), new Reading.PlaceRange(7, all.request())),
+            ReadProtocol.PLACE_SUMMARIES,
+            new AnchoredRead<>(all.anchor(), new ReadProtocol.PlaceRange(7, all.request())),
             5000);
-    var tooMany = network.call(server, Reading.FULL_SUMMARIES, all, 5000);
+    var tooMany = network.call(server, ReadProtocol.FULL_SUMMARIES, all, 5000);
 
     assertThat(cluster.world.await(none)).hasSize(36).allMatch(each -> each.places().isEmpty());
     assertThat(cluster.world.await(one))

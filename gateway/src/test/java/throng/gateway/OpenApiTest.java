@@ -11,12 +11,12 @@ import throng.model.ClockSource;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
-/** The other tests' responses are all held to the document too, by {@link Cluster#send}. */
+/** The other tests' responses are all held to the document too, by {@link GatewayCluster#send}. */
 class OpenApiTest {
   @Test
   void theDocumentIsServedWithoutAKeyAndItsExamplesWork() {
-    Cluster cluster = new Cluster(1, ClockSource.FEED);
-    cluster.publisher.publish(Cluster.START);
+    GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+    cluster.publisher.publish(GatewayCluster.START);
     cluster.world.runFor(100);
 
     JsonNode served =
@@ -34,7 +34,8 @@ class OpenApiTest {
         }
         String method = operation.getKey().toUpperCase(Locale.ROOT);
         Request request =
-            Cluster.request(Cluster.KEY, method, path.getKey(), body.path("example").toString());
+            GatewayCluster.request(
+                GatewayCluster.KEY, method, path.getKey(), body.path("example").toString());
         assertThat(cluster.call(request).status()).as(path.getKey()).isEqualTo(200);
       }
     }
@@ -42,12 +43,13 @@ class OpenApiTest {
 
   @Test
   void aResponseThatStraysFromTheDocumentIsCaught() {
-    Request request = Cluster.request(Cluster.KEY, "GET", "/v1/places", "");
+    Request request = GatewayCluster.request(GatewayCluster.KEY, "GET", "/v1/places", "");
     Map<String, Object> places = Map.of("type", "FeatureCollection", "features", new int[] {1});
 
     assertThatThrownBy(() -> OpenApi.check(request, Response.json(200, places)))
         .hasMessageContaining("/features/0");
-    Request devices = Cluster.request(Cluster.KEY, "POST", "/region-device-count/v0.2/count", "");
+    Request devices =
+        GatewayCluster.request(GatewayCluster.KEY, "POST", "/region-device-count/v0.2/count", "");
     assertThatThrownBy(() -> OpenApi.check(devices, Response.json(200, Map.of("count", 1))))
         .hasMessageContaining("status");
     assertThatThrownBy(() -> OpenApi.check(request, Response.problem(418, "a teapot")))

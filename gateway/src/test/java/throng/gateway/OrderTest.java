@@ -1,9 +1,9 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
-import static throng.gateway.Cluster.time;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
+import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
@@ -41,7 +41,7 @@ class OrderTest {
     RandomGenerator random = new SplittableRandom(seed);
     Parameters parameters = oddParameters(random);
     Grid grid = parameters.grid();
-    Cluster cluster = new Cluster(seed, parameters);
+    GatewayCluster cluster = new GatewayCluster(seed, parameters);
     for (long epoch = START; epoch < END; epoch++) {
       int tiles = grid.tiles();
       int leftOver = tiles * parameters.mostLeftOver() - random.nextInt(tiles);
@@ -77,7 +77,7 @@ class OrderTest {
 
   @Test
   void camaraGivesNoCountForAPeriodWithOneGap() {
-    Cluster cluster = crowdGathers();
+    GatewayCluster cluster = crowdGathers();
     String period =
         """
         {'area':{'areaType':'CIRCLE','center':{'latitude':45.003,'longitude':10.003},'radius':450},
@@ -91,10 +91,10 @@ class OrderTest {
   }
 
   /** In each epoch, the first tile has k more people who stand still. */
-  private static Cluster crowdGathers() {
+  private static GatewayCluster crowdGathers() {
     Parameters town = SMALL_TOWN;
     Grid grid = town.grid();
-    Cluster cluster = new Cluster(1, town);
+    GatewayCluster cluster = new GatewayCluster(1, town);
     for (int i = 0; i < 4; i++) {
       CloakedObjects.Builder objects = new CloakedObjects.Builder();
       objects.add(CloakedObjects.key(grid.region(0, 0, 0), 0), town.k() * (i + 1));
@@ -169,7 +169,7 @@ class OrderTest {
     }
   }
 
-  private static void checkDensity(Cluster cluster, Bounds served) {
+  private static void checkDensity(GatewayCluster cluster, Bounds served) {
     String body =
         """
         {'area':{'areaType':'POLYGON','boundary':[{'longitude':%1$s,'latitude':%2$s},

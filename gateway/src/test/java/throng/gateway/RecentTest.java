@@ -1,8 +1,8 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.random.RandomGenerator;
@@ -10,11 +10,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import throng.model.Bounds;
 import throng.model.ClockSource;
-import throng.protocol.Counting;
+import throng.protocol.CountProtocol;
 
 /** Gateway 0 is busy, and so holds the last hour. Gateway 1 is not, and asks storage. */
 class RecentTest {
-  private final Cluster cluster = new Cluster(3, ClockSource.FEED);
+  private final GatewayCluster cluster = new GatewayCluster(3, ClockSource.FEED);
   private final RandomGenerator random = cluster.world.random();
   private int fanOuts;
 
@@ -24,7 +24,8 @@ class RecentTest {
     cluster.publisher.publish(START - 2, START + 2);
     askMany(120);
     cluster.world.runFor(5000);
-    cluster.world.tap(delivery -> fanOuts += delivery.request(Counting.COUNTS).isPresent() ? 1 : 0);
+    cluster.world.tap(
+        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
   }
 
   @Test
@@ -46,7 +47,8 @@ class RecentTest {
   @Test
   void bothWaysGiveTheSameBytes() {
     for (int i = 0; i < 20; i++) {
-      String body = question(Scan.randomBox(random), START - i, START + 2, ",'step':'30s'");
+      String body =
+          question(PublishedScan.randomBox(random), START - i, START + 2, ",'step':'30s'");
 
       assertThat(cluster.count(0, body).text()).isEqualTo(cluster.count(1, body).text());
     }
@@ -80,16 +82,16 @@ class RecentTest {
 
   @Test
   void aRepeatedQuestionIsCountedAgainOnlyOnceItsEpochsHaveChanged() {
-    Bounds box = Scan.randomBox(random);
+    Bounds box = PublishedScan.randomBox(random);
     String body = question(box, START, START + 4, ",'step':'10s'");
     for (long next = START + 2; next < START + 6; next++) {
       for (int i = 0; i < 4; i++) {
         fanOuts = 0;
         JsonNode answer = cluster.count(1, body).json();
 
-        new Scan(cluster, box).check(answer, START, START + 4, 1);
+        new PublishedScan(cluster, box).check(answer, START, START + 4, 1);
         assertThat(answer.path("as_of").asText())
-            .isEqualTo(next < START + 4 ? Cluster.time(next - 1) : "");
+            .isEqualTo(next < START + 4 ? GatewayCluster.time(next - 1) : "");
       }
       assertThat(fanOuts).isZero();
       cluster.publisher.publish(next);
@@ -99,9 +101,9 @@ class RecentTest {
   private void askMany(int questions) {
     long end = cluster.publisher.newest() + 1;
     for (int i = 0; i < questions; i++) {
-      Bounds box = Scan.randomBox(random);
+      Bounds box = PublishedScan.randomBox(random);
       long first = end - random.nextInt(1, 15);
-      new Scan(cluster, box)
+      new PublishedScan(cluster, box)
           .check(cluster.count(question(box, first, end, ",'step':'10s'")).json(), first, end, 1);
     }
   }

@@ -1,7 +1,7 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
+import static throng.gateway.GatewayCluster.START;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -17,11 +17,11 @@ import throng.net.http.Request;
 
 /** Each mistake gets its status, its field and its cause. The newest epoch ends at 16:00. */
 class RefusalTest {
-  private static Cluster cluster;
+  private static GatewayCluster cluster;
 
   @BeforeAll
   static void publish() {
-    cluster = new Cluster(1, ClockSource.FEED);
+    cluster = new GatewayCluster(1, ClockSource.FEED);
     cluster.publisher.expiredBefore = START - 400 * 8640;
     cluster.publisher.publish(START - 1);
     cluster.world.runFor(100);
@@ -118,14 +118,20 @@ class RefusalTest {
           GET  | /v1/info?format=yaml             | format | must be json
           """)
   void anAddressIsNotIgnored(String method, String uri, String field, String cause) {
-    check(cluster.call(Cluster.request(Cluster.KEY, method, uri, "")), 400, field, cause);
+    check(
+        cluster.call(GatewayCluster.request(GatewayCluster.KEY, method, uri, "")),
+        400,
+        field,
+        cause);
   }
 
   @Test
   void aMisplacedFieldIsNotIgnored() {
-    String feature = "{'type':'Feature','geometry':" + Cluster.polygon(Cluster.STATION);
+    String feature =
+        "{'type':'Feature','geometry':" + GatewayCluster.polygon(GatewayCluster.STATION);
     check(cluster.count("{'area':" + feature + ",'from':'-1h'}}"), 400, "area.from", "beside");
-    Request filter = Cluster.request(Cluster.KEY, "GET", "/v1/places", "{'name':'Quay'}");
+    Request filter =
+        GatewayCluster.request(GatewayCluster.KEY, "GET", "/v1/places", "{'name':'Quay'}");
     check(cluster.call(filter), 400, "name", "takes none");
   }
 
@@ -147,7 +153,7 @@ class RefusalTest {
           """)
   void acceptIsWeighed(String path, String accept, String type) {
     String body = path.equals("/v1/grid") ? "{}" : "{'place':'Quay Station','step':'10s'}";
-    Request request = Cluster.request(Cluster.KEY, "POST", path, body);
+    Request request = GatewayCluster.request(GatewayCluster.KEY, "POST", path, body);
     request.headers().add("Accept", accept);
 
     assertThat(cluster.call(request).response().headers().get("Content-Type")).startsWith(type);
@@ -160,12 +166,12 @@ class RefusalTest {
 
   @Test
   void aNameIsFoundInAnySpellingThatLooksTheSame() {
-    Cluster own = new Cluster(1, ClockSource.FEED);
+    GatewayCluster own = new GatewayCluster(1, ClockSource.FEED);
     own.publisher.publish(START - 1);
     own.get("/v1/places");
-    String shape = Cluster.wkt(new Bounds(10.01, 45.01, 10.02, 45.02));
+    String shape = GatewayCluster.wkt(new Bounds(10.01, 45.01, 10.02, 45.02));
     Place hall = new Place(2, "Su\u0308d Hall", shape, Place.ALWAYS, Place.FOREVER);
-    PartnerKey key = new PartnerKey("k", PartnerKey.hashOf(Cluster.KEY), 1e6, 1e9, false);
+    PartnerKey key = new PartnerKey("k", PartnerKey.hashOf(GatewayCluster.KEY), 1e6, 1e9, false);
     own.publisher.change(List.of(hall), List.of(key));
     own.world.runFor(3000);
 
@@ -185,7 +191,7 @@ class RefusalTest {
     check(cluster.post("/v1/count?format=csv", "{'place':'Quay Station'}"), 400, "step", "CSV");
   }
 
-  private static void check(Cluster.Reply reply, int status, String field, String cause) {
+  private static void check(GatewayCluster.Reply reply, int status, String field, String cause) {
     JsonNode problem = reply.json();
     assertThat(reply.status()).as(reply.text()).isEqualTo(status);
     assertThat(reply.response().headers())

@@ -1,8 +1,8 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,8 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.ClockSource;
 import throng.model.ManifestId;
-import throng.testkit.Disk;
-import throng.testkit.Machine;
+import throng.testkit.SimDisk;
+import throng.testkit.SimMachine;
 
 /** Storage is restored from a backup and fed otherwise, while gateways run and remember. */
 class RestoreTest {
@@ -20,8 +20,8 @@ class RestoreTest {
   private static final long FORK = START - 4;
   private static final long OLD_END = START + 6;
 
-  private final Cluster cluster = new Cluster(3, ClockSource.FEED);
-  private final Publisher publisher = cluster.publisher;
+  private final GatewayCluster cluster = new GatewayCluster(3, ClockSource.FEED);
+  private final FakePublisher publisher = cluster.publisher;
 
   @ParameterizedTest
   @ValueSource(ints = {-2, 0, 5})
@@ -41,10 +41,10 @@ class RestoreTest {
   @ValueSource(ints = {-2, 0, 5})
   void aServerOnItsOldDiskAddsNothingToAnyAnswer(int furtherThanTheOld) {
     long end = OLD_END + furtherThanTheOld;
-    List<Disk> old = restoreAfterMuchAsking();
+    List<SimDisk> old = restoreAfterMuchAsking();
     publisher.publish(FORK, end);
-    cluster.gateways.forEach(Machine::restart);
-    Machine<?> server = cluster.servers.get(0);
+    cluster.gateways.forEach(SimMachine::restart);
+    SimMachine<?> server = cluster.servers.get(0);
     server.crash();
     server.disk().restore(old.get(0));
     // It can't heal while it hears no peer.
@@ -54,7 +54,7 @@ class RestoreTest {
 
     for (int i = 0; i < 12; i++) {
       check(
-          cluster.count(i % 2, question(Cluster.BOUNDS, FIRST - i, end, ",'step':'10s'")),
+          cluster.count(i % 2, question(GatewayCluster.BOUNDS, FIRST - i, end, ",'step':'10s'")),
           FIRST - i,
           end);
     }
@@ -66,11 +66,12 @@ class RestoreTest {
     cluster.world.isolate(List.of(cluster.gateways.get(1).name()));
     publisher.publish(FORK, OLD_END);
     cluster.world.runFor(10_000);
-    CompletableFuture<Cluster.Reply> underWay =
-        cluster.send(1, Cluster.request(Cluster.KEY, "POST", "/v1/count", series(OLD_END)));
+    CompletableFuture<GatewayCluster.Reply> underWay =
+        cluster.send(
+            1, GatewayCluster.request(GatewayCluster.KEY, "POST", "/v1/count", series(OLD_END)));
     cluster.world.heal();
 
-    Cluster.Reply reply = cluster.world.await(underWay);
+    GatewayCluster.Reply reply = cluster.world.await(underWay);
     if (reply.status() != 503) {
       check(reply, OLD_END);
     }
@@ -79,50 +80,50 @@ class RestoreTest {
   }
 
   /** Fills every cache of gateway 0, and gives the disks of the history that is left behind. */
-  private List<Disk> restoreAfterMuchAsking() {
+  private List<SimDisk> restoreAfterMuchAsking() {
     publisher.publish(FIRST, FORK);
     cluster.world.runFor(1000);
     ManifestId backedUp = publisher.head();
-    List<Disk> backup = disks();
+    List<SimDisk> backup = disks();
     publisher.publish(FORK, OLD_END);
     cluster.world.runFor(10_000);
     for (int i = 0; i < 130; i++) {
       long first = i < 30 ? START - 1 - i % 9 : FIRST - i;
-      cluster.count(question(Cluster.BOUNDS, first, OLD_END - i % 2, ""));
+      cluster.count(question(GatewayCluster.BOUNDS, first, OLD_END - i % 2, ""));
       cluster.world.runFor(100);
     }
     for (long end : new long[] {OLD_END, OLD_END, OLD_END - 2, OLD_END - 2}) {
       check(cluster.count(series(end)), end);
     }
-    List<Disk> old = disks();
-    cluster.servers.forEach(Machine::crash);
+    List<SimDisk> old = disks();
+    cluster.servers.forEach(SimMachine::crash);
     for (int i = 0; i < backup.size(); i++) {
       cluster.servers.get(i).disk().restore(backup.get(i));
     }
-    cluster.servers.forEach(Machine::start);
+    cluster.servers.forEach(SimMachine::start);
     publisher.resumeFrom(backedUp);
     return old;
   }
 
-  private List<Disk> disks() {
+  private List<SimDisk> disks() {
     return cluster.servers.stream().map(server -> server.disk().snapshot()).toList();
   }
 
-  private void cutBothWays(Machine<?> one, Machine<?> other) {
+  private void cutBothWays(SimMachine<?> one, SimMachine<?> other) {
     cluster.world.cut(one.name(), other.name());
     cluster.world.cut(other.name(), one.name());
   }
 
   private static String series(long end) {
-    return question(Cluster.BOUNDS, FIRST, end, ",'step':'10s'");
+    return question(GatewayCluster.BOUNDS, FIRST, end, ",'step':'10s'");
   }
 
-  private void check(Cluster.Reply reply, long end) {
+  private void check(GatewayCluster.Reply reply, long end) {
     check(reply, FIRST, end);
   }
 
-  private void check(Cluster.Reply reply, long first, long end) {
+  private void check(GatewayCluster.Reply reply, long first, long end) {
     assertThat(reply.status()).as(reply.text()).isEqualTo(200);
-    new Scan(cluster, Cluster.BOUNDS).check(reply.json(), first, end, 1);
+    new PublishedScan(cluster, GatewayCluster.BOUNDS).check(reply.json(), first, end, 1);
   }
 }

@@ -1,8 +1,8 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
@@ -21,11 +21,11 @@ import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.Partitions;
 import throng.model.Placement;
-import throng.protocol.Counting;
+import throng.protocol.CountProtocol;
 
 /** Gateway 0 is asked about an old hour again and again, and so comes to hold its segments. */
 class SegmentsTest {
-  private final Cluster cluster = new Cluster(5, ClockSource.FEED);
+  private final GatewayCluster cluster = new GatewayCluster(5, ClockSource.FEED);
   private final RandomGenerator random = cluster.world.random();
   private int fanOuts;
 
@@ -36,14 +36,15 @@ class SegmentsTest {
     cluster.publisher.publish(START - 6, START);
     cluster.publisher.publish(START + 1000);
     cluster.world.runFor(10_000);
-    cluster.world.tap(delivery -> fanOuts += delivery.request(Counting.COUNTS).isPresent() ? 1 : 0);
+    cluster.world.tap(
+        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
   }
 
   @Test
   void countsAreExactWithNoneSomeOrAllOfTheSegmentsAndThenNeedNoCalls() {
     askUntilNoCallsAreNeeded();
 
-    String body = question(Scan.randomBox(random), START - 14, START, ",'step':'30s'");
+    String body = question(PublishedScan.randomBox(random), START - 14, START, ",'step':'30s'");
     assertThat(cluster.count(0, body).text()).isEqualTo(cluster.count(1, body).text());
   }
 
@@ -76,7 +77,7 @@ class SegmentsTest {
       default -> Files.delete(copy);
     }
 
-    ask(Cluster.BOUNDS);
+    ask(GatewayCluster.BOUNDS);
     cluster.world.runFor(100);
 
     assertThat(copy).doesNotExist();
@@ -89,7 +90,7 @@ class SegmentsTest {
 
     for (int i = 0; i < 5; i++) {
       fanOuts = 0;
-      ask(Cluster.BOUNDS);
+      ask(GatewayCluster.BOUNDS);
       assertThat(fanOuts).isPositive();
       cluster.world.runFor(5000);
     }
@@ -122,10 +123,10 @@ class SegmentsTest {
 
   /** The copy has yet to be read. */
   private Path fetchOneCopy() throws IOException {
-    ask(Cluster.BOUNDS);
+    ask(GatewayCluster.BOUNDS);
     cluster.world.runFor(1000);
     assertThat(folder()).doesNotExist();
-    ask(Cluster.BOUNDS);
+    ask(GatewayCluster.BOUNDS);
     cluster.world.runFor(1000);
     return Iterables.getOnlyElement(MoreFiles.listFiles(folder()));
   }
@@ -136,21 +137,21 @@ class SegmentsTest {
 
   private void askUntilNoCallsAreNeeded() {
     for (int i = 0; i < 80; i++) {
-      ask(i % 2 == 0 ? Cluster.BOUNDS : Scan.randomBox(random));
+      ask(i % 2 == 0 ? GatewayCluster.BOUNDS : PublishedScan.randomBox(random));
       cluster.world.runFor(100); // A fetch may take three servers in turn.
     }
     assertThat(fanOuts).isPositive();
 
     fanOuts = 0;
     for (int i = 0; i < 10; i++) {
-      ask(Scan.randomBox(random));
+      ask(PublishedScan.randomBox(random));
     }
     assertThat(fanOuts).isZero();
   }
 
   private void ask(Bounds box) {
     long first = START - random.nextInt(1, 15);
-    new Scan(cluster, box)
+    new PublishedScan(cluster, box)
         .check(cluster.count(question(box, first, START, ",'step':'10s'")).json(), first, START, 1);
   }
 }

@@ -1,9 +1,9 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.question;
-import static throng.gateway.Cluster.time;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.question;
+import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -51,11 +51,11 @@ class SeriesTest {
           "withheld_at_most", "/withheld_at_most",
           "data_share", "/data_share");
 
-  private static Cluster cluster;
+  private static GatewayCluster cluster;
 
   @BeforeAll
   static void publish() {
-    cluster = new Cluster(1, ClockSource.FEED);
+    cluster = new GatewayCluster(1, ClockSource.FEED);
     cluster.publisher.change(
         List.of(
             market(0, Place.ALWAYS, REDRAWN[0] / SLOT - 2),
@@ -67,7 +67,7 @@ class SeriesTest {
     for (int hour : HOURS_WITH_DATA) {
       for (int offset : new int[] {0, 149, 150, HOUR - 1 - SLOT, HOUR - 1}) {
         boolean whole = hour == -1 || random.nextBoolean();
-        cluster.publisher.wholeShards = Publisher.SHARDS - (whole ? 0 : random.nextInt(4));
+        cluster.publisher.wholeShards = FakePublisher.SHARDS - (whole ? 0 : random.nextInt(4));
         cluster.publisher.publish(START + (long) hour * HOUR + offset);
       }
     }
@@ -75,7 +75,7 @@ class SeriesTest {
   }
 
   private static Place market(int shape, long from, long until) {
-    return new Place(shape + 1, "Market", Cluster.wkt(SHAPES.get(shape)), from, until);
+    return new Place(shape + 1, "Market", GatewayCluster.wkt(SHAPES.get(shape)), from, until);
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -85,7 +85,9 @@ class SeriesTest {
     int withData = 0;
     for (int i = 0; i < 12; i++) {
       String where =
-          i % 2 == 0 ? "'place':'Market'" : "'area':" + Cluster.polygon(Scan.randomBox(random));
+          i % 2 == 0
+              ? "'place':'Market'"
+              : "'area':" + GatewayCluster.polygon(PublishedScan.randomBox(random));
       long step =
           new int[] {1, 7, SLOT, HOUR, 500, 6 * HOUR, 24 * HOUR, 30 * HOUR}[random.nextInt(8)];
       long around = START + (long) HOURS_WITH_DATA[random.nextInt(HOURS_WITH_DATA.length)] * HOUR;
@@ -96,7 +98,7 @@ class SeriesTest {
       end = Math.min(end, first + 40 * step);
 
       for (JsonNode point : ask(where, first, end, ",'step':" + 10 * step).get("series")) {
-        long from = Scan.epoch(point.get("time"));
+        long from = PublishedScan.epoch(point.get("time"));
         JsonNode alone = ask(where, from, Math.min(end, from + step), ",'forecast':true");
         assertThat(point)
             .as("%s in %d..%d by %d", where, first, end, step)
@@ -112,10 +114,10 @@ class SeriesTest {
     JsonNode series = ask("'place':'Market'", START - 216 * HOUR, START + HOUR, ",'step':'5m'");
 
     for (JsonNode point : series.get("series")) {
-      long from = Scan.epoch(point.get("time"));
+      long from = PublishedScan.epoch(point.get("time"));
       int shape = from >= START ? 3 : from >= REDRAWN[1] ? 2 : from >= REDRAWN[0] ? 1 : 0;
-      Scan.checkMeans(
-          point, new Scan(cluster, SHAPES.get(shape)).rows(from, from + SLOT, START - 1));
+      PublishedScan.checkMeans(
+          point, new PublishedScan(cluster, SHAPES.get(shape)).rows(from, from + SLOT, START - 1));
     }
   }
 
@@ -131,7 +133,7 @@ class SeriesTest {
   }
 
   private static JsonNode ask(String where, long first, long end, String more) {
-    Cluster.Reply reply =
+    GatewayCluster.Reply reply =
         cluster.count(
             "{%s,'from':'%s','to':'%s'%s}".formatted(where, time(first), time(end), more));
     assertThat(reply.status()).as(reply.text()).isEqualTo(200);

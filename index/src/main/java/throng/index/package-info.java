@@ -1,4 +1,8 @@
-/** Untrusted: areas, the dual-space index and the history index. No I/O. */
+/**
+ * Untrusted: counts cloaked objects in an area, with no I/O. A question's shape becomes an {@link
+ * throng.index.area.Area}; {@code history} counts it in the past and {@code prediction} in the
+ * future; both give {@code counts}.
+ */
 @NullMarked
 package throng.index;
 

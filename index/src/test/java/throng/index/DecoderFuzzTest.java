@@ -7,6 +7,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import throng.index.area.Area;
+import throng.index.area.PlainScan;
+import throng.index.counts.Counts;
+import throng.index.series.GrowingTable;
+import throng.index.series.PackedTable;
+import throng.index.series.SumTable;
 import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Input;
@@ -19,7 +25,7 @@ class DecoderFuzzTest {
   @Test
   void areas() {
     Format format = new Format("area", "THAR", 1);
-    Samples.forSeeds(
+    IndexSamples.forSeeds(
         60,
         samples -> {
           byte[] encoded = samples.area().encode();
@@ -32,7 +38,7 @@ class DecoderFuzzTest {
 
   @Test
   void answers() {
-    Samples.forSeeds(
+    IndexSamples.forSeeds(
         30,
         samples -> {
           Counts counts = new Counts(0, 5);
@@ -44,7 +50,7 @@ class DecoderFuzzTest {
 
   @Test
   void series() {
-    Samples.forSeeds(
+    IndexSamples.forSeeds(
         30,
         samples -> {
           GrowingTable table = new GrowingTable();
@@ -64,7 +70,7 @@ class DecoderFuzzTest {
     return out.toByteArray();
   }
 
-  private static void fuzz(Samples samples, byte[] good, Consumer<byte[]> decoder) {
+  private static void fuzz(IndexSamples samples, byte[] good, Consumer<byte[]> decoder) {
     decoder.accept(good);
     for (int i = 0; i < 100; i++) {
       byte[] bad = Arrays.copyOf(good, good.length - (i % 5 == 0 ? 1 : 0));

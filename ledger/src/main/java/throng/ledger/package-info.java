@@ -1,4 +1,7 @@
-/** Trusted: a replicated log on Apache Ratis, behind a start gate. */
+/**
+ * Trusted: the replicated log in which proxies decide each epoch. Start at {@link Ledger}, which is
+ * all that a proxy sees; {@code ratis} implements it.
+ */
 @NullMarked
 package throng.ledger;
 

@@ -1,9 +1,9 @@
 package throng.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.ledger.Cluster.A_WHILE;
-import static throng.ledger.Cluster.eventually;
-import static throng.ledger.Cluster.throughout;
+import static throng.ledger.LedgerCluster.A_WHILE;
+import static throng.ledger.LedgerCluster.eventually;
+import static throng.ledger.LedgerCluster.throughout;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,12 +11,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import throng.ledger.log.MemberConfiguration;
 import throng.model.Node;
 
 class MembershipTest {
   @Test
   void growsFromThreeVotersToFiveAndAListener(@TempDir Path home) throws Exception {
-    try (Cluster cluster = Cluster.running(home, 3, 1)) {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 1)) {
       cluster.outgrowLog(cluster.leader(), "history");
       List<Node> nodes = IntStream.range(0, 6).mapToObj(i -> cluster.node(i, i < 5)).toList();
       Proxy voter = cluster.add(nodes.get(4), nodes);
@@ -40,7 +41,7 @@ class MembershipTest {
 
   @Test
   void aLeaderDrainsAndIsReplaced(@TempDir Path home) throws Exception {
-    try (Cluster cluster = Cluster.running(home, 3, 0)) {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
       Proxy leaver = cluster.leader();
       Node old = leaver.node;
       List<Node> nodes = new ArrayList<>();
@@ -51,8 +52,7 @@ class MembershipTest {
 
       nodes.set(2, cluster.node(3, true));
       cluster.up().forEach(proxy -> proxy.ledger().members(nodes));
-      throughout(
-          A_WHILE, () -> assertThat(cluster.standingOf(leaver).roster().voters()).hasSize(3));
+      throughout(A_WHILE, () -> assertThat(cluster.statusOf(leaver).roster().voters()).hasSize(3));
       cluster.add(nodes.get(2), nodes).start();
       cluster.up().forEach(proxy -> proxy.ledger().members(nodes));
       eventually(() -> assertThat(leaver.problems()).isNotEmpty());
@@ -67,7 +67,7 @@ class MembershipTest {
 
   @Test
   void aVoterAndAListenerSwapRoles(@TempDir Path home) throws Exception {
-    try (Cluster cluster = Cluster.running(home, 3, 1)) {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 1)) {
       int demoted = cluster.all().indexOf(cluster.leader());
       reshape(cluster, IntStream.range(0, 4).mapToObj(i -> cluster.node(i, i != demoted)).toList());
       cluster.leader().stop();
@@ -76,10 +76,13 @@ class MembershipTest {
     }
   }
 
-  /** Ratis can deadlock as it promotes a listener whose timer runs; see {@link Listeners}. */
+  /**
+   * Ratis can deadlock as it promotes a listener whose timer runs; see {@link
+   * throng.ledger.ratis.ListenerPromotionFix}.
+   */
   @Test
   void aListenerHasNoElectionTimerUntilItIsPromoted(@TempDir Path home) throws Exception {
-    try (Cluster cluster = Cluster.running(home, 3, 0)) {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
       // Threads are told apart by name, and other tests run beside this one.
       String name = "promoted";
       Node spare = cluster.node(3, false);
@@ -102,12 +105,15 @@ class MembershipTest {
         .toList();
   }
 
-  private static void reshape(Cluster cluster, List<Node> nodes) {
+  private static void reshape(LedgerCluster cluster, List<Node> nodes) {
     cluster.up().forEach(proxy -> proxy.ledger().members(nodes));
     for (Proxy proxy : cluster.up()) {
-      eventually(() -> assertThat(cluster.standingOf(proxy).roster()).isEqualTo(Roster.of(nodes)));
+      eventually(
+          () ->
+              assertThat(cluster.statusOf(proxy).roster())
+                  .isEqualTo(MemberConfiguration.of(nodes)));
     }
-    cluster.commit("reshaped to " + Roster.of(nodes).voters().keySet());
+    cluster.commit("reshaped to " + MemberConfiguration.of(nodes).voters().keySet());
     cluster.awaitAgreement();
   }
 }

@@ -10,18 +10,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.ledger.ratis.RatisLedger;
 import throng.model.Node;
-import throng.net.Credentials;
 import throng.net.Settings;
+import throng.net.tls.Credentials;
 
-/** A place in a {@link Cluster}: a real ledger that a test can stop, and its disk. */
-final class Proxy {
-  final Node node;
-  Credentials credentials;
+/** A place in a {@link LedgerCluster}: a real ledger that a test can stop, and its disk. */
+public final class Proxy {
+  public final Node node;
+  public Credentials credentials;
   private final Path home;
   private final Settings settings;
   private @Nullable RatisLedger ledger;
-  private Diary diary = new Diary();
+  private RecordingReplica replica = new RecordingReplica();
 
   Proxy(Node node, Path home, Settings settings) throws IOException {
     this.credentials = Credentials.load(home);
@@ -30,53 +31,53 @@ final class Proxy {
     this.settings = settings;
   }
 
-  String name() {
+  public String name() {
     return node.name();
   }
 
-  Path home() {
+  public Path home() {
     return home;
   }
 
-  Path folder() {
+  public Path folder() {
     return home.resolve("ledger");
   }
 
-  Ledger ledger() {
+  public Ledger ledger() {
     return Objects.requireNonNull(ledger, () -> name() + " is down");
   }
 
-  Diary diary() {
-    return diary;
+  public RecordingReplica replica() {
+    return replica;
   }
 
   boolean isUp() {
     return ledger != null;
   }
 
-  String problems() {
+  public String problems() {
     return String.join("; ", ledger().problems());
   }
 
-  void start() throws IOException {
-    diary = new Diary();
+  public void start() throws IOException {
+    replica = new RecordingReplica();
     credentials = Credentials.load(home);
-    ledger = RatisLedger.start(settings, credentials, folder(), diary);
+    ledger = RatisLedger.start(settings, credentials, folder(), replica);
   }
 
-  void stop() {
+  public void stop() {
     if (ledger != null) {
       ledger.close();
       ledger = null;
     }
   }
 
-  void wipe() throws IOException {
+  public void wipe() throws IOException {
     stop();
     MoreFiles.deleteRecursively(folder(), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  void backUp() throws IOException {
+  public void backUp() throws IOException {
     stop();
     try (Stream<Path> files = Files.walk(folder())) {
       for (Path file : files.toList()) {
@@ -85,13 +86,13 @@ final class Proxy {
     }
   }
 
-  void restoreBackup() throws IOException {
+  public void restoreBackup() throws IOException {
     wipe();
     Files.move(home.resolve("backup"), folder());
   }
 
   /** The index of the first entry in its log's files. */
-  long logStart() {
+  public long logStart() {
     return files("log_.*").stream()
         .map(file -> file.getFileName().toString().replaceAll("[a-z_]+([0-9]+).*", "$1"))
         .mapToLong(Long::parseLong)
@@ -100,7 +101,7 @@ final class Proxy {
   }
 
   /** The files that Ratis uses whose names match, in order of name. */
-  List<Path> files(String pattern) {
+  public List<Path> files(String pattern) {
     // Unlike Files.walk, this does not fail on a file that is purged meanwhile.
     return Streams.stream(MoreFiles.fileTraverser().breadthFirst(folder().resolve("raft")))
         .filter(file -> file.getFileName().toString().matches(pattern))
@@ -110,6 +111,6 @@ final class Proxy {
 
   @Override
   public String toString() {
-    return isUp() ? name() + " " + ledger().problems() + " " + diary.lines() : name() + " (down)";
+    return isUp() ? name() + " " + ledger().problems() + " " + replica.lines() : name() + " (down)";
   }
 }

@@ -1,8 +1,12 @@
 package throng.net;
 
 import java.util.List;
+import throng.net.tls.Credentials;
 
-/** Lets a test do what a {@link Server} does when the catalog revokes a certificate. */
+/**
+ * Lets a test do what a {@link throng.net.node.NodeServer} does when the catalog revokes a
+ * certificate.
+ */
 public final class Revocations {
   private Revocations() {}
 

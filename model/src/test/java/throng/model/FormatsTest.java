@@ -45,9 +45,10 @@ class FormatsTest {
 
   static final List<Subject<?>> FORMATS =
       List.of(
-          new Subject<>("block", Samples::block, block -> block.encode(Samples.K), Block::decode),
-          new Subject<>("manifest", Samples::manifest, Manifest::encode, Manifest::decode),
-          new Subject<>("catalog", Samples::catalog, Catalog::encode, Catalog::decode));
+          new Subject<>(
+              "block", FormatSamples::block, block -> block.encode(FormatSamples.K), Block::decode),
+          new Subject<>("manifest", FormatSamples::manifest, Manifest::encode, Manifest::decode),
+          new Subject<>("catalog", FormatSamples::catalog, Catalog::encode, Catalog::decode));
 
   @ParameterizedTest
   @FieldSource("FORMATS")
@@ -121,9 +122,9 @@ class FormatsTest {
   @Test
   void blockCannotHoldAGroupUnderK() {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
-    objects.add(0, Samples.K - 1);
+    objects.add(0, FormatSamples.K - 1);
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Block(0, 0, objects.build()).encode(Samples.K));
+        .isThrownBy(() -> new Block(0, 0, objects.build()).encode(FormatSamples.K));
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import throng.model.Node;
 import throng.model.Role;
+import throng.net.node.NodeServer;
+import throng.net.rpc.Network;
 
 /**
  * Measures the CPU that a node's process spends on starting, handshakes, idling and calls. The
@@ -27,11 +29,11 @@ final class CallBenchmark {
   /** The node that is measured. */
   static final class Echo {
     public static void main(String[] arguments) throws IOException {
-      Server.run(
+      NodeServer.run(
           Path.of(arguments[0]),
           (context, credentials, http) -> {
-            context.router().answer(Rig.ECHO, bytes -> bytes);
-            return new Rig.Idle();
+            context.router().answer(NetFixture.ECHO, bytes -> bytes);
+            return new NetFixture.Idle();
           });
     }
   }
@@ -43,13 +45,13 @@ final class CallBenchmark {
 
   public static void main(String[] options) throws Exception {
     Path root = Files.createTempDirectory("throng-calls");
-    try (Rig rig = new Rig(root)) {
-      Node node = rig.node("echo", Role.STORAGE);
+    try (NetFixture fixture = new NetFixture(root)) {
+      Node node = fixture.node("echo", Role.STORAGE);
       List<Network> callers = new ArrayList<>();
       for (int i = 0; i < CALLERS; i++) {
-        callers.add(rig.endpoint("caller-" + i, Role.GATEWAY).network());
+        callers.add(fixture.endpoint("caller-" + i, Role.GATEWAY).network());
       }
-      Process process = rig.spawn(node, Echo.class, List.of(options));
+      Process process = fixture.spawn(node, Echo.class, List.of(options));
       new CallBenchmark(node, process).measure(callers);
     } finally {
       MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -58,7 +60,7 @@ final class CallBenchmark {
 
   private void measure(List<Network> callers) throws InterruptedException {
     System.out.printf("start and first call: %.0f ms%n", cpuMillis());
-    callers.forEach(caller -> Rig.echo(caller, node, 1).join());
+    callers.forEach(caller -> NetFixture.echo(caller, node, 1).join());
     System.out.printf("handshake, cold: %.1f ms%n", cpuMillis() / CALLERS);
     Thread.sleep(2000);
     cpuMillis();
@@ -80,7 +82,7 @@ final class CallBenchmark {
     AtomicInteger answered = new AtomicInteger();
     for (int i = 0; i < calls; i++) {
       window.acquire();
-      Rig.echo(caller, node, bytes)
+      NetFixture.echo(caller, node, bytes)
           .thenRun(answered::incrementAndGet)
           .whenComplete((done, failure) -> window.release());
     }

@@ -1,12 +1,12 @@
 package throng.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.net.Rig.ECHO;
-import static throng.net.Rig.PATIENCE_MILLIS;
-import static throng.net.Rig.echo;
-import static throng.net.Rig.eventually;
-import static throng.net.Rig.failureOf;
-import static throng.net.Rig.succeeds;
+import static throng.net.NetFixture.ECHO;
+import static throng.net.NetFixture.TIMEOUT_MILLIS;
+import static throng.net.NetFixture.echo;
+import static throng.net.NetFixture.eventually;
+import static throng.net.NetFixture.failureOf;
+import static throng.net.NetFixture.succeeds;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -19,20 +19,24 @@ import org.junit.jupiter.api.Test;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.CallException.Code;
-import throng.net.Rig.Running;
+import throng.net.NetFixture.Running;
+import throng.net.node.ClientEndpoint;
+import throng.net.rpc.Frames;
+import throng.net.rpc.Network;
+import throng.net.rpc.RpcMethod;
 
-class CallsTest extends RigTest {
-  private static final Method<byte[], byte[]> OTHER = Rig.method(201);
+class CallsTest extends AbstractNetTest {
+  private static final RpcMethod<byte[], byte[]> OTHER = NetFixture.method(201);
 
   @Test
   void repliesFindTheirCalls() throws IOException {
-    Node node = rig.node("s1", Role.STORAGE);
-    rig.start(
+    Node node = fixture.node("s1", Role.STORAGE);
+    fixture.start(
         node, (context, http) -> context.router().on(OTHER, b -> context.loop().offload(() -> b)));
-    Network network = rig.endpoint("g1", Role.GATEWAY).network();
+    Network network = fixture.endpoint("g1", Role.GATEWAY).network();
     List<CompletableFuture<byte[]>> calls =
         IntStream.range(0, 2000)
-            .mapToObj(i -> network.call(node, OTHER, new byte[i], PATIENCE_MILLIS))
+            .mapToObj(i -> network.call(node, OTHER, new byte[i], TIMEOUT_MILLIS))
             .toList();
     for (int i = 0; i < calls.size(); i++) {
       assertThat(calls.get(i).join()).hasSize(i);
@@ -41,8 +45,8 @@ class CallsTest extends RigTest {
 
   @Test
   void failingHandlerFailsOnlyItsCallAndHidesABugsMessage() throws IOException {
-    Node node = rig.node("p1", Role.PROXY);
-    rig.start(
+    Node node = fixture.node("p1", Role.PROXY);
+    fixture.start(
         node,
         (context, http) ->
             context
@@ -54,9 +58,9 @@ class CallsTest extends RigTest {
                           ? new CallException(Code.UNAVAILABLE, "not now")
                           : new IllegalStateException("private detail");
                     }));
-    Network network = rig.endpoint("feed", Role.FEED).network();
-    CallException refused = failureOf(network.call(node, OTHER, new byte[0], PATIENCE_MILLIS));
-    CallException bug = failureOf(network.call(node, OTHER, new byte[1], PATIENCE_MILLIS));
+    Network network = fixture.endpoint("feed", Role.FEED).network();
+    CallException refused = failureOf(network.call(node, OTHER, new byte[0], TIMEOUT_MILLIS));
+    CallException bug = failureOf(network.call(node, OTHER, new byte[1], TIMEOUT_MILLIS));
     assertThat(List.of(refused.code(), bug.code()))
         .containsExactly(Code.UNAVAILABLE, Code.INTERNAL);
     assertThat(refused).hasMessage("not now");
@@ -66,12 +70,12 @@ class CallsTest extends RigTest {
 
   @Test
   void callToItselfIsNotCopiedAndCompletesLater() throws IOException {
-    Running self = rig.start("p1", Role.PROXY);
+    Running self = fixture.start("p1", Role.PROXY);
     byte[] request = new byte[1];
     CompletableFuture<byte[]> call =
         self.onLoop(
             () -> {
-              var made = self.context().network().call(self.node(), ECHO, request, PATIENCE_MILLIS);
+              var made = self.context().network().call(self.node(), ECHO, request, TIMEOUT_MILLIS);
               assertThat(made).isNotDone();
               return made;
             });
@@ -80,11 +84,11 @@ class CallsTest extends RigTest {
 
   @Test
   void deadNodeFailsCallsWithoutTheirTimeoutAndIsFoundAgain() throws Exception {
-    Node node = rig.node("s1", Role.STORAGE);
+    Node node = fixture.node("s1", Role.STORAGE);
     Running running =
-        rig.start(
+        fixture.start(
             node, (context, http) -> context.router().on(OTHER, b -> new CompletableFuture<>()));
-    Network network = rig.endpoint("g1", Role.GATEWAY).network();
+    Network network = fixture.endpoint("g1", Role.GATEWAY).network();
     CompletableFuture<byte[]> underWay = network.call(node, OTHER, new byte[0], Long.MAX_VALUE);
     echo(network, node, 1).join();
 
@@ -93,29 +97,29 @@ class CallsTest extends RigTest {
     assertThat(failureOf(network.call(node, ECHO, new byte[0], Long.MAX_VALUE)).code())
         .isEqualTo(Code.UNREACHABLE);
 
-    rig.start(node, (context, http) -> {});
+    fixture.start(node, (context, http) -> {});
     eventually(() -> succeeds(echo(network, node, 1)));
   }
 
   @Test
   void controlCallDoesNotWaitBehindOtherCalls() throws Exception {
-    Node node = rig.node("p2", Role.PROXY);
-    rig.start(node, (context, http) -> context.router().on(OTHER, b -> new CompletableFuture<>()));
-    Network network = rig.endpoint("p1", Role.PROXY).network();
+    Node node = fixture.node("p2", Role.PROXY);
+    fixture.start(
+        node, (context, http) -> context.router().on(OTHER, b -> new CompletableFuture<>()));
+    Network network = fixture.endpoint("p1", Role.PROXY).network();
     for (int i = 0; i < Frames.MAX_CALLS; i++) {
-      network.call(node, OTHER, new byte[0], PATIENCE_MILLIS);
+      network.call(node, OTHER, new byte[0], TIMEOUT_MILLIS);
     }
 
     assertThat(failureOf(echo(network, node, 1))).hasMessageContaining("too many calls");
-    assertThat(network.call(node, ECHO.asControl(), new byte[1], PATIENCE_MILLIS).join())
-        .hasSize(1);
+    assertThat(network.call(node, ECHO.asControl(), new byte[1], TIMEOUT_MILLIS).join()).hasSize(1);
   }
 
   @Test
   void swallowedLinkIsReplacedOnceTheNetworkHeals() throws Exception {
-    Node node = rig.start("s1", Role.STORAGE).node();
-    Relay relay = rig.keep(new Relay(node));
-    Network network = rig.endpoint("g1", Role.GATEWAY, relay.routes()).network();
+    Node node = fixture.start("s1", Role.STORAGE).node();
+    Relay relay = fixture.keep(new Relay(node));
+    Network network = fixture.endpoint("g1", Role.GATEWAY, relay.routes()).network();
     echo(network, node, 1).join();
 
     relay.cut();
@@ -131,10 +135,10 @@ class CallsTest extends RigTest {
 
   @Test
   void shortTimeoutsDoNotAbortASlowHandshake() throws Exception {
-    Node node = rig.start("s1", Role.STORAGE).node();
-    Relay relay = rig.keep(new Relay(node));
+    Node node = fixture.start("s1", Role.STORAGE).node();
+    Relay relay = fixture.keep(new Relay(node));
     relay.delay(600);
-    Network network = rig.endpoint("g1", Role.GATEWAY, relay.routes()).network();
+    Network network = fixture.endpoint("g1", Role.GATEWAY, relay.routes()).network();
     // Until the link opens a call is never sent; after that it is sent, and is too slow.
     assertThat(failureOf(network.call(node, ECHO, new byte[0], 20)).code())
         .isEqualTo(Code.UNREACHABLE);
@@ -143,12 +147,12 @@ class CallsTest extends RigTest {
 
   @Test
   void busyNodeKeepsItsLinkAndItsCalls() throws Exception {
-    Running busy = rig.start("s1", Role.STORAGE);
-    Relay relay = rig.keep(new Relay(busy.node()));
-    Network network = rig.endpoint("g1", Role.GATEWAY, relay.routes()).network();
+    Running busy = fixture.start("s1", Role.STORAGE);
+    Relay relay = fixture.keep(new Relay(busy.node()));
+    Network network = fixture.endpoint("g1", Role.GATEWAY, relay.routes()).network();
     echo(network, busy.node(), 1).join();
     int before = relay.connections();
-    CountDownLatch resume = rig.pause(busy);
+    CountDownLatch resume = fixture.pause(busy);
 
     CompletableFuture<byte[]> patient = echo(network, busy.node(), 5);
     eventually(() -> relay.connections() > before);
@@ -158,20 +162,20 @@ class CallsTest extends RigTest {
 
   @Test
   void longUploadOnASlowLinkIsNotTakenForSilence() throws IOException {
-    Node node = rig.node("s1", Role.STORAGE);
-    rig.start(node, (context, http) -> context.router().answer(OTHER, bytes -> new byte[0]));
-    Relay relay = rig.keep(new Relay(node));
-    Network network = rig.endpoint("p1", Role.PROXY, relay.routes()).network();
+    Node node = fixture.node("s1", Role.STORAGE);
+    fixture.start(node, (context, http) -> context.router().answer(OTHER, bytes -> new byte[0]));
+    Relay relay = fixture.keep(new Relay(node));
+    Network network = fixture.endpoint("p1", Role.PROXY, relay.routes()).network();
     echo(network, node, 1).join();
     relay.delay(20);
-    assertThat(network.call(node, OTHER, new byte[2 << 20], PATIENCE_MILLIS).join()).isEmpty();
+    assertThat(network.call(node, OTHER, new byte[2 << 20], TIMEOUT_MILLIS).join()).isEmpty();
   }
 
   @Test
   void answerThatCameDuringAPauseBeatsTheTimeout() throws IOException {
-    Node node = rig.node("s1", Role.STORAGE);
+    Node node = fixture.node("s1", Role.STORAGE);
     CountDownLatch answered = new CountDownLatch(1);
-    rig.start(
+    fixture.start(
         node,
         (context, http) ->
             context
@@ -182,7 +186,7 @@ class CallsTest extends RigTest {
                       context.loop().schedule(1, answered::countDown);
                       return bytes;
                     }));
-    Running caller = rig.start("g1", Role.GATEWAY);
+    Running caller = fixture.start("g1", Role.GATEWAY);
     Network network = caller.context().network();
     echo(network, node, 1).join();
     CompletableFuture<byte[]> call =
@@ -204,9 +208,10 @@ class CallsTest extends RigTest {
 
   @Test
   void closingAnEndpointFailsItsCalls() throws IOException {
-    Node node = rig.node("s1", Role.STORAGE);
-    rig.start(node, (context, http) -> context.router().on(OTHER, b -> new CompletableFuture<>()));
-    Endpoint endpoint = rig.endpoint("g1", Role.GATEWAY);
+    Node node = fixture.node("s1", Role.STORAGE);
+    fixture.start(
+        node, (context, http) -> context.router().on(OTHER, b -> new CompletableFuture<>()));
+    ClientEndpoint endpoint = fixture.endpoint("g1", Role.GATEWAY);
     CompletableFuture<byte[]> before =
         endpoint.network().call(node, OTHER, new byte[0], Long.MAX_VALUE);
     endpoint.close();

@@ -22,9 +22,12 @@ import throng.net.http.HttpServer;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
+import throng.net.loop.NettyLoop;
+import throng.net.tls.Credentials;
+import throng.net.tls.Tls;
 
 /** A server with a small budget, on real sockets. The header Key names the client. */
-class HttpMemoryTest extends RigTest {
+class HttpMemoryTest extends AbstractNetTest {
   private static final int MIB = 1 << 20;
   private static final int BUDGET = 16 * MIB;
   private static final String STRANGER = "";
@@ -59,8 +62,8 @@ class HttpMemoryTest extends RigTest {
           }
         };
     List.of("/small", "/large", "/hold").forEach(path -> routes.admit(path, byKey));
-    Credentials credentials = rig.endpoint("g1", Role.GATEWAY).credentials();
-    loop = rig.keep(new NettyLoop(0, held::completeExceptionally));
+    Credentials credentials = fixture.endpoint("g1", Role.GATEWAY).credentials();
+    loop = fixture.keep(new NettyLoop(0, held::completeExceptionally));
     server = new HttpServer(routes, Tls.forHttp(credentials), true, credentials, BUDGET);
     Channel bound =
         loop.bind(InetAddress.getLoopbackAddress(), 0, server::accept)
@@ -79,9 +82,9 @@ class HttpMemoryTest extends RigTest {
   }
 
   private Socket send(String text, int zeros) throws IOException {
-    Socket socket = rig.keep(new Socket());
+    Socket socket = fixture.keep(new Socket());
     socket.setReceiveBufferSize(16 << 10);
-    socket.setSoTimeout((int) Rig.PATIENCE_MILLIS);
+    socket.setSoTimeout((int) NetFixture.TIMEOUT_MILLIS);
     socket.connect(address);
     socket.getOutputStream().write(text.getBytes(UTF_8));
     socket.getOutputStream().write(new byte[zeros]);
@@ -115,7 +118,7 @@ class HttpMemoryTest extends RigTest {
     for (Socket socket : unread) {
       socket.close();
     }
-    Rig.eventually(() -> reserved() == 0);
+    NetFixture.eventually(() -> reserved() == 0);
     assertThat(exchange("slow", "/large", 0)).startsWith("HTTP/1.1 200");
   }
 
@@ -149,7 +152,7 @@ class HttpMemoryTest extends RigTest {
       for (int i = 0; i < 30; i++) {
         sockets.add(send(head.formatted(length), length));
       }
-      Rig.eventually(() -> reserved() > (length == 100 ? 30 * 16_000 : 8 * MIB));
+      NetFixture.eventually(() -> reserved() > (length == 100 ? 30 * 16_000 : 8 * MIB));
       List<Integer> statuses = new ArrayList<>();
       for (Socket socket : sockets) {
         socket.getOutputStream().write("\r\n0\r\n\r\n".getBytes(UTF_8));
@@ -170,7 +173,7 @@ class HttpMemoryTest extends RigTest {
 
     assertThat(exchange(STRANGER, "/small", 1)).startsWith("HTTP/1.1 503");
     loop.execute(() -> held.complete(bytes(0)));
-    Rig.eventually(() -> reserved() == 0);
+    NetFixture.eventually(() -> reserved() == 0);
     // More than the budget in all, so each must be given back.
     for (int i = 0; i < 10; i++) {
       assertThat(exchange(STRANGER, "/small", 2 * MIB)).startsWith("HTTP/1.1 200");
@@ -191,6 +194,6 @@ class HttpMemoryTest extends RigTest {
     assertThat(new String(sockets.get(29).getInputStream().readAllBytes(), UTF_8))
         .containsOnlyOnce("HTTP/1.1 200")
         .contains("connection: close");
-    Rig.eventually(() -> reserved() == 0);
+    NetFixture.eventually(() -> reserved() == 0);
   }
 }

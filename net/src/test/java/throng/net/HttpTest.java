@@ -25,19 +25,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import throng.model.Node;
 import throng.model.Role;
-import throng.net.Rig.Running;
+import throng.net.NetFixture.Running;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
+import throng.net.node.NodeContext;
+import throng.net.tls.Credentials;
 
-class HttpTest extends RigTest {
+class HttpTest extends AbstractNetTest {
   private static final String CLOSE = " HTTP/1.1\r\nConnection: close\r\n\r\n";
 
   private Node node;
 
   @BeforeEach
   void makeNode() throws IOException {
-    node = rig.node("g1", Role.GATEWAY);
+    node = fixture.node("g1", Role.GATEWAY);
   }
 
   private static Response text(Object value) {
@@ -61,14 +63,14 @@ class HttpTest extends RigTest {
   }
 
   private Running start() throws IOException {
-    return rig.start(node, HttpTest::addRoutes);
+    return fixture.start(node, HttpTest::addRoutes);
   }
 
   /** Sends bytes, and reads until the server closes. */
   private String exchange(String request) throws IOException {
     try (Socket socket = new Socket(node.host(), node.httpPort())) {
       socket.getOutputStream().write(request.getBytes(UTF_8));
-      socket.setSoTimeout((int) Rig.PATIENCE_MILLIS);
+      socket.setSoTimeout((int) NetFixture.TIMEOUT_MILLIS);
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
@@ -159,7 +161,7 @@ class HttpTest extends RigTest {
   @Test
   void routeSeesACertificateOnlyOverTlsAndUntilItIsRevoked() throws Exception {
     Running running = start();
-    Credentials feed = rig.endpoint("f1", Role.FEED).credentials();
+    Credentials feed = fixture.endpoint("f1", Role.FEED).credentials();
     SSLContext tls = feed.sslContext();
     HttpClient client = client(tls);
     assertThat(get(client, "/who").body()).isEqualTo("<feed f1>");
@@ -168,7 +170,7 @@ class HttpTest extends RigTest {
     assertThat(get(anonymous(feed), "/who").body()).isEqualTo("<null>");
     assertThat(exchange("GET /who" + CLOSE)).endsWith("<null>");
 
-    running.context().onCatalog().accept(Rig.catalog(2, List.of(), "f1"));
+    running.context().onCatalog().accept(NetFixture.catalog(2, List.of(), "f1"));
     running.onLoop(() -> "the catalog is applied");
     assertThat(get(client, "/who").body()).isEqualTo("<null>");
   }
@@ -176,9 +178,9 @@ class HttpTest extends RigTest {
   @Test
   void aClientWithACertificateOfItsOwnIsServedAsAStranger() throws Exception {
     start();
-    Rig elsewhere = rig.keep(new Rig(rig.folder("elsewhere")));
+    NetFixture elsewhere = fixture.keep(new NetFixture(fixture.folder("elsewhere")));
     Credentials own = elsewhere.endpoint("f1", Role.FEED).credentials();
-    Credentials ours = rig.endpoint("f1", Role.FEED).credentials();
+    Credentials ours = fixture.endpoint("f1", Role.FEED).credentials();
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(
         new KeyManager[] {own.keyManager()},
@@ -225,11 +227,17 @@ class HttpTest extends RigTest {
 
   @Test
   void beyondLoopbackThereIsOnlyTlsAndDetailIsForOperators() throws Exception {
-    new Settings("g1", Rig.PARAMETERS, Rig.catalog(1, List.of(node)), "0.0.0.0", Map.of(), 0)
-        .write(rig.folder("g1"));
+    new Settings(
+            "g1",
+            NetFixture.PARAMETERS,
+            NetFixture.catalog(1, List.of(node)),
+            "0.0.0.0",
+            Map.of(),
+            0)
+        .write(fixture.folder("g1"));
     start();
-    Credentials operator = rig.endpoint("op", Role.OPERATOR).credentials();
-    HttpClient storage = client(rig.endpoint("s1", Role.STORAGE).credentials().sslContext());
+    Credentials operator = fixture.endpoint("op", Role.OPERATOR).credentials();
+    HttpClient storage = client(fixture.endpoint("s1", Role.STORAGE).credentials().sslContext());
     assertThatIOException()
         .isThrownBy(
             () ->
@@ -242,12 +250,13 @@ class HttpTest extends RigTest {
 
   @Test
   void publicCertificateIsShownOnlyToHttpClients() throws Exception {
-    Rig world = rig.keep(new Rig(rig.folder("world")));
+    NetFixture world = fixture.keep(new NetFixture(fixture.folder("world")));
     world.node("example", Role.GATEWAY);
-    Files.copy(world.folder("example/identity.pem"), rig.folder("g1/public.pem"));
+    Files.copy(world.folder("example/identity.pem"), fixture.folder("g1/public.pem"));
     start();
     assertThat(get(anonymous(Credentials.load(world.folder("example"))), "/healthz").statusCode())
         .isEqualTo(200);
-    assertThat(Rig.echo(rig.endpoint("op", Role.OPERATOR).network(), node, 1).join()).hasSize(1);
+    assertThat(NetFixture.echo(fixture.endpoint("op", Role.OPERATOR).network(), node, 1).join())
+        .hasSize(1);
   }
 }

@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import throng.model.Block;
 import throng.model.ManifestId;
 import throng.model.Partitions;
-import throng.net.Network;
+import throng.net.rpc.Network;
 
 /** Reads the stored objects back from storage, whole epochs at a time. Use it on its loop. */
 public final class BlockReader {
-  private static final Replicas.Patience PATIENCE = new Replicas.Patience(1000, 60_000);
+  private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(1000, 60_000);
   private static final long CALL_MILLIS = 20_000;
 
   /**
@@ -21,14 +21,14 @@ public final class BlockReader {
    *
    * @param blocks one for each partition in order, or none for a gap
    */
-  public record StoredEpoch(Summary summary, List<Block> blocks) {}
+  public record StoredEpoch(EpochSummary summary, List<Block> blocks) {}
 
   private final Network network;
-  private final Replicas replicas;
+  private final ReplicaReader replicas;
   private final ManifestId anchor;
 
   /** Reads the history that ends in {@code anchor}. */
-  public BlockReader(Network network, Replicas replicas, ManifestId anchor) {
+  public BlockReader(Network network, ReplicaReader replicas, ManifestId anchor) {
     this.anchor = anchor;
     this.network = network;
     this.replicas = replicas;
@@ -39,9 +39,12 @@ public final class BlockReader {
    * and not expired, and is held in memory: about 8 bytes an object.
    */
   public CompletableFuture<List<StoredEpoch>> read(long from, long to) {
-    Anchored<Reading.Range> range = new Anchored<>(anchor, new Reading.Range(from, to));
+    AnchoredRead<ReadProtocol.Range> range =
+        new AnchoredRead<>(anchor, new ReadProtocol.Range(from, to));
     return replicas
-        .any(PATIENCE, server -> network.call(server, Reading.FULL_SUMMARIES, range, CALL_MILLIS))
+        .any(
+            TIMEOUTS,
+            server -> network.call(server, ReadProtocol.FULL_SUMMARIES, range, CALL_MILLIS))
         .thenCombine(blocks(from, to), BlockReader::join);
   }
 
@@ -50,9 +53,10 @@ public final class BlockReader {
     return replicas
         .gather(
             Slice.covering(replicas.placement(), Partitions.ALL, from, to),
-            PATIENCE,
+            TIMEOUTS,
             (server, slices) ->
-                network.call(server, Reading.BLOCKS, new Anchored<>(anchor, slices), CALL_MILLIS),
+                network.call(
+                    server, ReadProtocol.BLOCKS, new AnchoredRead<>(anchor, slices), CALL_MILLIS),
             held -> {
               for (byte[] bytes : held.value()) {
                 Block block = Block.decode(bytes);
@@ -62,7 +66,8 @@ public final class BlockReader {
         .thenApply(done -> byEpoch);
   }
 
-  private static List<StoredEpoch> join(List<Summary> summaries, Map<Long, List<Block>> blocks) {
+  private static List<StoredEpoch> join(
+      List<EpochSummary> summaries, Map<Long, List<Block>> blocks) {
     return summaries.stream()
         .map(
             summary ->

@@ -20,8 +20,8 @@ public record Slice(int partition, long span, BitSet epochs) {
   /** A span of the shortest epochs. */
   public static final int MAX_EPOCHS = (int) (Placement.SPAN_MILLIS / 1000);
 
-  static final Wire<Slice> WIRE = new Wire<>(Slice::write, Slice::read);
-  static final Wire<List<Slice>> LIST = WIRE.list(Reading.MAX_SLICES);
+  static final VarintCodec<Slice> WIRE = new VarintCodec<>(Slice::write, Slice::read);
+  static final VarintCodec<List<Slice>> LIST = WIRE.list(ReadProtocol.MAX_SLICES);
 
   /**
    * The slices of the epochs {@code [from, to)}.

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import throng.index.Counts;
+import throng.index.counts.Counts;
 import throng.model.Box;
 import throng.model.Digest;
 import throng.model.FormatException;
@@ -22,7 +22,7 @@ import throng.model.Partitions;
 import throng.model.PlaceCount;
 import throng.model.Rest;
 import throng.model.Signed;
-import throng.net.Codec;
+import throng.net.rpc.Codec;
 
 /** Each message survives the wire, and no damage to it is worse than a {@link FormatException}. */
 class CodecsTest {
@@ -38,28 +38,38 @@ class CodecsTest {
       Counts counts = new Counts(random.nextInt(), 3);
       counts.add(counts.first() + 1, random.nextLong(1L << 50), 20, 60);
       ManifestId id = new ManifestId(-seed, Digest.of(bytes(random)));
-      check(seed, Reading.WATCH.request(), new Reading.Seen(random.nextLong(), seed, id));
+      check(seed, ReadProtocol.WATCH.request(), new ReadProtocol.Seen(random.nextLong(), seed, id));
       check(
           seed,
-          Reading.WATCH.response(),
-          new Reading.News(signed, null, -seed, seed, id, Ancestry.values()[seed % 3]));
+          ReadProtocol.WATCH.response(),
+          new ReadProtocol.News(signed, null, -seed, seed, id, Ancestry.values()[seed % 3]));
       check(
           seed,
-          Reading.SUMMARIES.request(),
-          new Anchored<>(id, new Reading.Range(-seed, random.nextLong())));
+          ReadProtocol.SUMMARIES.request(),
+          new AnchoredRead<>(id, new ReadProtocol.Range(-seed, random.nextLong())));
       check(
           seed,
-          Reading.PLACE_SUMMARIES.request(),
-          new Anchored<>(id, new Reading.PlaceRange(seed, new Reading.Range(-seed, 9))));
-      check(seed, Reading.SUMMARIES.response(), summaries(random));
-      check(seed, Reading.BLOCKS.request(), new Anchored<>(id, List.of(slice, slice(random))));
-      check(seed, Reading.BLOCKS.response(), List.of(new Held<>(slice, List.of(bytes(random)))));
+          ReadProtocol.PLACE_SUMMARIES.request(),
+          new AnchoredRead<>(
+              id, new ReadProtocol.PlaceRange(seed, new ReadProtocol.Range(-seed, 9))));
+      check(seed, ReadProtocol.SUMMARIES.response(), summaries(random));
       check(
           seed,
-          Counting.COUNTS.request(),
-          new Anchored<>(id, new Counting.Question(bytes(random), List.of(slice))));
-      check(seed, Counting.COUNTS.response(), List.of(new Held<>(slice, counts)));
-      check(seed, Peering.VOUCH.request(), new Anchored<>(id, new Peering.Spare(slice, seed)));
+          ReadProtocol.BLOCKS.request(),
+          new AnchoredRead<>(id, List.of(slice, slice(random))));
+      check(
+          seed,
+          ReadProtocol.BLOCKS.response(),
+          List.of(new SliceResult<>(slice, List.of(bytes(random)))));
+      check(
+          seed,
+          CountProtocol.COUNTS.request(),
+          new AnchoredRead<>(id, new CountProtocol.Question(bytes(random), List.of(slice))));
+      check(seed, CountProtocol.COUNTS.response(), List.of(new SliceResult<>(slice, counts)));
+      check(
+          seed,
+          RepairProtocol.VOUCH.request(),
+          new AnchoredRead<>(id, new RepairProtocol.Spare(slice, seed)));
     }
   }
 
@@ -89,14 +99,14 @@ class CodecsTest {
     return new Slice(random.nextInt(Partitions.COUNT), random.nextInt(), epochs);
   }
 
-  private static List<Summary> summaries(RandomGenerator random) {
-    List<Summary> summaries = new ArrayList<>();
+  private static List<EpochSummary> summaries(RandomGenerator random) {
+    List<EpochSummary> summaries = new ArrayList<>();
     long epoch = random.nextInt();
     for (int left = random.nextInt(12); left > 0; left--) {
       epoch += random.nextInt(1, 3);
       Rest rest = new Rest(new Box(0, 0, 9, 9 + random.nextInt(2)), random.nextInt(1, 9000));
       summaries.add(
-          new Summary(
+          new EpochSummary(
               epoch,
               random.nextBoolean(),
               random.nextInt(4) == 0 ? null : rest,

@@ -9,24 +9,45 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol;
 import throng.ledger.Ledger;
-import throng.ledger.RatisLedger;
+import throng.ledger.ratis.RatisLedger;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Role;
-import throng.net.Credentials;
-import throng.net.Empty;
-import throng.net.Loop;
-import throng.net.NodeContext;
-import throng.net.NodeStatus;
-import throng.net.Service;
 import throng.net.http.Routes;
-import throng.protocol.Administration;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
+import throng.net.rpc.Empty;
+import throng.net.tls.Credentials;
+import throng.protocol.AdminProtocol;
+import throng.proxy.catalog.CatalogHandler;
+import throng.proxy.clock.ClusterClock;
+import throng.proxy.decisions.FeedSilenceDetector;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.holding.Dockets;
+import throng.proxy.holding.ReportHolder;
+import throng.proxy.holding.RulingStore;
+import throng.proxy.intake.JsonIntake;
+import throng.proxy.intake.ReportIntake;
+import throng.proxy.metrics.ProxyMetrics;
+import throng.proxy.peers.CallAdmission;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.places.Visitors;
+import throng.proxy.publishing.LedgerReconciler;
+import throng.proxy.publishing.Publisher;
+import throng.proxy.sealing.LeaderCheck;
+import throng.proxy.sealing.ReopenHandler;
+import throng.proxy.sealing.Sealer;
+import throng.proxy.storage.StorageClient;
+import throng.proxy.verdicts.VerdictHandler;
 
 /**
- * A proxy. A report passes through its parts in this order: {@link Intake}, {@link Holder}, {@link
- * Sealer}, {@link Publisher}, and back to the feed through {@link VerdictDesk}.
+ * A proxy. A report passes through its parts in this order: {@link ReportIntake}, {@link
+ * ReportHolder}, {@link Sealer}, {@link Publisher}, and back to the feed through {@link
+ * VerdictHandler}.
  */
 public final class ProxyService implements Service {
   private static final long TICK_MILLIS = 100;
@@ -37,17 +58,17 @@ public final class ProxyService implements Service {
   private static final long SKEW_WARNING_MILLIS = 2000;
   private static final long LAG_WARNING_MILLIS = 5000;
 
-  private final Door door;
+  private final CallAdmission admission;
   private final NodeContext context;
   private final Loop loop;
   private final Epochs epochs;
   private final Dockets dockets;
   private final ClusterClock clock;
-  private final Peers peers;
-  private final Holder holder;
-  private final Intake intake;
-  private final Decisions decisions;
-  private final Reconciler reconciler;
+  private final PeerClient peers;
+  private final ReportHolder holder;
+  private final ReportIntake intake;
+  private final LedgerClient ledgerClient;
+  private final LedgerReconciler reconciler;
   private final LeaderCheck leaderCheck;
   private final Visitors visitors;
   private final Sealer sealer;
@@ -79,31 +100,31 @@ public final class ProxyService implements Service {
       PrivateKey signingKey,
       long maxHeldBytes,
       Function<Ledger.Replica, Ledger> ledger) {
-    door = new Door(node);
-    context = door.inside();
+    admission = new CallAdmission(node);
+    context = admission.inside();
     loop = context.loop();
     epochs = context.settings().parameters().epochs();
     ProxyMetrics metrics = new ProxyMetrics(context.metrics());
-    decisions = new Decisions(context, ledger, this::onDecided);
-    StorageTier storage = new StorageTier(context, decisions);
+    ledgerClient = new LedgerClient(context, ledger, this::onDecided);
+    StorageClient storage = new StorageClient(context, ledgerClient);
     clock = ClusterClock.of(context, storage);
-    peers = new Peers(context, clock, this::heldMillis, this::onTime);
+    peers = new PeerClient(context, clock, this::heldMillis, this::onTime);
     dockets = new Dockets(epochs);
     RulingStore rulings = new RulingStore(context);
-    holder = new Holder(context, clock, peers, dockets, rulings, maxHeldBytes);
-    intake = new Intake(context, clock, peers, holder, metrics);
-    reconciler = new Reconciler(context, clock, decisions, storage);
-    leaderCheck = new LeaderCheck(loop, decisions, reconciler);
-    visitors = new Visitors(context, peers, decisions);
+    holder = new ReportHolder(context, clock, peers, dockets, rulings, maxHeldBytes);
+    intake = new ReportIntake(context, clock, peers, holder, metrics);
+    reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
+    leaderCheck = new LeaderCheck(loop, ledgerClient, reconciler);
+    visitors = new Visitors(context, peers, ledgerClient);
     sealer =
-        new Sealer(context, clock, peers, decisions, reconciler, leaderCheck, visitors, metrics);
-    publisher = new Publisher(context, signingKey, clock, decisions, storage, reconciler);
-    new VerdictDesk(context, clock, peers, decisions, rulings).serve(context.router());
-    new CatalogDesk(context, clock, decisions, reconciler, publisher.catalogs())
+        new Sealer(context, clock, peers, ledgerClient, reconciler, leaderCheck, visitors, metrics);
+    publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
+    new VerdictHandler(context, clock, peers, ledgerClient, rulings).serve(context.router());
+    new CatalogHandler(context, clock, ledgerClient, reconciler, publisher.catalogs())
         .serve(context.router());
     context
         .router()
-        .on(Administration.REOPEN, new Reopening(decisions, reconciler, sealer)::reopen);
+        .on(AdminProtocol.REOPEN, new ReopenHandler(ledgerClient, reconciler, sealer)::reopen);
     // Outside the door: the feed clock waits only so long after a start for all feeds to be heard.
     node.router().answer(FeedProtocol.PROGRESS, this::onProgress);
 
@@ -116,19 +137,20 @@ public final class ProxyService implements Service {
     metrics.gauge(
         "throng_no_reports_seconds",
         "For how long the newest epochs are empty",
-        () -> FeedSilence.millis(context.settings().parameters(), decisions.now()) / 1e3);
+        () ->
+            FeedSilenceDetector.millis(context.settings().parameters(), ledgerClient.now()) / 1e3);
     metrics.gauge("throng_coverage", "The newest epoch's coverage", this::coverage);
     metrics.gauge("throng_held_reports", "Reports in this proxy's memory", holder::rows);
     metrics.gauge(
-        "throng_ledger_leader", "1 on the leader", () -> decisions.ledger().leading() ? 1 : 0);
-    adopt(decisions.catalog());
+        "throng_ledger_leader", "1 on the leader", () -> ledgerClient.ledger().leading() ? 1 : 0);
+    adopt(ledgerClient.catalog());
     loop.execute(this::onTime);
     loop.repeat(TICK_MILLIS, this::tick);
   }
 
   @Override
   public NodeStatus status() {
-    List<String> problems = new ArrayList<>(decisions.ledger().problems());
+    List<String> problems = new ArrayList<>(ledgerClient.ledger().problems());
     reconciler.problem().ifPresent(problems::add);
     boolean alone = peers.others().stream().noneMatch(peers::up);
     if (alone) {
@@ -136,9 +158,9 @@ public final class ProxyService implements Service {
     } else {
       clock.obstacle().ifPresent(problems::add);
     }
-    boolean ready = problems.isEmpty() && door.isOpen();
+    boolean ready = problems.isEmpty() && admission.isOpen();
     if (reconciler.awaitsOperator()) {
-      problems.add(Reconciler.REOPEN);
+      problems.add(LedgerReconciler.REOPEN);
     }
     publisher.problem().ifPresent(problems::add);
     if (!alone && !peers.unreachable().isEmpty()) {
@@ -155,7 +177,7 @@ public final class ProxyService implements Service {
           "its clock is %+d s off the cluster's; mend it, or run 'throng clock accept' if most proxies' clocks have moved and are right"
               .formatted(clock.skewMillis() / 1000));
     }
-    long last = decisions.now().lastEpoch();
+    long last = ledgerClient.now().lastEpoch();
     if (clock.hasDeadlines() && clock.current() != Epochs.NONE && last > clock.current()) {
       problems.add(
           "every report is late until %s, which is already closed"
@@ -164,17 +186,17 @@ public final class ProxyService implements Service {
     if (lag() > LAG_WARNING_MILLIS) {
       problems.add("the next epoch is %d s overdue".formatted(lag() / 1000));
     }
-    Catalog catalog = decisions.catalog();
-    boolean leading = decisions.ledger().leading();
+    Catalog catalog = ledgerClient.catalog();
+    boolean leading = ledgerClient.ledger().leading();
     if (leading) {
-      FeedSilence.problem(context.settings().parameters(), decisions.now())
+      FeedSilenceDetector.problem(context.settings().parameters(), ledgerClient.now())
           .ifPresent(problems::add);
     }
     boolean draining = catalog.node(context.self().name()).map(Node::draining).orElse(true);
     return new NodeStatus(
         ready,
         leading,
-        decisions.now().published(),
+        ledgerClient.now().published(),
         catalog.version(),
         draining && !leading && holder.idle(),
         problems);
@@ -182,7 +204,7 @@ public final class ProxyService implements Service {
 
   @Override
   public void close() {
-    decisions.ledger().close();
+    ledgerClient.ledger().close();
   }
 
   private void tick() {
@@ -211,14 +233,14 @@ public final class ProxyService implements Service {
   private void onTime() {
     reconciler.poll();
     leaderCheck.poll();
-    door.poll(reconciler, decisions.ledger());
+    admission.poll(reconciler, ledgerClient.ledger());
     sealer.poll();
   }
 
   private void onDecided() {
-    adopt(decisions.catalog());
-    holder.onDecided(decisions.now());
-    dockets.onDecided(decisions.now().lastEpoch());
+    adopt(ledgerClient.catalog());
+    holder.onDecided(ledgerClient.now());
+    dockets.onDecided(ledgerClient.now().lastEpoch());
     onTime();
     publisher.poll();
   }
@@ -228,7 +250,7 @@ public final class ProxyService implements Service {
       adopted = catalog;
       peers.adopt(catalog.nodes(Role.PROXY));
       intake.adopt(catalog.places());
-      decisions.ledger().members(catalog.nodes(Role.PROXY));
+      ledgerClient.ledger().members(catalog.nodes(Role.PROXY));
       context.onCatalog().accept(catalog);
     }
   }
@@ -238,11 +260,11 @@ public final class ProxyService implements Service {
   }
 
   private long lag() {
-    return clock.lagMillis(decisions.now().published());
+    return clock.lagMillis(ledgerClient.now().published());
   }
 
   private double coverage() {
-    Manifest last = decisions.now().last();
+    Manifest last = ledgerClient.now().last();
     return last == null ? 0 : last.coverage();
   }
 }

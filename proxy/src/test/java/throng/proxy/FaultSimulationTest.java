@@ -11,7 +11,7 @@ import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.ClockSource;
 import throng.model.Manifest;
-import throng.testkit.Machine;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /**
@@ -40,18 +40,20 @@ class FaultSimulationTest {
     forSeeds(
         1000,
         seed -> {
-          Town town = new Town(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL);
-          World world = town.world;
-          Feed[] feeds = {town.feed("a"), town.feed("b")};
-          world.schedule(world.random().nextInt(10_000), () -> failOneAtAStep(town));
-          load(town, feeds, 30_000);
-          town.finish(feeds);
+          ProxyCluster cluster =
+              new ProxyCluster(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL);
+          World world = cluster.world;
+          Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          world.schedule(world.random().nextInt(10_000), () -> failOneAtAStep(cluster));
+          load(cluster, feeds, 30_000);
+          cluster.finish(feeds);
 
-          Audit.check(town);
-          assertThat(town.totals().keySet())
+          StorageAudit.check(cluster);
+          assertThat(cluster.totals().keySet())
               .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
-          assertThat(town.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000, "P2");
-          assertThat(town.archive.manifests()).allMatch(each -> each.gap() || each.coverage() == 1);
+          assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000, "P2");
+          assertThat(cluster.archive.manifests())
+              .allMatch(each -> each.gap() || each.coverage() == 1);
         });
   }
 
@@ -60,19 +62,23 @@ class FaultSimulationTest {
     forSeeds(
         1500,
         seed -> {
-          Town town = new Town(seed, seed % 2 == 0 ? 3 : 5, 2000, ClockSource.WALL);
-          Feed[] feeds = {town.feed("a"), town.feed("b")};
-          for (int faults = 1 + town.world.random().nextInt(12); faults > 0; faults--) {
-            town.world.schedule(town.world.random().nextInt(15_000), () -> failAnyhow(town));
+          ProxyCluster cluster =
+              new ProxyCluster(seed, seed % 2 == 0 ? 3 : 5, 2000, ClockSource.WALL);
+          Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          for (int faults = 1 + cluster.world.random().nextInt(12); faults > 0; faults--) {
+            cluster.world.schedule(
+                cluster.world.random().nextInt(15_000), () -> failAnyhow(cluster));
           }
-          load(town, feeds, 16_000);
-          heal(town);
-          int healed = town.sent.size();
-          load(town, feeds, 3000);
-          town.finish(feeds);
+          load(cluster, feeds, 16_000);
+          heal(cluster);
+          int healed = cluster.sent.size();
+          load(cluster, feeds, 3000);
+          cluster.finish(feeds);
 
-          Audit.check(town);
-          assertThat(town.sent.subList(healed, town.sent.size()).stream().map(each -> each.verdict))
+          StorageAudit.check(cluster);
+          assertThat(
+                  cluster.sent.subList(healed, cluster.sent.size()).stream()
+                      .map(each -> each.verdict))
               .contains(Verdict.COUNTED)
               .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
         });
@@ -83,23 +89,25 @@ class FaultSimulationTest {
     forSeeds(
         300,
         seed -> {
-          Town town = new Town(seed, seed % 2 == 0 ? 3 : 5, 60_000, ClockSource.FEED);
-          Feed feed = town.feed("a");
-          town.world.schedule(town.world.random().nextInt(6000), () -> failOneAtAStep(town));
-          long first = town.parameters.epochs().at(World.START_MILLIS);
+          ProxyCluster cluster =
+              new ProxyCluster(seed, seed % 2 == 0 ? 3 : 5, 60_000, ClockSource.FEED);
+          Feed feed = cluster.feed("a");
+          cluster.world.schedule(
+              cluster.world.random().nextInt(6000), () -> failOneAtAStep(cluster));
+          long first = cluster.parameters.epochs().at(World.START_MILLIS);
           for (long epoch = first; epoch < first + 75; epoch++) {
             feed.advanceTo(epoch);
-            town.world.runUntil(feed::hasRoom, 60_000);
+            cluster.world.runUntil(feed::hasRoom, 60_000);
             for (int i = 0; i < 30; i++) {
-              town.sendFromAnywhere(feed, town.world.random().nextInt(400), epoch * 60_000);
+              cluster.sendFromAnywhere(feed, cluster.world.random().nextInt(400), epoch * 60_000);
             }
           }
-          town.finish(feed);
+          cluster.finish(feed);
 
-          Audit.check(town);
-          assertThat(town.totals().keySet())
+          StorageAudit.check(cluster);
+          assertThat(cluster.totals().keySet())
               .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
-          List<Manifest> manifests = town.archive.manifests();
+          List<Manifest> manifests = cluster.archive.manifests();
           assertThat(manifests).hasSize(75);
           assertThat(manifests.get(74).places().get(0).newSince()).hasSize(12);
         });
@@ -120,19 +128,19 @@ class FaultSimulationTest {
   }
 
   /** Each phone reports about once an epoch, at random, so some report twice, through two feeds. */
-  private static void load(Town town, Feed[] feeds, long millis) {
-    World world = town.world;
-    long gap = 2 * town.parameters.epochMillis() / PHONES;
+  private static void load(ProxyCluster cluster, Feed[] feeds, long millis) {
+    World world = cluster.world;
+    long gap = 2 * cluster.parameters.epochMillis() / PHONES;
     for (long end = world.nowMillis() + millis; world.nowMillis() < end; ) {
       Feed feed = feeds[world.random().nextInt(feeds.length)];
-      town.sendFromAnywhere(feed, world.random().nextInt(PHONES), world.nowMillis());
+      cluster.sendFromAnywhere(feed, world.random().nextInt(PHONES), world.nowMillis());
       world.runFor(world.random().nextLong(gap));
     }
   }
 
   /** Fails one proxy and one storage server, just as some step of an epoch is next taken. */
-  private static void failOneAtAStep(Town town) {
-    World world = town.world;
+  private static void failOneAtAStep(ProxyCluster cluster) {
+    World world = cluster.world;
     RandomGenerator random = world.random();
     String step = STEPS.get(random.nextInt(STEPS.size()));
     boolean[] done = {false};
@@ -142,67 +150,70 @@ class FaultSimulationTest {
             return;
           }
           done[0] = true;
-          Machine<?> proxy =
-              random.nextBoolean() ? world.machine(town.ledger.leader()) : pick(town, town.proxies);
-          world.schedule(random.nextInt(3), () -> failOne(town, proxy));
-          stop(town, pick(town, town.storage));
+          SimMachine<?> proxy =
+              random.nextBoolean()
+                  ? world.machine(cluster.ledger.leader())
+                  : pick(cluster, cluster.proxies);
+          world.schedule(random.nextInt(3), () -> failOne(cluster, proxy));
+          stop(cluster, pick(cluster, cluster.storage));
         });
   }
 
-  private static void failOne(Town town, Machine<?> proxy) {
-    World world = town.world;
+  private static void failOne(ProxyCluster cluster, SimMachine<?> proxy) {
+    World world = cluster.world;
     switch (world.random().nextInt(6)) {
       case 0 -> {
         world.isolate(List.of(proxy.name()));
-        town.ledger.cutOff().add(proxy.name());
+        cluster.ledger.cutOff().add(proxy.name());
       }
-      case 1 -> town.storage.forEach(server -> world.cut(proxy.name(), server.name()));
-      case 2 -> skewClock(town, proxy);
-      default -> stop(town, proxy);
+      case 1 -> cluster.storage.forEach(server -> world.cut(proxy.name(), server.name()));
+      case 2 -> skewClock(cluster, proxy);
+      default -> stop(cluster, proxy);
     }
   }
 
   /** Kills or pauses a machine, and brings it back within 20 s. */
-  private static void stop(Town town, Machine<?> machine) {
-    RandomGenerator random = town.world.random();
+  private static void stop(ProxyCluster cluster, SimMachine<?> machine) {
+    RandomGenerator random = cluster.world.random();
     if (machine.isUp() && random.nextBoolean()) {
       machine.pause();
     } else {
       machine.crash();
     }
-    town.world.schedule(random.nextInt(100 + random.nextInt(20_000)), () -> revive(machine));
+    cluster.world.schedule(random.nextInt(100 + random.nextInt(20_000)), () -> revive(machine));
   }
 
-  private static void failAnyhow(Town town) {
-    World world = town.world;
-    Machine<?> proxy = pick(town, town.proxies);
+  private static void failAnyhow(ProxyCluster cluster) {
+    World world = cluster.world;
+    SimMachine<?> proxy = pick(cluster, cluster.proxies);
     switch (world.random().nextInt(9)) {
-      case 0 -> world.cut(pick(town, world.machines()).name(), pick(town, world.machines()).name());
-      case 1 -> town.ledger.cutOff().add(proxy.name());
-      case 2 -> stop(town, pick(town, town.storage));
-      case 3 -> town.proxies.forEach(each -> stop(town, each));
+      case 0 ->
+          world.cut(pick(cluster, world.machines()).name(), pick(cluster, world.machines()).name());
+      case 1 -> cluster.ledger.cutOff().add(proxy.name());
+      case 2 -> stop(cluster, pick(cluster, cluster.storage));
+      case 3 -> cluster.proxies.forEach(each -> stop(cluster, each));
       case 4 -> world.heal();
-      case 5 -> skewClock(town, town.proxies.get(0));
-      case 6 -> world.isolate(List.of(proxy.name(), pick(town, world.machines()).name()));
-      default -> stop(town, proxy);
+      case 5 -> skewClock(cluster, cluster.proxies.get(0));
+      case 6 -> world.isolate(List.of(proxy.name(), pick(cluster, world.machines()).name()));
+      default -> stop(cluster, proxy);
     }
   }
 
-  private static void skewClock(Town town, Machine<?> proxy) {
-    RandomGenerator random = town.world.random();
+  private static void skewClock(ProxyCluster cluster, SimMachine<?> proxy) {
+    RandomGenerator random = cluster.world.random();
     long error = CLOCK_ERRORS[random.nextInt(CLOCK_ERRORS.length)];
     proxy.setClockOffset(random.nextBoolean() ? error : -error);
   }
 
-  private static void heal(Town town) {
-    town.world.heal();
-    town.ledger.cutOff().clear();
-    town.world.machines().forEach(FaultSimulationTest::revive);
-    town.awaitReady();
-    town.world.runFor(6000);
+  private static void heal(ProxyCluster cluster) {
+    cluster.world.heal();
+    cluster.ledger.cutOff().clear();
+    cluster.world.machines().forEach(FaultSimulationTest::revive);
+    cluster.awaitReady();
+    cluster.world.runFor(6000);
   }
 
-  private static void revive(Machine<?> machine) {
+  private static void revive(SimMachine<?> machine) {
     if (machine.isUp()) {
       machine.resume();
     } else {
@@ -210,7 +221,7 @@ class FaultSimulationTest {
     }
   }
 
-  private static Machine<?> pick(Town town, List<? extends Machine<?>> machines) {
-    return machines.get(town.world.random().nextInt(machines.size()));
+  private static SimMachine<?> pick(ProxyCluster cluster, List<? extends SimMachine<?>> machines) {
+    return machines.get(cluster.world.random().nextInt(machines.size()));
   }
 }

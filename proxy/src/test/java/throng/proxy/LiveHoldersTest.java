@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.ClockSource;
-import throng.testkit.Machine;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /** No report with a receipt is lost while one of its holders lives. */
@@ -19,10 +19,10 @@ class LiveHoldersTest {
   @Test
   void holdersThatKeepSeemingSilentAsTheyTallyAreWaitedFor() {
     for (int seed = 0; seed < 20; seed++) {
-      Town town = new Town(seed, 5, 10_000, ClockSource.WALL);
-      World world = town.world;
-      Feed feed = town.feed("a");
-      town.sendCrowd(feed, 2000, world.nowMillis());
+      ProxyCluster cluster = new ProxyCluster(seed, 5, 10_000, ClockSource.WALL);
+      World world = cluster.world;
+      Feed feed = cluster.feed("a");
+      cluster.sendCrowd(feed, 2000, world.nowMillis());
       long until = world.nowMillis() + 20_000;
       world.tap(
           call -> {
@@ -31,10 +31,10 @@ class LiveHoldersTest {
               world.schedule(1200, () -> world.heal(call.to(), call.from()));
             }
           });
-      town.finish(feed);
+      cluster.finish(feed);
 
-      assertThat(town.totals()).as("seed %d", seed).isEqualTo(ALL_COUNTED);
-      Audit.check(town);
+      assertThat(cluster.totals()).as("seed %d", seed).isEqualTo(ALL_COUNTED);
+      StorageAudit.check(cluster);
     }
   }
 
@@ -44,29 +44,31 @@ class LiveHoldersTest {
         .parallel()
         .forEach(
             seed -> {
-              Town town = new Town(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL);
-              World world = town.world;
-              Feed feed = town.feed("a");
-              town.sendCrowd(feed, 2000, world.nowMillis());
+              ProxyCluster cluster =
+                  new ProxyCluster(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL);
+              World world = cluster.world;
+              Feed feed = cluster.feed("a");
+              cluster.sendCrowd(feed, 2000, world.nowMillis());
               world.runFor(1000 + world.random().nextInt(10_000));
-              List<Machine<ProxyService>> proxies = town.proxies;
+              List<SimMachine<ProxyService>> proxies = cluster.proxies;
               proxies.get(0).restart();
-              world.runUntil(town::healthy, 20_000);
+              world.runUntil(cluster::healthy, 20_000);
               proxies.get(1).crash();
-              town.finish(feed);
+              cluster.finish(feed);
 
-              assertThat(town.totals()).as("seed %d", seed).isEqualTo(ALL_COUNTED);
+              assertThat(cluster.totals()).as("seed %d", seed).isEqualTo(ALL_COUNTED);
             });
   }
 
   @Test
   void proxiesThatCannotReachEachOtherAreNotHealthy() {
-    Town town = new Town(1, 3, 10_000, ClockSource.WALL);
-    town.world.cut("proxy-0", "proxy-1");
-    town.world.runFor(1000);
-    assertThat(town.proxies.get(0).service().status().problems()).contains("can't reach proxy-1");
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    cluster.world.cut("proxy-0", "proxy-1");
+    cluster.world.runFor(1000);
+    assertThat(cluster.proxies.get(0).service().status().problems())
+        .contains("can't reach proxy-1");
 
-    town.world.heal();
-    town.world.runUntil(town::healthy, 5000);
+    cluster.world.heal();
+    cluster.world.runUntil(cluster::healthy, 5000);
   }
 }

@@ -10,14 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import throng.ledger.Ledger;
 import throng.model.Node;
-import throng.testkit.Machine;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /**
  * A ledger with no more than Raft's promises: one log, but elections take time, a deposed leader
  * believes for a while that it leads, and an append may fail yet commit, late or twice.
  */
-final class ModelLedger {
+public final class ModelLedger {
   private static final long TICK_MILLIS = 20;
   private static final long TIMEOUT_MILLIS = 2000;
 
@@ -49,38 +49,38 @@ final class ModelLedger {
     return member;
   }
 
-  String leader() {
+  public String leader() {
     return leader == null ? members.keySet().iterator().next() : leader.name;
   }
 
   /** The proxies that can't reach the other members. */
-  Set<String> cutOff() {
+  public Set<String> cutOff() {
     return cutOff;
   }
 
   /** Loses the whole log. Every proxy must be down. */
-  void wipe() {
+  public void wipe() {
     log.clear();
     snapshots.clear();
   }
 
   /** Loses what the members that are cut off lack, as when the others come back with old disks. */
-  void forgetAllThatTheCutOffLack() {
+  public void forgetAllThatTheCutOffLack() {
     int kept = cutOff.stream().mapToInt(name -> members.get(name).applied).max().orElseThrow();
     log.subList(kept, log.size()).clear();
     snapshots.values().removeIf(snapshot -> snapshot.applied > kept);
   }
 
   /** After each commit, every append fails for this long. */
-  void throttle(long gapMillis) {
+  public void throttle(long gapMillis) {
     commitGapMillis = gapMillis;
   }
 
-  void elect(String member) {
+  public void elect(String member) {
     leader = members.get(member);
   }
 
-  void forgetSnapshot(String member) {
+  public void forgetSnapshot(String member) {
     snapshots.remove(member);
   }
 
@@ -123,7 +123,7 @@ final class ModelLedger {
     }
 
     boolean healthy() {
-      Machine<?> machine = world.machine(name);
+      SimMachine<?> machine = world.machine(name);
       return equals(members.get(name))
           && machine.isUp()
           && !machine.isPaused()

@@ -17,18 +17,18 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
-import throng.net.Network;
-import throng.net.Router;
-import throng.protocol.Administration;
-import throng.testkit.Machine;
+import throng.net.rpc.Network;
+import throng.net.rpc.Router;
+import throng.protocol.AdminProtocol;
+import throng.testkit.SimMachine;
 
 /** A feed's settings still name a proxy that was removed, and a thief answers in its name. */
 class StolenKeyTest {
   private static final long FAR_AHEAD = 1000;
   private static final Node STOLEN = proxy("stolen", 999);
 
-  private final Town town = new Town(1, 3, 10_000, ClockSource.WALL);
-  private final Catalog current = town.world.catalog();
+  private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+  private final Catalog current = cluster.world.catalog();
   private final List<Node> honest = current.nodes(Role.PROXY);
   private final List<Batch> leaked = new ArrayList<>();
 
@@ -54,7 +54,7 @@ class StolenKeyTest {
   @Test
   void theLastProxyThatTheSettingsNameLeadsToTheOthers() {
     steal(STOLEN, FAR_AHEAD, STOLEN);
-    town.world.client("gone", Role.PROXY).crash();
+    cluster.world.client("gone", Role.PROXY).crash();
     assertCountsOnceTheHonestAreBack(naming(STOLEN, proxy("gone", 998), honest.get(0)));
   }
 
@@ -68,62 +68,62 @@ class StolenKeyTest {
 
   @Test
   void aProxyWhoseLedgerIsBehindDoesNotVouchForTheThief() {
-    Network operator = town.world.client("operator", Role.OPERATOR).network();
+    Network operator = cluster.world.client("operator", Role.OPERATOR).network();
     Catalog next =
         new Catalog(2, current.nodes(), current.places(), List.of(), List.of(STOLEN.name()));
-    town.world.await(operator.call(honest.get(0), Administration.PROPOSE, next, 5000));
-    town.world.runFor(1000);
+    cluster.world.await(operator.call(honest.get(0), AdminProtocol.PROPOSE, next, 5000));
+    cluster.world.runFor(1000);
     List<Node> before = List.of(STOLEN, honest.get(0), honest.get(1));
     steal(STOLEN, 1, before.toArray(Node[]::new));
     List<Node> nodes = new ArrayList<>(before);
     nodes.addAll(current.nodes(Role.STORAGE));
-    town.world.setCatalog(new Catalog(1, nodes, current.places(), List.of(), List.of()));
+    cluster.world.setCatalog(new Catalog(1, nodes, current.places(), List.of(), List.of()));
 
-    Machine<ProxyService> stale = town.proxies.get(0);
+    SimMachine<ProxyService> stale = cluster.proxies.get(0);
     stale.crash();
-    town.ledger.forgetSnapshot(stale.name());
-    town.ledger.cutOff().add(stale.name());
+    cluster.ledger.forgetSnapshot(stale.name());
+    cluster.ledger.cutOff().add(stale.name());
     stale.start();
-    town.proxies.get(1).pause();
-    town.world.runFor(2000);
-    Feed feed = town.feed("a");
-    town.world.runFor(2000);
+    cluster.proxies.get(1).pause();
+    cluster.world.runFor(2000);
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(2000);
 
     assertThat(feed.connected()).isNotDone();
   }
 
   private void assertCountsOnceTheHonestAreBack(Catalog settings) {
-    town.proxies.forEach(Machine::crash);
-    town.world.setCatalog(settings);
-    Feed feed = town.feed("a");
-    town.world.runFor(10_000);
+    cluster.proxies.forEach(SimMachine::crash);
+    cluster.world.setCatalog(settings);
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(10_000);
     assertThat(feed.connected()).isNotDone();
 
-    town.world.setCatalog(current);
-    town.proxies.forEach(Machine::start);
-    town.awaitReady();
+    cluster.world.setCatalog(current);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.awaitReady();
     assertCounts(feed);
   }
 
   private void assertCounts(Catalog settings) {
-    town.world.setCatalog(settings);
-    assertCounts(town.feed("a"));
+    cluster.world.setCatalog(settings);
+    assertCounts(cluster.feed("a"));
   }
 
   private void assertCounts(Feed feed) {
-    town.world.await(feed.connected());
-    town.sendCrowd(feed, 500, town.world.nowMillis());
-    town.world.runFor(1000);
+    cluster.world.await(feed.connected());
+    cluster.sendCrowd(feed, 500, cluster.world.nowMillis());
+    cluster.world.runFor(1000);
     assertThat(leaked).isEmpty();
-    town.finish(feed);
-    assertThat(town.totals()).containsOnlyKeys(Verdict.COUNTED);
+    cluster.finish(feed);
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
   }
 
   /** The thief also says that all epochs are published, which would make every report late. */
   private void steal(Node proxy, long version, Node... claimed) {
-    Machine<?> thief = town.world.client(proxy.name(), Role.PROXY);
+    SimMachine<?> thief = cluster.world.client(proxy.name(), Role.PROXY);
     Router router = thief.context().router();
-    View view = new View(1, town.world.nowMillis(), Epochs.MAX, version, List.of(claimed));
+    View view = new View(1, cluster.world.nowMillis(), Epochs.MAX, version, List.of(claimed));
     router.on(
         FeedProtocol.WATCH,
         watch -> {

@@ -8,26 +8,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import throng.index.Area;
-import throng.index.Counts;
-import throng.index.DualSpaceIndex;
-import throng.index.Frame;
-import throng.index.Total;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.counts.Total;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
 import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Output;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.net.Authority;
-import throng.net.Endpoint;
-import throng.net.Method;
-import throng.net.NodeStatus;
-import throng.net.Ports;
-import throng.net.Server;
-import throng.net.Service;
+import throng.net.ReservedPorts;
 import throng.net.Settings;
-import throng.protocol.Wire;
+import throng.net.node.ClientEndpoint;
+import throng.net.node.NodeServer;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
+import throng.net.rpc.RpcMethod;
+import throng.net.tls.CertificateAuthority;
+import throng.protocol.VarintCodec;
 
 /**
  * Predictions by fan-out, which lost to an index in the gateway. Each block of an epoch has a
@@ -40,7 +40,7 @@ final class FanOut implements AutoCloseable {
   /** An encoded area, over a run of predicted epochs. */
   @SuppressWarnings("ArrayRecordComponent")
   record Question(byte[] area, long first, int length) {
-    Answer answer(Frame frame, DualSpaceIndex index) {
+    Answer answer(ReferenceFrame frame, DualSpaceIndex index) {
       Area decoded = Area.decode(frame, area);
       Counts counts = new Counts(first, length);
       index.count(decoded, counts);
@@ -62,48 +62,48 @@ final class FanOut implements AutoCloseable {
     }
   }
 
-  private static final Method<Question, Answer> PREDICT =
-      new Method<>(
+  private static final RpcMethod<Question, Answer> PREDICT =
+      new RpcMethod<>(
           200,
           "predict",
-          new Wire<>(
+          new VarintCodec<>(
               (question, out) ->
                   out.bytes(question.area).signed(question.first).unsigned(question.length),
               in -> new Question(in.bytes(), in.signed(), (int) in.unsigned())),
-          new Wire<>(Answer::write, in -> new Answer(Counts.read(in), Total.read(in))),
+          new VarintCodec<>(Answer::write, in -> new Answer(Counts.read(in), Total.read(in))),
           Set.of(Role.GATEWAY));
 
   private final List<Node> nodes = new ArrayList<>();
-  private final List<Server> servers = new ArrayList<>();
-  private final Ports ports;
-  private final Endpoint gateway;
+  private final List<NodeServer> servers = new ArrayList<>();
+  private final ReservedPorts ports;
+  private final ClientEndpoint gateway;
 
   /** Starts the servers, with their folders in {@code home}. */
   FanOut(Path home, Parameters parameters, long epoch, List<Block> blocks) throws IOException {
-    ports = Ports.reserve(blocks.size() * Node.PORTS);
+    ports = ReservedPorts.reserve(blocks.size() * Node.PORTS);
     for (int i = 0; i < blocks.size(); i++) {
       int port = ports.first() + i * Node.PORTS;
       nodes.add(new Node("partition-" + i, Role.STORAGE, HOST, port, "", false, false));
     }
-    Authority authority = Authority.create(home.resolve("authority"));
+    CertificateAuthority authority = CertificateAuthority.create(home.resolve("authority"));
     Catalog catalog = new Catalog(1, nodes, List.of(), List.of(), List.of());
     for (int i = 0; i < blocks.size(); i++) {
       String name = nodes.get(i).name();
       Path folder = Files.createDirectories(home.resolve(name));
       authority.issue(folder, name, Role.STORAGE, HOST);
       new Settings(name, parameters, catalog, "", Map.of(), 0).write(folder);
-      servers.add(serve(folder, new Frame(parameters), epoch, blocks.get(i)));
+      servers.add(serve(folder, new ReferenceFrame(parameters), epoch, blocks.get(i)));
     }
     Path folder = Files.createDirectories(home.resolve("gateway"));
     authority.issue(folder, "gateway", Role.GATEWAY, HOST);
     new Settings("gateway", parameters, catalog, "", Map.of(), 0).write(folder);
-    gateway = Endpoint.open(folder);
+    gateway = ClientEndpoint.open(folder);
   }
 
-  private static Server serve(Path folder, Frame frame, long epoch, Block block)
+  private static NodeServer serve(Path folder, ReferenceFrame frame, long epoch, Block block)
       throws IOException {
     DualSpaceIndex index = new DualSpaceIndex(frame, epoch, List.of(block));
-    return Server.start(
+    return NodeServer.start(
         folder,
         (context, credentials, http) -> {
           context.router().answer(PREDICT, question -> question.answer(frame, index));
@@ -145,7 +145,7 @@ final class FanOut implements AutoCloseable {
   @Override
   public void close() throws IOException {
     gateway.close();
-    servers.forEach(Server::close);
+    servers.forEach(NodeServer::close);
     ports.close();
   }
 }

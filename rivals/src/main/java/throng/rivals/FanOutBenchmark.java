@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import throng.index.DualSpaceIndex;
+import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
 import throng.rivals.FanOut.Answer;
 import throng.rivals.FanOut.Question;

@@ -5,12 +5,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import throng.index.Area;
-import throng.index.Counts;
-import throng.index.Frame;
-import throng.index.History;
-import throng.index.LiveHistory;
-import throng.index.Segment;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.history.History;
+import throng.index.history.LiveHistory;
+import throng.index.history.Segment;
 import throng.model.Block;
 import throng.model.Digest;
 import throng.model.Partitions;
@@ -27,7 +27,7 @@ public final class HistoryBenchmark {
   private static final int TWENTY_MINUTES = 120;
 
   private final Recording recording;
-  private final Frame frame;
+  private final ReferenceFrame frame;
   private final Random random = new Random(1);
 
   private HistoryBenchmark(int phones) {

@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
-import throng.index.Area;
-import throng.index.Counts;
-import throng.index.DualSpaceIndex;
-import throng.index.Frame;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
 
 /**
@@ -19,7 +19,7 @@ public final class MovingObjectBenchmark {
   private static final int AREAS = 200;
 
   private final Recording recording;
-  private final Frame frame;
+  private final ReferenceFrame frame;
   private final long now;
 
   private MovingObjectBenchmark(int phones) {

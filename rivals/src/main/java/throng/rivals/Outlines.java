@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.city.Fix;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Grid;
 
 /** The shapes that the benchmarks ask about. */
@@ -51,7 +51,7 @@ enum Outlines {
         .toList();
   }
 
-  private Area around(Frame frame, double longitude, double latitude) {
+  private Area around(ReferenceFrame frame, double longitude, double latitude) {
     if (corners.length == 0) {
       return Area.circle(frame, longitude, latitude, metresEast, title);
     }

@@ -14,7 +14,7 @@ import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.cloak.Cloak;
 import throng.cloak.Tally;
-import throng.index.Frame;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Block;
 import throng.model.ClockSource;
 import throng.model.Input;
@@ -29,7 +29,7 @@ final class Recording {
 
   final Parameters parameters = Parameters.defaults(City.HALVERN.bounds(), ClockSource.FEED);
 
-  final Frame frame = new Frame(parameters);
+  final ReferenceFrame frame = new ReferenceFrame(parameters);
   final long firstEpoch = frame.epochs().at(START);
   final Simulation simulation;
 
@@ -54,7 +54,7 @@ final class Recording {
     Fix fix = new Fix();
     for (int phone = 0; phone < keys.length; phone++) {
       simulation.report(phone, frame.epochs(), epoch, fix);
-      keys[phone] = Keys.of(frame.grid(), frame.motions(), fix);
+      keys[phone] = FixReducer.of(frame.grid(), frame.motions(), fix);
     }
     return keys;
   }

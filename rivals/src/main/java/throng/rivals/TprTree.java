@@ -7,21 +7,21 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
-import throng.index.Area;
-import throng.index.Counts;
-import throng.index.Frame;
-import throng.index.PathSum;
-import throng.index.Rectangle;
-import throng.index.Shape;
-import throng.index.Share;
-import throng.index.Total;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.counts.Total;
+import throng.index.geometry.Rectangle;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.Shape;
+import throng.index.geometry.Share;
+import throng.index.prediction.TrajectorySum;
 import throng.model.Block;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 
 /**
  * A time-parameterized R-tree (Šaltenis and others, 2000) with a sum of weights in each node: the
- * rival of {@link throng.index.DualSpaceIndex}.
+ * rival of {@link throng.index.prediction.DualSpaceIndex}.
  *
  * <p>A node's box grows with time, each side at the speed of its fastest member that way. An epoch
  * is never updated, so the tree is packed once, from the top: each cut halves the objects along
@@ -40,13 +40,13 @@ public final class TprTree {
   /** {@code pace} holds the speed of each side of {@code box}, in units an epoch. */
   private record Node(Box box, Rectangle pace, int sum, List<Node> children, List<Entry> entries) {}
 
-  private final Frame frame;
+  private final ReferenceFrame frame;
   private final long epoch;
   private final List<ToDoubleFunction<Entry>> axes;
   private final List<Node> roots = new ArrayList<>();
 
   /** The horizon is the number of epochs ahead that the tree is packed for. */
-  public TprTree(Frame frame, long epoch, Collection<Block> blocks, int horizon) {
+  public TprTree(ReferenceFrame frame, long epoch, Collection<Block> blocks, int horizon) {
     this.frame = frame;
     this.epoch = epoch;
     axes =
@@ -71,10 +71,10 @@ public final class TprTree {
     }
   }
 
-  /** As {@link throng.index.DualSpaceIndex#count}, without blank tiles. */
+  /** As {@link throng.index.prediction.DualSpaceIndex#count}, without blank tiles. */
   public void count(Area area, Counts into) {
     int first = (int) (into.first() - epoch);
-    PathSum sum = new PathSum(area, first, into.length());
+    TrajectorySum sum = new TrajectorySum(area, first, into.length());
     new Search(area.shape(), first, first + into.length() - 1)
         .visit(
             roots,
@@ -87,7 +87,10 @@ public final class TprTree {
     sum.addTo(into);
   }
 
-  /** As {@link throng.index.DualSpaceIndex#people}, for a window of several future epochs. */
+  /**
+   * As {@link throng.index.prediction.DualSpaceIndex#people}, for a window of several future
+   * epochs.
+   */
   public Total people(Area area, long first, int length) {
     double from = first - epoch - 0.5;
     double to = from + length;

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import throng.index.DualSpaceIndex;
+import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
 import throng.rivals.FanOut.Answer;
 import throng.rivals.FanOut.Question;

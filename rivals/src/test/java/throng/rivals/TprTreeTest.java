@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import throng.index.Area;
-import throng.index.Counts;
-import throng.index.DualSpaceIndex;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
 
 class TprTreeTest {

@@ -8,76 +8,100 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import throng.index.Frame;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.ManifestId;
 import throng.model.Role;
-import throng.net.Credentials;
-import throng.net.Empty;
-import throng.net.Method;
-import throng.net.NodeContext;
-import throng.net.NodeStatus;
-import throng.net.Router;
-import throng.net.Service;
 import throng.net.http.Routes;
-import throng.protocol.Administration;
-import throng.protocol.Anchored;
-import throng.protocol.Backups;
-import throng.protocol.Counting;
-import throng.protocol.Peering;
-import throng.protocol.Publishing;
-import throng.protocol.Reading;
-import throng.protocol.Replicas;
+import throng.net.node.NodeContext;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
+import throng.net.rpc.Empty;
+import throng.net.rpc.Router;
+import throng.net.rpc.RpcMethod;
+import throng.net.tls.Credentials;
+import throng.protocol.AdminProtocol;
+import throng.protocol.AnchoredRead;
+import throng.protocol.BackupProtocol;
+import throng.protocol.CountProtocol;
+import throng.protocol.PublishProtocol;
+import throng.protocol.ReadProtocol;
+import throng.protocol.RepairProtocol;
+import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
+import throng.storage.backup.RestoreHandler;
+import throng.storage.common.StorageErrors;
+import throng.storage.common.StorageMetrics;
+import throng.storage.disk.DamageListener;
+import throng.storage.disk.Device;
+import throng.storage.reads.ReadHandler;
+import throng.storage.reads.SumHandler;
+import throng.storage.reads.WatchHandler;
+import throng.storage.repair.FailureDetector;
+import throng.storage.repair.ForkResolver;
+import throng.storage.repair.InventoryHandler;
+import throng.storage.repair.MaintenanceScheduler;
+import throng.storage.repair.ManifestRepair;
+import throng.storage.repair.ReplicaAssignment;
+import throng.storage.repair.SegmentUpgrade;
+import throng.storage.repair.SpanMaintenance;
+import throng.storage.repair.StartupCatchUp;
+import throng.storage.store.FolderAudit;
+import throng.storage.store.LocalStore;
+import throng.storage.store.Scrubber;
+import throng.storage.writes.WriteHandler;
 
 /**
- * A storage server. {@link Intake} puts what is published into the {@link Store}; {@link Reads},
- * {@link Sums} and {@link Watchers} answer from it; and {@link ChainRepair}, {@link Upkeep}, the
- * {@link Scrubber} and the {@link FolderAudit} keep it as the manifests say that it should be.
+ * A storage server. {@link WriteHandler} puts what is published into the {@link LocalStore}; {@link
+ * ReadHandler}, {@link SumHandler} and {@link WatchHandler} answer from it; and {@link
+ * ManifestRepair}, {@link MaintenanceScheduler}, the {@link Scrubber} and the {@link FolderAudit}
+ * keep it as the manifests say that it should be.
  */
 public final class StorageService implements Service {
   private static final long ROUND_MILLIS = 2000;
 
   private final NodeContext context;
-  private final Frame frame;
+  private final ReferenceFrame frame;
   private final StorageMetrics metrics;
-  private final Store store;
-  private final Intake intake;
+  private final LocalStore store;
+  private final WriteHandler writes;
   private final Scrubber scrubber;
   private final FolderAudit audit;
   private final SegmentUpgrade upgrade;
   private final ForkResolver forks;
-  private final CatchUp catchUp;
-  private final RollCall roll;
-  private final ChainRepair chainRepair;
-  private final Upkeep upkeep;
-  private final Reads reads;
-  private final Sums sums;
-  private Layout layout;
-  private boolean rehearsed;
+  private final StartupCatchUp catchUp;
+  private final FailureDetector liveness;
+  private final ManifestRepair manifestRepair;
+  private final MaintenanceScheduler maintenance;
+  private final ReadHandler reads;
+  private final SumHandler sums;
+  private ReplicaAssignment assignment;
+  private boolean warmedUp;
 
   private StorageService(NodeContext context, Device device) throws IOException {
     this.context = context;
-    frame = new Frame(context.settings().parameters());
+    frame = new ReferenceFrame(context.settings().parameters());
     metrics = StorageMetrics.register(context.metrics(), context.data());
     store =
-        Store.open(context, device, frame, new DamageLog(context.loop(), metrics.damagedFiles()));
-    layout = layoutOf(store.catalogs().current(), Set.of());
-    intake =
-        new Intake(
+        LocalStore.open(
+            context, device, frame, new DamageListener(context.loop(), metrics.damagedFiles()));
+    assignment = layoutOf(store.catalogs().current(), Set.of());
+    writes =
+        new WriteHandler(
             context.loop(), frame, context.publisherKey(), store, metrics, this::isConfirmed);
     scrubber = new Scrubber(context.loop(), store);
     audit = new FolderAudit(context.loop(), store, scrubber);
-    upgrade = new SegmentUpgrade(context.loop(), store.shelf(), scrubber);
-    forks = new ForkResolver(context, store, intake);
-    roll = new RollCall(context, store, forks, this::updateLayout);
-    chainRepair = new ChainRepair(context, store.chain(), forks, () -> layout);
-    upkeep =
-        new Upkeep(new SpanUpkeep.Tools(context, store, intake, scrubber, metrics), () -> layout);
-    catchUp = new CatchUp(context, store, forks, upkeep::takeStock);
-    reads = new Reads(context.loop(), store, layout.replicas().placement(), scrubber);
-    sums = new Sums(context.loop(), frame, reads);
+    upgrade = new SegmentUpgrade(context.loop(), store.blockStore(), scrubber);
+    forks = new ForkResolver(context, store, writes);
+    liveness = new FailureDetector(context, store, forks, this::updateLayout);
+    manifestRepair = new ManifestRepair(context, store.chain(), forks, () -> assignment);
+    maintenance =
+        new MaintenanceScheduler(
+            new SpanMaintenance.Tools(context, store, writes, scrubber, metrics), () -> assignment);
+    catchUp = new StartupCatchUp(context, store, forks, maintenance::takeStock);
+    reads = new ReadHandler(context.loop(), store, assignment.replicas().placement(), scrubber);
+    sums = new SumHandler(context.loop(), frame, reads);
   }
 
   /** Opens the data folder and starts to answer calls. Call it on the node's loop. */
@@ -85,7 +109,10 @@ public final class StorageService implements Service {
     return start(context, Device.REAL);
   }
 
-  /** As a {@link throng.net.Server.Factory}. Storage needs no secret, and adds no HTTP route. */
+  /**
+   * As a {@link throng.net.node.NodeServer.Factory}. Storage needs no secret, and adds no HTTP
+   * route.
+   */
   public static StorageService start(NodeContext context, Credentials credentials, Routes http)
       throws IOException {
     return start(context);
@@ -95,7 +122,7 @@ public final class StorageService implements Service {
     StorageService service = new StorageService(context, device);
     service.takePublications(context.router());
     service.answerReaders(context.router());
-    service.startUpkeep();
+    service.startMaintenance();
     return service;
   }
 
@@ -106,21 +133,23 @@ public final class StorageService implements Service {
                 store.disk().problem(),
                 forks.problem(),
                 catchUp.problem(),
-                intake.problem(),
+                writes.problem(),
                 scrubber.problem(),
                 audit.problem(),
                 upgrade.problem(),
-                chainRepair.problem(),
-                upkeep.problem())
+                manifestRepair.problem(),
+                maintenance.problem())
             .flatMap(Optional::stream)
             .toList();
     return new NodeStatus(
         catchUp.problem().isEmpty() && store.disk().problem().isEmpty(),
         false,
         store.chain().newest(),
-        layout.catalog().version(),
+        assignment.catalog().version(),
         // Without every manifest, a server can't tell which of its blocks count.
-        upkeep.isDrained() && catchUp.problem().isEmpty() && chainRepair.problem().isEmpty(),
+        maintenance.isDrained()
+            && catchUp.problem().isEmpty()
+            && manifestRepair.problem().isEmpty(),
         problems,
         store.quarantine().note().stream().toList());
   }
@@ -130,16 +159,17 @@ public final class StorageService implements Service {
   public void close() {}
 
   private void takePublications(Router router) {
-    router.on(Publishing.NOTICE, notice -> confirm(store.notices().accept(notice)));
-    router.answer(Publishing.CLOCK, any -> new Administration.Time(context.loop().wallMillis()));
-    router.on(Publishing.BLOCKS, call -> confirm(intake.blocks(call.blocks())));
-    router.on(Publishing.MANIFEST, manifest -> confirm(intake.manifest(manifest)));
-    router.on(Reading.RELAY, relay -> confirm(intake.relay(relay)));
-    router.on(Publishing.CATALOG, catalog -> confirm(intake.catalog(catalog)));
+    router.on(PublishProtocol.NOTICE, notice -> confirm(store.notices().accept(notice)));
     router.answer(
-        Publishing.TIP,
+        PublishProtocol.CLOCK, any -> new AdminProtocol.Time(context.loop().wallMillis()));
+    router.on(PublishProtocol.BLOCKS, call -> confirm(writes.blocks(call.blocks())));
+    router.on(PublishProtocol.MANIFEST, manifest -> confirm(writes.manifest(manifest)));
+    router.on(ReadProtocol.RELAY, relay -> confirm(writes.relay(relay)));
+    router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog)));
+    router.answer(
+        PublishProtocol.TIP,
         call ->
-            new Publishing.Tip(
+            new PublishProtocol.Tip(
                 store.chain().head(),
                 store.catalogs().after(-1),
                 store.notices().newest(),
@@ -147,47 +177,53 @@ public final class StorageService implements Service {
   }
 
   private void answerReaders(Router router) {
-    Watchers watchers = new Watchers(context.loop(), store);
+    WatchHandler watchers = new WatchHandler(context.loop(), store);
     router.on(
-        Reading.WATCH,
+        ReadProtocol.WATCH,
         seen ->
             catchUp
                 .problem()
-                .map(why -> CompletableFuture.<Reading.News>failedFuture(Refusals.unavailable(why)))
+                .map(
+                    why ->
+                        CompletableFuture.<ReadProtocol.News>failedFuture(
+                            StorageErrors.unavailable(why)))
                 .orElseGet(() -> watchers.watch(seen)));
 
     // A reader may hear of an epoch a moment before this server does, and asks each server once.
-    Watchers early = new Watchers(context.loop(), store);
-    onRead(
-        router, early, Reading.SUMMARIES, (at, range) -> reads.summaries(at, range, id -> false));
+    WatchHandler early = new WatchHandler(context.loop(), store);
     onRead(
         router,
         early,
-        Reading.FULL_SUMMARIES,
+        ReadProtocol.SUMMARIES,
+        (at, range) -> reads.summaries(at, range, id -> false));
+    onRead(
+        router,
+        early,
+        ReadProtocol.FULL_SUMMARIES,
         (at, range) -> reads.summaries(at, range, id -> true));
     onRead(
         router,
         early,
-        Reading.PLACE_SUMMARIES,
+        ReadProtocol.PLACE_SUMMARIES,
         (at, call) -> reads.summaries(at, call.range(), id -> id == call.place()));
-    onRead(router, early, Reading.BLOCKS, reads::blocks);
-    onRead(router, early, Counting.COUNTS, sums::counts);
-    onRead(router, early, Reading.SEGMENTS, reads::segments);
-    onRead(router, early, Peering.VOUCH, reads::vouch);
-    router.answer(Peering.NEWS, forks::newsSince);
-    router.answer(Peering.CHECK_IN, roll::answer);
-    router.answer(Peering.MANIFESTS, chainRepair::manifests);
+    onRead(router, early, ReadProtocol.BLOCKS, reads::blocks);
+    onRead(router, early, CountProtocol.COUNTS, sums::counts);
+    onRead(router, early, ReadProtocol.SEGMENTS, reads::segments);
+    onRead(router, early, RepairProtocol.VOUCH, reads::vouch);
+    router.answer(RepairProtocol.NEWS, forks::newsSince);
+    router.answer(RepairProtocol.CHECK_IN, liveness::answer);
+    router.answer(RepairProtocol.MANIFESTS, manifestRepair::manifests);
     router.answer(
-        Backups.TIP,
+        BackupProtocol.TIP,
         call ->
-            new Backups.Tip(
+            new BackupProtocol.Tip(
                 store.chain().head(),
                 store.catalogs().after(-1),
-                layout.catalog().version(),
+                assignment.catalog().version(),
                 catchUp.problem().isEmpty() && forks.isConfirmed()));
-    new RestoreCalls(context.loop(), frame, layout.replicas().placement(), store, intake)
+    new RestoreHandler(context.loop(), frame, assignment.replicas().placement(), store, writes)
         .serve(router);
-    new InventoryCalls(store, layout.replicas().placement(), upkeep, audit, this::doubts)
+    new InventoryHandler(store, assignment.replicas().placement(), maintenance, audit, this::doubts)
         .serve(router);
   }
 
@@ -201,8 +237,8 @@ public final class StorageService implements Service {
   /** Reads once the anchor has had time to arrive, and not across a change of history. */
   private <Q, R> void onRead(
       Router router,
-      Watchers early,
-      Method<Anchored<Q>, R> method,
+      WatchHandler early,
+      RpcMethod<AnchoredRead<Q>, R> method,
       BiFunction<ManifestId, Q, CompletableFuture<R>> read) {
     router.on(
         method,
@@ -213,24 +249,25 @@ public final class StorageService implements Service {
               .thenApply(
                   answer -> {
                     if (history != store.chain().history()) {
-                      throw Refusals.unavailable("it has left the history that it was reading");
+                      throw StorageErrors.unavailable(
+                          "it has left the history that it was reading");
                     }
                     return answer;
                   });
         });
   }
 
-  private void startUpkeep() {
-    context.onCatalog().accept(layout.catalog());
+  private void startMaintenance() {
+    context.onCatalog().accept(assignment.catalog());
     store.catalogs().onCatalog(context.onCatalog());
     store.catalogs().onCatalog(catalog -> updateLayout());
-    upkeep.layoutChanged(true);
+    maintenance.layoutChanged(true);
     catchUp.start();
-    roll.start();
+    liveness.start();
     scrubber.start();
     upgrade.start();
     // Nothing before a hole can be read, so it does not wait for the next round.
-    store.chain().onChange(span -> context.loop().execute(chainRepair::run));
+    store.chain().onChange(span -> context.loop().execute(manifestRepair::run));
     context.loop().repeat(ROUND_MILLIS, this::round);
   }
 
@@ -238,22 +275,22 @@ public final class StorageService implements Service {
     store.disk().retry();
     audit.round();
     forks.round();
-    chainRepair.run();
+    manifestRepair.run();
     // Until it has caught up, its catalog may be too old to say where anything belongs.
     if (catchUp.problem().isEmpty()) {
-      upkeep.round();
-      if (!rehearsed) {
-        store.shelf().anySegment().ifPresent(this::rehearse);
+      maintenance.round();
+      if (!warmedUp) {
+        store.blockStore().anySegment().ifPresent(this::warmUp);
       }
     }
     long newest = store.chain().newest();
     if (newest != Epochs.NONE) {
       metrics.newest().set(frame.epochs().startMillis(newest) / 1000.0);
     }
-    metrics.hoursPending().set(upkeep.spansPending());
-    metrics.blocksShort().set(upkeep.blocksShort());
+    metrics.hoursPending().set(maintenance.spansPending());
+    metrics.blocksShort().set(maintenance.blocksShort());
     metrics.quarantined().set(store.quarantine().size());
-    metrics.absent().set(layout.absent().size());
+    metrics.absent().set(assignment.absent().size());
     metrics.diskFailed().set(store.disk().problem().isPresent() ? 1 : 0);
   }
 
@@ -261,27 +298,30 @@ public final class StorageService implements Service {
     return forks.isConfirmed();
   }
 
-  private void rehearse(Slice slice) {
-    rehearsed = true;
-    sums.rehearse(store.chain().headId(), slice, context.settings().parameters().bounds());
+  private void warmUp(Slice slice) {
+    warmedUp = true;
+    sums.warmUp(store.chain().headId(), slice, context.settings().parameters().bounds());
   }
 
   private void updateLayout() {
     Catalog catalog = store.catalogs().current();
     // A server keeps its own share, whatever the others think of it.
-    Set<String> absent = Set.copyOf(Sets.difference(roll.absent(), Set.of(context.self().name())));
-    if (catalog.version() != layout.catalog().version() || !absent.equals(layout.absent())) {
+    Set<String> absent =
+        Set.copyOf(Sets.difference(liveness.absent(), Set.of(context.self().name())));
+    if (catalog.version() != assignment.catalog().version()
+        || !absent.equals(assignment.absent())) {
       boolean shareMayGrow =
-          !catalog.nodes(Role.STORAGE).equals(layout.catalog().nodes(Role.STORAGE))
-              || !layout.absent().containsAll(absent);
-      layout = layoutOf(catalog, absent);
-      upkeep.layoutChanged(shareMayGrow);
-      metrics.hoursPending().set(upkeep.spansPending());
+          !catalog.nodes(Role.STORAGE).equals(assignment.catalog().nodes(Role.STORAGE))
+              || !assignment.absent().containsAll(absent);
+      assignment = layoutOf(catalog, absent);
+      maintenance.layoutChanged(shareMayGrow);
+      metrics.hoursPending().set(maintenance.spansPending());
     }
   }
 
-  private Layout layoutOf(Catalog catalog, Set<String> absent) {
-    return new Layout(catalog, absent, new Replicas(context.loop(), catalog, frame.epochs()));
+  private ReplicaAssignment layoutOf(Catalog catalog, Set<String> absent) {
+    return new ReplicaAssignment(
+        catalog, absent, new ReplicaReader(context.loop(), catalog, frame.epochs()));
   }
 
   private static CompletableFuture<Empty> confirm(CompletableFuture<?> synced) {

@@ -17,10 +17,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import throng.storage.disk.Device;
 
 /** A device that can be full or fail its syncs, and that knows what a power cut would take. */
-final class FaultyDevice implements Device {
-  enum Fault {
+public final class FaultyDevice implements Device {
+  public enum Fault {
     NONE,
     FULL,
     FAILING_SYNC,
@@ -31,7 +32,7 @@ final class FaultyDevice implements Device {
   private final Set<Object> syncedNames = new HashSet<>();
   private Fault fault = Fault.NONE;
 
-  void set(Fault fault) {
+  public void set(Fault fault) {
     this.fault = fault;
   }
 

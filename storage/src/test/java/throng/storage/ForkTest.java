@@ -17,10 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import throng.net.Empty;
-import throng.protocol.Publishing;
-import throng.testkit.Disk;
-import throng.testkit.Machine;
+import throng.net.rpc.Empty;
+import throng.protocol.PublishProtocol;
+import throng.testkit.SimDisk;
+import throng.testkit.SimMachine;
 
 /** Disks and files of another history, or of another cluster, among those of the live one. */
 class ForkTest {
@@ -35,92 +35,92 @@ class ForkTest {
   @MethodSource("seeds")
   void aServerOnItsOldDiskIsNeverReadHealsAndKeepsWhatOnlyItHad(int seed) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
-    Rig rig = new Rig(seed, random.nextInt(4, 7));
-    int lost = random.nextInt(1, 3 * Rig.SPAN);
-    Machine<StorageService> server = rig.server(random.nextInt(rig.servers().size()));
-    Disk old = forkAfter(rig, server, random.nextInt(1, 2 * Rig.SPAN), lost);
-    rig.skip(random.nextBoolean() ? lost : 0);
-    rig.publish(random.nextInt(1, 3 * Rig.SPAN));
-    rig.world.runFor(random.nextInt(15_000));
-    List<Machine<StorageService>> down = seed % 3 == 0 ? rig.servers() : List.of(server);
+    StorageCluster cluster = new StorageCluster(seed, random.nextInt(4, 7));
+    int lost = random.nextInt(1, 3 * StorageCluster.SPAN);
+    SimMachine<StorageService> server = cluster.server(random.nextInt(cluster.servers().size()));
+    SimDisk old = forkAfter(cluster, server, random.nextInt(1, 2 * StorageCluster.SPAN), lost);
+    cluster.skip(random.nextBoolean() ? lost : 0);
+    cluster.publish(random.nextInt(1, 3 * StorageCluster.SPAN));
+    cluster.world.runFor(random.nextInt(15_000));
+    List<SimMachine<StorageService>> down = seed % 3 == 0 ? cluster.servers() : List.of(server);
 
-    down.forEach(Machine::crash);
+    down.forEach(SimMachine::crash);
     server.disk().restore(old);
-    down.forEach(Machine::start);
+    down.forEach(SimMachine::start);
     for (int i = 0; i < 6; i++) {
-      rig.checkReads();
-      rig.publish(random.nextInt(2));
+      cluster.checkReads();
+      cluster.publish(random.nextInt(2));
       if (random.nextInt(6) == 0) {
         server.restart();
       }
     }
-    rig.world.runFor(HEAL_MILLIS);
+    cluster.world.runFor(HEAL_MILLIS);
 
-    checkHealed(rig);
+    checkHealed(cluster);
     for (Path file : FaultyDevice.files(old.folder())) {
       if (file.toString().endsWith(".segment")) {
-        assertThat(holdersOf(rig, file)).as("%s", file).isPositive();
+        assertThat(holdersOf(cluster, file)).as("%s", file).isPositive();
       }
     }
     assertThat(server.service().status().notes().get(0))
         .startsWith("keeps " + quarantined(server).size() + " files of another history");
-    assertThat(rig.servers()).filteredOn(each -> !quarantined(each).isEmpty()).hasSize(1);
+    assertThat(cluster.servers()).filteredOn(each -> !quarantined(each).isEmpty()).hasSize(1);
   }
 
   @Test
   void aServerThatRanThroughARestoreSpreadsNeitherItsManifestsNorItsCatalog() {
-    Rig rig = new Rig(1, 5);
-    rig.changeNodes(nodes -> nodes);
-    Machine<StorageService> server = rig.server(0);
-    rig.publish(5);
-    rig.world.runFor(1000);
-    List<Disk> backup = rig.servers().stream().map(each -> each.disk().snapshot()).toList();
-    Runnable rewind = rig.checkpoint();
-    rig.changeNodes(nodes -> nodes);
-    rig.publish(2 * Rig.SPAN);
-    rig.world.isolate(List.of(server.name()));
+    StorageCluster cluster = new StorageCluster(1, 5);
+    cluster.changeNodes(nodes -> nodes);
+    SimMachine<StorageService> server = cluster.server(0);
+    cluster.publish(5);
+    cluster.world.runFor(1000);
+    List<SimDisk> backup = cluster.servers().stream().map(each -> each.disk().snapshot()).toList();
+    Runnable rewind = cluster.checkpoint();
+    cluster.changeNodes(nodes -> nodes);
+    cluster.publish(2 * StorageCluster.SPAN);
+    cluster.world.isolate(List.of(server.name()));
     for (int i = 1; i < backup.size(); i++) {
-      restart(rig.server(i), backup.get(i));
+      restart(cluster.server(i), backup.get(i));
     }
     rewind.run();
-    rig.publish(3);
+    cluster.publish(3);
 
-    rig.world.heal();
-    rig.world.runFor(HEAL_MILLIS);
+    cluster.world.heal();
+    cluster.world.runFor(HEAL_MILLIS);
 
-    checkHealed(rig);
-    assertThat(rig.servers()).allMatch(each -> each.service().status().catalog() == 2);
+    checkHealed(cluster);
+    assertThat(cluster.servers()).allMatch(each -> each.service().status().catalog() == 2);
   }
 
   @Test
   void halfTheServersCannotOverruleTheOtherHalf() {
-    Rig rig = new Rig(1, 4);
-    Disk old = forkAfter(rig, rig.server(0), 3, 5);
-    rig.publish(5);
-    rig.servers().forEach(Machine::crash);
-    rig.server(0).disk().restore(old);
-    rig.server(1).disk().restore(old);
-    rig.servers().forEach(Machine::start);
-    rig.world.runFor(HEAL_MILLIS);
+    StorageCluster cluster = new StorageCluster(1, 4);
+    SimDisk old = forkAfter(cluster, cluster.server(0), 3, 5);
+    cluster.publish(5);
+    cluster.servers().forEach(SimMachine::crash);
+    cluster.server(0).disk().restore(old);
+    cluster.server(1).disk().restore(old);
+    cluster.servers().forEach(SimMachine::start);
+    cluster.world.runFor(HEAL_MILLIS);
 
-    for (Machine<StorageService> server : rig.servers()) {
+    for (SimMachine<StorageService> server : cluster.servers()) {
       assertThat(server.service().status().problems().get(0)).contains("another history than 2");
-      assertThat(rig.asProxy(server, Publishing.TIP, Empty.VALUE).unconfirmed()).isTrue();
+      assertThat(cluster.asProxy(server, PublishProtocol.TIP, Empty.VALUE).unconfirmed()).isTrue();
       assertThat(quarantined(server)).isEmpty();
     }
-    restart(rig.server(0), rig.server(3).disk().snapshot());
-    rig.world.runFor(HEAL_MILLIS);
-    checkHealed(rig);
+    restart(cluster.server(0), cluster.server(3).disk().snapshot());
+    cluster.world.runFor(HEAL_MILLIS);
+    checkHealed(cluster);
   }
 
   @ParameterizedTest
   @CsvSource({".segment,false", ".segment,true", ".manifests,false", ".manifests,true"})
   void anotherClustersFilesAreNotServedAndAreReplaced(String suffix, boolean restart)
       throws IOException {
-    Rig ours = compacted(1);
-    Machine<StorageService> server = ours.server(0);
+    StorageCluster ours = compacted(1);
+    SimMachine<StorageService> server = ours.server(0);
     ours.checkReads();
-    List<Path> foreign = Rig.files(compacted(2).server(0), suffix);
+    List<Path> foreign = StorageCluster.files(compacted(2).server(0), suffix);
     for (Path file : foreign) {
       Files.copy(file, server.disk().folder().resolve(file.toString()), REPLACE_EXISTING);
     }
@@ -144,80 +144,82 @@ class ForkTest {
 
   @Test
   void segmentsOfVersion1AreServedAndUpgradedOnlyIfTheyMatchTheirManifests() throws IOException {
-    Rig rig = compacted(1);
-    Rig other = compacted(2);
-    List<Path> files = Rig.files(rig.server(1), ".segment");
+    StorageCluster cluster = compacted(1);
+    StorageCluster other = compacted(2);
+    List<Path> files = StorageCluster.files(cluster.server(1), ".segment");
     List<ByteBuffer> current = contents(files);
-    rig.servers().forEach(Machine::crash);
-    for (int i = 0; i < rig.servers().size(); i++) {
-      for (Path file : Rig.files((i == 0 ? other : rig).server(i), ".segment")) {
-        Path ours = rig.server(i).disk().folder().resolve(file.toString());
+    cluster.servers().forEach(SimMachine::crash);
+    for (int i = 0; i < cluster.servers().size(); i++) {
+      for (Path file : StorageCluster.files((i == 0 ? other : cluster).server(i), ".segment")) {
+        Path ours = cluster.server(i).disk().folder().resolve(file.toString());
         Files.write(ours, SegmentsOfVersion1.from(Files.readAllBytes(file)));
       }
     }
     assertThat(contents(files)).doesNotContainAnyElementsOf(current);
 
-    rig.servers().forEach(Machine::start);
+    cluster.servers().forEach(SimMachine::start);
     for (int i = 0; i < 3; i++) {
-      rig.checkReads();
+      cluster.checkReads();
     }
-    rig.world.runFor(HEAL_MILLIS);
+    cluster.world.runFor(HEAL_MILLIS);
 
-    checkHealed(rig);
+    checkHealed(cluster);
     assertThat(contents(files)).isEqualTo(current);
-    assertThat(quarantined(rig.server(0))).hasSameSizeAs(Rig.files(other.server(0), ".segment"));
-    assertThat(quarantined(rig.server(1))).isEmpty();
+    assertThat(quarantined(cluster.server(0)))
+        .hasSameSizeAs(StorageCluster.files(other.server(0), ".segment"));
+    assertThat(quarantined(cluster.server(1))).isEmpty();
   }
 
   /** Publishes, backs up, publishes more and restores. It gives the disk that a server had. */
-  private static Disk forkAfter(Rig rig, Machine<?> server, int shared, int lost) {
-    rig.publish(shared);
-    rig.world.runFor(10_000);
-    List<Disk> backup = rig.servers().stream().map(each -> each.disk().snapshot()).toList();
-    Runnable rewind = rig.checkpoint();
-    rig.publish(rig.releases.decide(rig.nextEpoch(), false));
-    rig.skip(1);
-    rig.publish(lost - 1);
-    rig.world.runFor(10_000);
-    Disk old = server.disk().snapshot();
-    rig.servers().forEach(Machine::crash);
+  private static SimDisk forkAfter(
+      StorageCluster cluster, SimMachine<?> server, int shared, int lost) {
+    cluster.publish(shared);
+    cluster.world.runFor(10_000);
+    List<SimDisk> backup = cluster.servers().stream().map(each -> each.disk().snapshot()).toList();
+    Runnable rewind = cluster.checkpoint();
+    cluster.publish(cluster.releases.decide(cluster.nextEpoch(), false));
+    cluster.skip(1);
+    cluster.publish(lost - 1);
+    cluster.world.runFor(10_000);
+    SimDisk old = server.disk().snapshot();
+    cluster.servers().forEach(SimMachine::crash);
     for (int i = 0; i < backup.size(); i++) {
-      rig.server(i).disk().restore(backup.get(i));
+      cluster.server(i).disk().restore(backup.get(i));
     }
-    rig.servers().forEach(Machine::start);
+    cluster.servers().forEach(SimMachine::start);
     rewind.run();
     return old;
   }
 
-  private static Rig compacted(int seed) {
-    Rig rig = new Rig(seed, 4);
-    rig.publish(3 * Rig.SPAN + 2);
-    rig.world.runFor(10_000);
-    return rig;
+  private static StorageCluster compacted(int seed) {
+    StorageCluster cluster = new StorageCluster(seed, 4);
+    cluster.publish(3 * StorageCluster.SPAN + 2);
+    cluster.world.runFor(10_000);
+    return cluster;
   }
 
-  private static void restart(Machine<?> server, Disk disk) {
+  private static void restart(SimMachine<?> server, SimDisk disk) {
     server.crash();
     server.disk().restore(disk);
     server.start();
   }
 
-  private static void checkHealed(Rig rig) {
-    rig.checkNoProblems();
-    rig.checkCopies();
-    rig.checkReads();
+  private static void checkHealed(StorageCluster cluster) {
+    cluster.checkNoProblems();
+    cluster.checkCopies();
+    cluster.checkReads();
   }
 
-  private static int holdersOf(Rig rig, Path file) throws IOException {
+  private static int holdersOf(StorageCluster cluster, Path file) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     int holders = 0;
-    for (Machine<?> server : rig.servers()) {
+    for (SimMachine<?> server : cluster.servers()) {
       holders += contents(server.disk().folder()).contains(bytes) ? 1 : 0;
     }
     return holders;
   }
 
-  private static List<Path> quarantined(Machine<?> server) {
+  private static List<Path> quarantined(SimMachine<?> server) {
     return filesUnder(server.disk().folder().resolve("quarantine"));
   }
 

@@ -1,6 +1,6 @@
 package throng.storage;
 
-import static throng.storage.Rig.SPAN;
+import static throng.storage.StorageCluster.SPAN;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,8 +15,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import throng.model.Node;
-import throng.testkit.Disk;
-import throng.testkit.Machine;
+import throng.testkit.SimDisk;
+import throng.testkit.SimMachine;
 
 /**
  * Publishes and reads through random faults, then heals and demands three copies of everything. Set
@@ -26,7 +26,7 @@ class RandomFaultsTest {
   private static final int ROUNDS = 5;
   private static final long HEALING_MILLIS = 75_000;
 
-  private final Map<String, Disk> yesterday = new HashMap<>();
+  private final Map<String, SimDisk> yesterday = new HashMap<>();
 
   static LongStream seeds() {
     Long seed = Long.getLong("seed");
@@ -36,41 +36,41 @@ class RandomFaultsTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyReadIsExactAndEveryBlockReturnsToThreeCopies(long seed) {
-    Rig rig = new Rig(seed, 4 + (int) (seed % 4));
-    RandomGenerator random = rig.world.random();
-    rig.publish(2);
+    StorageCluster cluster = new StorageCluster(seed, 4 + (int) (seed % 4));
+    RandomGenerator random = cluster.world.random();
+    cluster.publish(2);
     for (int round = 0; round < ROUNDS; round++) {
-      Machine<StorageService> victim = rig.server(random.nextInt(rig.servers().size()));
+      SimMachine<StorageService> victim = cluster.server(random.nextInt(cluster.servers().size()));
       yesterday.putIfAbsent(victim.name(), victim.disk().snapshot());
-      boolean lostData = strike(rig, victim);
+      boolean lostData = strike(cluster, victim);
       if (random.nextInt(4) == 0) {
-        addOrReplaceServer(rig, victim, round);
+        addOrReplaceServer(cluster, victim, round);
       }
-      rig.skip(random.nextInt(5) == 0 ? random.nextInt(2 * SPAN) : 0);
-      rig.publish(random.nextInt(1, SPAN / 2));
-      rig.world.runFor(random.nextInt(random.nextBoolean() ? 3000 : 40_000));
-      rig.checkReads();
-      heal(rig, victim);
+      cluster.skip(random.nextInt(5) == 0 ? random.nextInt(2 * SPAN) : 0);
+      cluster.publish(random.nextInt(1, SPAN / 2));
+      cluster.world.runFor(random.nextInt(random.nextBoolean() ? 3000 : 40_000));
+      cluster.checkReads();
+      heal(cluster, victim);
       // Two copies may be lost before a repair, but not three.
-      rig.world.runFor(lostData ? HEALING_MILLIS : random.nextInt(5000));
+      cluster.world.runFor(lostData ? HEALING_MILLIS : random.nextInt(5000));
     }
-    rig.world.runFor(HEALING_MILLIS);
-    rig.checkNoProblems();
-    rig.checkCopies();
-    rig.checkReads();
+    cluster.world.runFor(HEALING_MILLIS);
+    cluster.checkNoProblems();
+    cluster.checkCopies();
+    cluster.checkReads();
   }
 
   /** Returns whether the server lost data. */
-  private boolean strike(Rig rig, Machine<StorageService> victim) {
-    RandomGenerator random = rig.world.random();
+  private boolean strike(StorageCluster cluster, SimMachine<StorageService> victim) {
+    RandomGenerator random = cluster.world.random();
     int fault = random.nextInt(9);
     switch (fault) {
       case 0 -> victim.crash();
       case 1 -> victim.pause();
-      case 2 -> rig.world.isolate(List.of(victim.name()));
-      case 3 -> rig.servers().forEach(peer -> rig.world.cut(victim.name(), peer.name()));
-      case 4 -> rig.device(victim).set(FaultyDevice.Fault.values()[random.nextInt(1, 4)]);
-      case 5 -> rig.world.schedule(random.nextInt(300), () -> cutPower(rig, victim));
+      case 2 -> cluster.world.isolate(List.of(victim.name()));
+      case 3 -> cluster.servers().forEach(peer -> cluster.world.cut(victim.name(), peer.name()));
+      case 4 -> cluster.device(victim).set(FaultyDevice.Fault.values()[random.nextInt(1, 4)]);
+      case 5 -> cluster.world.schedule(random.nextInt(300), () -> cutPower(cluster, victim));
       case 6 -> {
         victim.crash();
         victim.disk().wipe();
@@ -79,39 +79,39 @@ class RandomFaultsTest {
       case 7 -> {
         victim.crash();
         victim.disk().restore(yesterday.getOrDefault(victim.name(), victim.disk().snapshot()));
-        rig.device(victim).adopt(victim.disk().folder());
+        cluster.device(victim).adopt(victim.disk().folder());
         victim.start();
       }
-      default -> Rig.files(victim, "").forEach(file -> spoil(file, random));
+      default -> StorageCluster.files(victim, "").forEach(file -> spoil(file, random));
     }
-    rig.world.runFor(fault == 5 ? 0 : random.nextInt(100));
+    cluster.world.runFor(fault == 5 ? 0 : random.nextInt(100));
     return fault >= 6;
   }
 
-  private static void addOrReplaceServer(Rig rig, Machine<?> victim, int round) {
-    boolean replace = !victim.isUp() && rig.world.random().nextBoolean();
-    rig.changeNodes(
+  private static void addOrReplaceServer(StorageCluster cluster, SimMachine<?> victim, int round) {
+    boolean replace = !victim.isUp() && cluster.world.random().nextBoolean();
+    cluster.changeNodes(
         nodes -> {
           nodes.removeIf((Node node) -> replace && node.name().equals(victim.name()));
-          nodes.add(Rig.node("added-" + round));
+          nodes.add(StorageCluster.node("added-" + round));
           return nodes;
         });
-    rig.world.runFor(replace ? HEALING_MILLIS : 0);
+    cluster.world.runFor(replace ? HEALING_MILLIS : 0);
   }
 
-  private static void heal(Rig rig, Machine<StorageService> victim) {
-    rig.world.runFor(300);
-    rig.world.heal();
-    rig.device(victim).set(FaultyDevice.Fault.NONE);
+  private static void heal(StorageCluster cluster, SimMachine<StorageService> victim) {
+    cluster.world.runFor(300);
+    cluster.world.heal();
+    cluster.device(victim).set(FaultyDevice.Fault.NONE);
     victim.resume();
     if (!victim.isUp()) {
       victim.start();
     }
   }
 
-  private static void cutPower(Rig rig, Machine<?> victim) {
+  private static void cutPower(StorageCluster cluster, SimMachine<?> victim) {
     victim.crash();
-    rig.device(victim).cutPower(victim.disk().folder(), rig.world.random());
+    cluster.device(victim).cutPower(victim.disk().folder(), cluster.world.random());
   }
 
   private static void spoil(Path file, RandomGenerator random) {

@@ -6,9 +6,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import throng.index.Area;
-import throng.index.Frame;
-import throng.index.Share;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.Share;
 import throng.model.Block;
 import throng.model.Box;
 import throng.model.CloakedObjects;
@@ -22,44 +22,44 @@ import throng.model.Rest;
 import throng.model.Signed;
 
 /** Makes a chain of random releases, and remembers it as the truth to compare storage with. */
-final class Releases {
+public final class Releases {
   private static final int OBJECTS = 60;
 
   /** One epoch. Signing is slow, so it is done only for what is published. */
-  record Release(Manifest manifest, List<Block> blocks) {
+  public record Release(Manifest manifest, List<Block> blocks) {
     long epoch() {
       return manifest.epoch();
     }
   }
 
-  private final Frame frame;
+  private final ReferenceFrame frame;
   private final RandomGenerator random;
   private final PrivateKey key;
   private final NavigableMap<Long, Release> all = new TreeMap<>();
   private long expiredBefore = Epochs.NONE;
 
-  Releases(Frame frame, RandomGenerator random, PrivateKey key) {
+  Releases(ReferenceFrame frame, RandomGenerator random, PrivateKey key) {
     this.frame = frame;
     this.random = random;
     this.key = key;
   }
 
-  NavigableMap<Long, Release> all() {
+  public NavigableMap<Long, Release> all() {
     return all;
   }
 
-  void expireBefore(long epoch) {
+  public void expireBefore(long epoch) {
     expiredBefore = epoch;
   }
 
-  Release decide(long epoch, boolean gap) {
+  public Release decide(long epoch, boolean gap) {
     Release release = draft(epoch, gap);
     all.put(epoch, release);
     return release;
   }
 
   /** A release that could follow the one before this epoch, and is not remembered. */
-  Release draft(long epoch, boolean gap) {
+  public Release draft(long epoch, boolean gap) {
     List<Block> blocks = gap ? List.of() : Partitions.split(frame.grid(), epoch, objects());
     var before = all.lowerEntry(epoch);
     Box box = frame.grid().tileBox(random.nextInt(2));
@@ -77,11 +77,11 @@ final class Releases {
         blocks);
   }
 
-  byte[] encode(Block block) {
+  public byte[] encode(Block block) {
     return block.encode(frame.k());
   }
 
-  Signed sign(byte[] content) {
+  public Signed sign(byte[] content) {
     return Signed.sign(content, key);
   }
 

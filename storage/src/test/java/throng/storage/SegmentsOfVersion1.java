@@ -3,7 +3,7 @@ package throng.storage;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
-import throng.index.Segment;
+import throng.index.history.Segment;
 import throng.model.Format;
 import throng.model.FormatException;
 
@@ -29,7 +29,7 @@ final class SegmentsOfVersion1 {
 
   private static boolean reads(byte[] segment) {
     try {
-      Segment.of(Rig.FRAME, segment).verify();
+      Segment.of(StorageCluster.FRAME, segment).verify();
       return true;
     } catch (FormatException e) {
       return false;

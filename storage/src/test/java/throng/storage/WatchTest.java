@@ -2,7 +2,7 @@ package throng.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static throng.storage.Rig.FIRST;
+import static throng.storage.StorageCluster.FIRST;
 
 import java.util.HashSet;
 import java.util.List;
@@ -11,73 +11,77 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import throng.model.Epochs;
 import throng.model.Signed;
-import throng.protocol.Reading;
-import throng.protocol.Summary;
-import throng.testkit.Machine;
+import throng.protocol.EpochSummary;
+import throng.protocol.ReadProtocol;
+import throng.testkit.SimMachine;
 
 class WatchTest {
-  private static final Reading.Seen NOTHING = new Reading.Seen(Epochs.NONE, 1);
+  private static final ReadProtocol.Seen NOTHING = new ReadProtocol.Seen(Epochs.NONE, 1);
 
   @Test
   void aWatchEndsWithNewsOrWithABeat() {
-    Rig rig = new Rig(1, 4);
-    Machine<StorageService> server = rig.server(2);
-    assertThat(rig.world.await(watch(rig, server, NOTHING)).manifest()).isNull();
+    StorageCluster cluster = new StorageCluster(1, 4);
+    SimMachine<StorageService> server = cluster.server(2);
+    assertThat(cluster.world.await(watch(cluster, server, NOTHING)).manifest()).isNull();
 
-    CompletableFuture<Reading.News> waiting = watch(rig, server, NOTHING);
-    rig.world.runFor(100);
+    CompletableFuture<ReadProtocol.News> waiting = watch(cluster, server, NOTHING);
+    cluster.world.runFor(100);
     assertThat(waiting).isNotDone();
-    rig.publish(1);
-    Reading.News news = rig.world.await(waiting);
+    cluster.publish(1);
+    ReadProtocol.News news = cluster.world.await(waiting);
     assertThat(news.manifest()).isNotNull();
     assertThat(news.oldest()).isEqualTo(FIRST);
 
-    waiting = watch(rig, server, new Reading.Seen(FIRST, 1));
-    rig.changeNodes(nodes -> nodes);
-    news = rig.world.await(waiting);
+    waiting = watch(cluster, server, new ReadProtocol.Seen(FIRST, 1));
+    cluster.changeNodes(nodes -> nodes);
+    news = cluster.world.await(waiting);
     assertThat(news.manifest()).isNull();
     assertThat(news.catalog()).isNotNull();
   }
 
   @Test
   void aReadThatIsAheadOfTheManifestWaitsForIt() {
-    Rig rig = new Rig(1, 4);
-    byte[] manifest = rig.releases.decide(FIRST, true).manifest().encode();
-    CompletableFuture<List<Summary>> early =
-        rig.ask(
-            rig.server(0).node(),
-            Reading.SUMMARIES,
-            rig.anchored(new Reading.Range(FIRST, FIRST + 1)));
-    rig.world.runFor(200);
-    Reading.Relay forged = new Reading.Relay(new Signed(manifest, new byte[64]), List.of());
+    StorageCluster cluster = new StorageCluster(1, 4);
+    byte[] manifest = cluster.releases.decide(FIRST, true).manifest().encode();
+    CompletableFuture<List<EpochSummary>> early =
+        cluster.ask(
+            cluster.server(0).node(),
+            ReadProtocol.SUMMARIES,
+            cluster.anchored(new ReadProtocol.Range(FIRST, FIRST + 1)));
+    cluster.world.runFor(200);
+    ReadProtocol.Relay forged =
+        new ReadProtocol.Relay(new Signed(manifest, new byte[64]), List.of());
 
-    assertThatThrownBy(() -> rig.world.await(rig.ask(rig.server(0).node(), Reading.RELAY, forged)))
+    assertThatThrownBy(
+            () ->
+                cluster.world.await(
+                    cluster.ask(cluster.server(0).node(), ReadProtocol.RELAY, forged)))
         .hasMessageContaining("not signed");
     assertThat(early).isNotDone();
-    rig.world.await(
-        rig.ask(
-            rig.server(0).node(),
-            Reading.RELAY,
-            new Reading.Relay(rig.releases.sign(manifest), List.of())));
+    cluster.world.await(
+        cluster.ask(
+            cluster.server(0).node(),
+            ReadProtocol.RELAY,
+            new ReadProtocol.Relay(cluster.releases.sign(manifest), List.of())));
 
-    assertThat(rig.world.await(early)).hasSize(1);
+    assertThat(cluster.world.await(early)).hasSize(1);
   }
 
   @Test
   void anIdleClusterUsesOneConnectionForEachServer() {
-    Rig rig = new Rig(1, 40);
-    rig.publish(1);
-    rig.world.runFor(10_000);
+    StorageCluster cluster = new StorageCluster(1, 40);
+    cluster.publish(1);
+    cluster.world.runFor(10_000);
     Set<String> links = new HashSet<>();
-    rig.world.tap(call -> links.add(call.from() + " to " + call.to()));
+    cluster.world.tap(call -> links.add(call.from() + " to " + call.to()));
 
-    rig.world.runFor(120_000);
+    cluster.world.runFor(120_000);
 
     assertThat(links).hasSize(39);
   }
 
-  private static CompletableFuture<Reading.News> watch(
-      Rig rig, Machine<?> server, Reading.Seen seen) {
-    return rig.ask(server.node(), Reading.WATCH, seen);
+  private static CompletableFuture<ReadProtocol.News> watch(
+      StorageCluster cluster, SimMachine<?> server, ReadProtocol.Seen seen) {
+    return cluster.ask(server.node(), ReadProtocol.WATCH, seen);
   }
 }

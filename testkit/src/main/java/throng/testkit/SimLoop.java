@@ -1,6 +1,6 @@
 package throng.testkit;
 
-import static throng.testkit.Agenda.MICROS_PER_MILLI;
+import static throng.testkit.EventQueue.MICROS_PER_MILLI;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import throng.net.Loop;
-import throng.net.WatchedFuture;
+import throng.net.loop.Loop;
+import throng.net.loop.WatchedFuture;
 
 /** The loop of one simulated process, from its start to its crash. */
 final class SimLoop implements Loop {
@@ -18,7 +18,7 @@ final class SimLoop implements Loop {
   private static final int SLOW_WORK_MICROS = 40_000;
   private static final int SLOW_ONE_IN = 20;
 
-  private final Agenda agenda;
+  private final EventQueue events;
   private final RandomGenerator random;
   private final LongSupplier wallClock;
   private final Consumer<Throwable> onBug;
@@ -61,12 +61,15 @@ final class SimLoop implements Loop {
   }
 
   SimLoop(
-      Agenda agenda, RandomGenerator random, LongSupplier wallClock, Consumer<Throwable> onBug) {
+      EventQueue events,
+      RandomGenerator random,
+      LongSupplier wallClock,
+      Consumer<Throwable> onBug) {
     this.onBug = onBug;
-    this.agenda = agenda;
+    this.events = events;
     this.random = random;
     this.wallClock = wallClock;
-    startMicros = agenda.nowMicros();
+    startMicros = events.nowMicros();
   }
 
   @Override
@@ -76,7 +79,7 @@ final class SimLoop implements Loop {
 
   @Override
   public long elapsedMillis() {
-    return (agenda.nowMicros() - startMicros) / MICROS_PER_MILLI;
+    return (events.nowMicros() - startMicros) / MICROS_PER_MILLI;
   }
 
   @Override
@@ -130,18 +133,18 @@ final class SimLoop implements Loop {
 
   void resume() {
     paused = false;
-    agenda.after(0, this::catchUp);
+    events.after(0, this::catchUp);
   }
 
   private void catchUp() {
     if (!paused && !overdue.isEmpty()) {
-      agenda.after(0, this::catchUp);
+      events.after(0, this::catchUp);
       overdue.remove().run();
     }
   }
 
   private void after(long delayMicros, Runnable task) {
-    agenda.after(
+    events.after(
         delayMicros,
         () -> {
           if (dead) {

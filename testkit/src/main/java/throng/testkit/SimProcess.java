@@ -12,15 +12,15 @@ import throng.model.Catalog;
 import throng.model.Node;
 import throng.net.CallException;
 import throng.net.CallException.Code;
-import throng.net.Dispatcher;
-import throng.net.Dispatcher.Reply;
-import throng.net.Frames;
-import throng.net.Loop;
-import throng.net.Method;
-import throng.net.Network;
-import throng.net.WatchedFuture;
+import throng.net.loop.Loop;
+import throng.net.loop.WatchedFuture;
+import throng.net.rpc.Dispatcher;
+import throng.net.rpc.Dispatcher.Reply;
+import throng.net.rpc.Frames;
+import throng.net.rpc.Network;
+import throng.net.rpc.RpcMethod;
 
-/** One run of a {@link Machine}: makes and answers calls as a real process would, in bytes. */
+/** One run of a {@link SimMachine}: makes and answers calls as a real process would, in bytes. */
 final class SimProcess implements Network {
   private final World world;
   private final Node self;
@@ -32,10 +32,10 @@ final class SimProcess implements Network {
   /** A call from this process to another. */
   private final class Exchange<R> {
     private final Node to;
-    private final Method<?, R> method;
+    private final RpcMethod<?, R> method;
     private final CompletableFuture<R> result;
 
-    Exchange(Node to, Method<?, R> method, CompletableFuture<R> result) {
+    Exchange(Node to, RpcMethod<?, R> method, CompletableFuture<R> result) {
       this.to = to;
       this.method = method;
       this.result = result;
@@ -56,7 +56,7 @@ final class SimProcess implements Network {
     }
 
     private void run(SimProcess callee, byte[] request) {
-      world.delivered(new Delivery(self.name(), to.name(), method, request));
+      world.delivered(new DeliveredRequest(self.name(), to.name(), method, request));
       if (callee.loop.isDead()) {
         return;
       }
@@ -135,7 +135,7 @@ final class SimProcess implements Network {
 
   @Override
   public <Q, R> CompletableFuture<R> call(
-      Node to, Method<Q, R> method, Q request, long timeoutMillis) {
+      Node to, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
     CompletableFuture<R> result = new WatchedFuture<>(world::fail);
     if (loop.isDead()) {
       return result;
@@ -163,7 +163,7 @@ final class SimProcess implements Network {
     return result;
   }
 
-  private <Q, R> void callSelf(Method<Q, R> method, Q request, CompletableFuture<R> result) {
+  private <Q, R> void callSelf(RpcMethod<Q, R> method, Q request, CompletableFuture<R> result) {
     dispatcher
         .dispatch(self.role(), method, request)
         .whenComplete(

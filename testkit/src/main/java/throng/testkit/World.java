@@ -1,6 +1,6 @@
 package throng.testkit;
 
-import static throng.testkit.Agenda.MICROS_PER_MILLI;
+import static throng.testkit.EventQueue.MICROS_PER_MILLI;
 
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -29,8 +29,8 @@ import throng.model.Parameters;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
-import throng.net.NodeStatus;
-import throng.net.Service;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
 
 /**
  * Runs the real logic of many nodes on the calling thread, in virtual time. The seed decides every
@@ -60,10 +60,10 @@ public final class World {
   private final long seed;
   private final SplittableRandom random;
   private final Parameters parameters;
-  private final Agenda agenda = new Agenda();
-  private final Map<String, Machine<?>> machines = new LinkedHashMap<>();
-  private final Map<Direction, Wire> wires = new LinkedHashMap<>();
-  private final List<Consumer<Delivery>> taps = new ArrayList<>();
+  private final EventQueue events = new EventQueue();
+  private final Map<String, SimMachine<?>> machines = new LinkedHashMap<>();
+  private final Map<Direction, SimLink> wires = new LinkedHashMap<>();
+  private final List<Consumer<DeliveredRequest>> taps = new ArrayList<>();
   private Catalog catalog;
   private @Nullable Throwable bug;
 
@@ -75,8 +75,8 @@ public final class World {
   }
 
   /** Adds a machine, and starts its process. */
-  public <S extends Service> Machine<S> start(Node node, Machine.Factory<S> factory) {
-    Machine<S> machine = new Machine<>(this, node, factory);
+  public <S extends Service> SimMachine<S> start(Node node, SimMachine.Factory<S> factory) {
+    SimMachine<S> machine = new SimMachine<>(this, node, factory);
     if (machines.putIfAbsent(node.name(), machine) != null) {
       throw new IllegalArgumentException("there is already a " + node.name());
     }
@@ -84,20 +84,20 @@ public final class World {
     return machine;
   }
 
-  /** Adds a machine that only makes calls, through its {@link Machine#network}. */
-  public Machine<Service> client(String name, Role role) {
+  /** Adds a machine that only makes calls, through its {@link SimMachine#network}. */
+  public SimMachine<Service> client(String name, Role role) {
     return start(new Node(name, role, name, 0, "", false, false), context -> new Caller());
   }
 
-  public Machine<?> machine(String name) {
-    Machine<?> machine = machines.get(name);
+  public SimMachine<?> machine(String name) {
+    SimMachine<?> machine = machines.get(name);
     if (machine == null) {
       throw new IllegalArgumentException("there is no " + name);
     }
     return machine;
   }
 
-  public List<Machine<?>> machines() {
+  public List<SimMachine<?>> machines() {
     return List.copyOf(machines.values());
   }
 
@@ -129,16 +129,16 @@ public final class World {
 
   /** The true time. */
   public long nowMillis() {
-    return START_MILLIS + agenda.nowMicros() / MICROS_PER_MILLI;
+    return START_MILLIS + events.nowMicros() / MICROS_PER_MILLI;
   }
 
   /** Has the test act later, on no machine. */
   public void schedule(long delayMillis, Runnable action) {
-    agenda.after(delayMillis * MICROS_PER_MILLI, action);
+    events.after(delayMillis * MICROS_PER_MILLI, action);
   }
 
   /** Shows a tap every request that reaches another node. It may crash or cut off that node. */
-  public void tap(Consumer<Delivery> tap) {
+  public void tap(Consumer<DeliveredRequest> tap) {
     taps.add(tap);
   }
 
@@ -164,7 +164,7 @@ public final class World {
   }
 
   public void heal() {
-    wires.values().forEach(Wire::heal);
+    wires.values().forEach(SimLink::heal);
   }
 
   public void runFor(long millis) {
@@ -188,24 +188,25 @@ public final class World {
     }
   }
 
-  Agenda agenda() {
-    return agenda;
+  EventQueue events() {
+    return events;
   }
 
   SplittableRandom splitRandom() {
     return random.split();
   }
 
-  Wire wire(String from, String to) {
-    return wires.computeIfAbsent(new Direction(from, to), key -> new Wire(agenda, random.split()));
+  SimLink wire(String from, String to) {
+    return wires.computeIfAbsent(
+        new Direction(from, to), key -> new SimLink(events, random.split()));
   }
 
   @Nullable SimProcess process(String name) {
-    Machine<?> machine = machines.get(name);
+    SimMachine<?> machine = machines.get(name);
     return machine == null ? null : machine.process();
   }
 
-  void delivered(Delivery delivery) {
+  void delivered(DeliveredRequest delivery) {
     List.copyOf(taps).forEach(tap -> tap.accept(delivery));
   }
 
@@ -217,11 +218,11 @@ public final class World {
   }
 
   private boolean run(BooleanSupplier done, long millis) {
-    long limitMicros = agenda.nowMicros() + millis * MICROS_PER_MILLI;
+    long limitMicros = events.nowMicros() + millis * MICROS_PER_MILLI;
     try {
       boolean stepped = true;
       while (stepped && bug == null && !done.getAsBoolean()) {
-        stepped = agenda.step(limitMicros);
+        stepped = events.step(limitMicros);
       }
     } catch (RuntimeException | AssertionError e) {
       fail(e);

@@ -21,14 +21,14 @@ import throng.model.Role;
 import throng.net.CallException;
 import throng.net.CallException.Code;
 import throng.net.DurableFiles;
-import throng.net.Method;
-import throng.net.NodeContext;
-import throng.net.NodeStatus;
-import throng.net.Service;
+import throng.net.node.NodeContext;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
+import throng.net.rpc.RpcMethod;
 
 class WorldTest {
-  private static final Method<String, String> APPEND =
-      Method.of(200, "append", String.class, String.class, Role.PROXY);
+  private static final RpcMethod<String, String> APPEND =
+      RpcMethod.of(200, "append", String.class, String.class, Role.PROXY);
   private static final Node STORE = new Node("store", Role.STORAGE, "store", 1, "", false, false);
 
   /** Appends to a file, and answers with all that it holds. */
@@ -59,8 +59,8 @@ class WorldTest {
   }
 
   private World world;
-  private Machine<Appender> store;
-  private Machine<Service> proxy;
+  private SimMachine<Appender> store;
+  private SimMachine<Service> proxy;
 
   private void begin(long seed) {
     world =
@@ -99,7 +99,7 @@ class WorldTest {
   @Test
   void rolesAreChecked() {
     begin(1);
-    Machine<Service> gateway = world.client("gateway", Role.GATEWAY);
+    SimMachine<Service> gateway = world.client("gateway", Role.GATEWAY);
     assertThat(failureOf(gateway.network().call(STORE, APPEND, "a", 1000)))
         .isEqualTo(Code.FORBIDDEN);
   }
@@ -108,7 +108,7 @@ class WorldTest {
   void diskIsKeptRolledBackOrWiped() {
     begin(1);
     world.await(append("a"));
-    Disk yesterday = store.disk().snapshot();
+    SimDisk yesterday = store.disk().snapshot();
     store.crash();
     assertThat(failureOf(append("x"))).isEqualTo(Code.UNREACHABLE);
     store.start();

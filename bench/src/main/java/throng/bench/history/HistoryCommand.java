@@ -14,8 +14,8 @@ import throng.bench.servers.ScratchCluster;
 import throng.city.City;
 import throng.city.Scenario;
 import throng.city.Simulation;
-import throng.cluster.ClusterSpec;
-import throng.cluster.Progress;
+import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Json;
 
@@ -64,7 +64,7 @@ public final class HistoryCommand implements Callable<Integer> {
     long first = nodes.parameters().epochs().at(start);
     say.accept("Simulating and cloaking one hour of %,d phones".formatted(phones));
     Simulation city = new Simulation(City.HALVERN, Scenario.RUSH, 1, phones, start);
-    Hour hour = Hour.simulate(city, nodes.parameters(), first);
+    SimulatedHour hour = SimulatedHour.simulate(city, nodes.parameters(), first);
     ObjectNode result =
         Json.MAPPER
             .createObjectNode()
@@ -76,7 +76,9 @@ public final class HistoryCommand implements Callable<Integer> {
         scratch.keepFiles();
         say.accept("The nodes' logs and data are in " + scratch.dir());
       }
-      new Trial(scratch.cluster(), hour, first, hours, Progress.throttled(say)).run(phones, result);
+      new HistoryBenchmarkRun(
+              scratch.cluster(), hour, first, hours, ProgressThrottle.throttled(say))
+          .run(phones, result);
     }
     spec.commandLine().getOut().println(result);
     return result.path("questions").path("correct").asBoolean() ? 0 : 1;

@@ -19,8 +19,8 @@ import throng.model.PlaceCount;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
-import throng.net.Endpoint;
-import throng.protocol.Publishing;
+import throng.net.node.ClientEndpoint;
+import throng.protocol.PublishProtocol;
 
 /**
  * Publishes with a proxy's calls and credentials: blocks to their homes, then signed manifests to
@@ -30,8 +30,8 @@ public final class Loader {
   private static final int EPOCHS_AT_ONCE = 120;
   private static final long CALL_MILLIS = 120_000;
 
-  private final Endpoint proxy;
-  private final Hour hour;
+  private final ClientEndpoint proxy;
+  private final SimulatedHour hour;
   private final Parameters parameters;
   private final Placement placement;
 
@@ -41,7 +41,7 @@ public final class Loader {
   private long previous = Epochs.NONE;
   private Digest previousDigest = Digest.NONE;
 
-  public Loader(Endpoint proxy, Hour hour) {
+  public Loader(ClientEndpoint proxy, SimulatedHour hour) {
     this.proxy = proxy;
     this.hour = hour;
     parameters = proxy.settings().parameters();
@@ -99,7 +99,11 @@ public final class Loader {
             calls.add(
                 proxy
                     .network()
-                    .call(home, Publishing.BLOCKS, new Publishing.Blocks(share), CALL_MILLIS)));
+                    .call(
+                        home,
+                        PublishProtocol.BLOCKS,
+                        new PublishProtocol.Blocks(share),
+                        CALL_MILLIS)));
     return calls;
   }
 
@@ -127,7 +131,7 @@ public final class Loader {
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (Signed manifest : manifests) {
       for (Node server : proxy.settings().catalog().nodes(Role.STORAGE)) {
-        calls.add(proxy.network().call(server, Publishing.MANIFEST, manifest, CALL_MILLIS));
+        calls.add(proxy.network().call(server, PublishProtocol.MANIFEST, manifest, CALL_MILLIS));
       }
     }
     return calls;

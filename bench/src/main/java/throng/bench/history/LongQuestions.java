@@ -10,7 +10,7 @@ import throng.bench.Figures;
 import throng.bench.questions.Shapes;
 import throng.city.City;
 import throng.city.Landmark;
-import throng.cluster.Partner;
+import throng.cluster.partner.GatewayClient;
 import throng.model.Json;
 import throng.model.Placement;
 
@@ -24,12 +24,12 @@ final class LongQuestions {
   private static final double DISTRICT_METRES = 2800;
   private static final double CITY_METRES = 45_000;
 
-  private final Partner gateway;
+  private final GatewayClient gateway;
   private final long endMillis;
   private final int hours;
   private boolean correct = true;
 
-  LongQuestions(Partner gateway, long endMillis, int hours) {
+  LongQuestions(GatewayClient gateway, long endMillis, int hours) {
     this.gateway = gateway;
     this.endMillis = endMillis;
     this.hours = hours;

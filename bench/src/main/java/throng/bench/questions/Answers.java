@@ -20,11 +20,11 @@ import throng.model.Json;
 public final class Answers {
   private static final long AFTER_FAULT_NANOS = 10_000_000_000L;
 
-  private final Map<Kind, Histogram> micros = new EnumMap<>(Kind.class);
+  private final Map<WindowKind, Histogram> micros = new EnumMap<>(WindowKind.class);
   private final Histogram lagMicros = Figures.histogram();
   private final Histogram freshMicros = Figures.histogram();
   private final Histogram afterFaultMicros = Figures.histogram();
-  private final Consumer<Transcript.Entry> keeper;
+  private final Consumer<AnswerLog.Entry> keeper;
   private final Multiset<String> failures = TreeMultiset.create();
   private boolean faulted;
   private long faultNanos;
@@ -34,13 +34,13 @@ public final class Answers {
     this(entry -> {});
   }
 
-  public Answers(Transcript transcript) {
-    this(transcript::add);
+  public Answers(AnswerLog answerLog) {
+    this(answerLog::add);
   }
 
-  private Answers(Consumer<Transcript.Entry> keeper) {
+  private Answers(Consumer<AnswerLog.Entry> keeper) {
     this.keeper = keeper;
-    for (Kind kind : Kind.values()) {
+    for (WindowKind kind : WindowKind.values()) {
       micros.put(kind, Figures.histogram());
     }
   }
@@ -58,7 +58,7 @@ public final class Answers {
   synchronized void answered(Question question, long dueNanos, long doneNanos, String answer) {
     time(question, dueNanos, doneNanos);
     long dueMillis = System.currentTimeMillis() - (System.nanoTime() - dueNanos) / 1_000_000;
-    keeper.accept(new Transcript.Entry(question, dueMillis, afterFault(dueNanos), answer));
+    keeper.accept(new AnswerLog.Entry(question, dueMillis, afterFault(dueNanos), answer));
   }
 
   synchronized void failed(Question question, long dueNanos, long doneNanos, String cause) {

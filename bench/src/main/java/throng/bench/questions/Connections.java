@@ -42,7 +42,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
-import throng.cluster.Partner.Reply;
+import throng.cluster.partner.GatewayClient.Reply;
 
 /**
  * Kept-alive TLS connections to one gateway, one for each question in flight, on one thread. The

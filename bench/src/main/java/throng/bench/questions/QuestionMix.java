@@ -18,14 +18,14 @@ import throng.model.Wgs84;
  * <p>Changing any of this makes results incomparable with earlier ones.
  */
 public final class QuestionMix {
-  private static final List<Kind> KINDS = List.of(Kind.values());
+  private static final List<WindowKind> KINDS = List.of(WindowKind.values());
   private static final int REGULAR_AREAS = 1000;
   private static final double MIN_RADIUS = 100;
   private static final double MAX_RADIUS = 2500;
   private static final int MAX_CORNERS = 16;
 
   /** One question. {@code fresh} says that its area was never asked before. */
-  record Question(Kind kind, boolean fresh, ObjectNode body) {}
+  record Question(WindowKind kind, boolean fresh, ObjectNode body) {}
 
   private final Simulation simulation;
   private final long timeMillis;
@@ -59,7 +59,7 @@ public final class QuestionMix {
   }
 
   Question next() {
-    Kind kind = KINDS.get(random.nextInt(KINDS.size()));
+    WindowKind kind = KINDS.get(random.nextInt(KINDS.size()));
     boolean fresh = random.nextInt(3) == 0;
     ObjectNode area;
     if (random.nextDouble() < stadiumShare) {

@@ -10,9 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import throng.city.City;
-import throng.cluster.ClusterSpec;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Parameters;
 

@@ -8,7 +8,7 @@ import throng.bench.questions.QuestionMix.Question;
 
 class PeakSearchTest {
   private static final Question QUESTION =
-      new Question(Kind.NOW, true, Shapes.about(Shapes.circle(10, 45, 1000)));
+      new Question(WindowKind.NOW, true, Shapes.about(Shapes.circle(10, 45, 1000)));
 
   private final PeakSearch search = new PeakSearch(1000, 20);
 

@@ -28,7 +28,7 @@ class QuestionMixTest {
         .allMatch(question -> areas.count(question.body().get("area")) == 1);
     assertThat(Multisets.copyHighestCountFirst(areas).iterator().next())
         .isEqualTo(Shapes.polygon(City.HALVERN.station().ring()));
-    for (Kind kind : Kind.values()) {
+    for (WindowKind kind : WindowKind.values()) {
       assertThat(questions.stream().filter(each -> each.kind() == kind)).hasSizeBetween(2800, 3200);
     }
   }

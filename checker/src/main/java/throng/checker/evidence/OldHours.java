@@ -13,7 +13,7 @@ import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Placement;
 import throng.protocol.BlockReader.StoredEpoch;
-import throng.protocol.Summary;
+import throng.protocol.EpochSummary;
 
 /**
  * A made-up history from before a run, and so the truth about those hours whatever storage says.
@@ -83,7 +83,7 @@ public final class OldHours {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     weights.forEach(objects::add);
     return new StoredEpoch(
-        new Summary(epoch, false, null, 1, 1, List.of()),
+        new EpochSummary(epoch, false, null, 1, 1, List.of()),
         Partitions.split(grid, epoch, objects.build()));
   }
 

@@ -45,11 +45,11 @@ public final class ReportSheet {
   private static final byte FIRST_VERDICT = 2;
   private static final Verdict[] VERDICTS = Verdict.values();
 
-  private final Lane lane;
+  private final FeedSpec lane;
   private final long startMillis;
   private final ByteBuffer rows;
 
-  ReportSheet(Path file, Lane lane, long startMillis) throws IOException {
+  ReportSheet(Path file, FeedSpec lane, long startMillis) throws IOException {
     this.lane = lane;
     this.startMillis = startMillis;
     try (FileChannel channel = FileChannel.open(file, CREATE_NEW, READ, WRITE)) {
@@ -57,7 +57,7 @@ public final class ReportSheet {
     }
   }
 
-  public Lane lane() {
+  public FeedSpec lane() {
     return lane;
   }
 

@@ -34,7 +34,7 @@ public final class Reports {
     this.epochs = epochs;
   }
 
-  public ReportSheet newSheet(Lane lane, long epoch) throws IOException {
+  public ReportSheet newSheet(FeedSpec lane, long epoch) throws IOException {
     ReportSheet sheet =
         new ReportSheet(folder.resolve(epoch + "-" + lane.name()), lane, epochs.startMillis(epoch));
     sheets.computeIfAbsent(epoch, unused -> new CopyOnWriteArrayList<>()).add(sheet);
@@ -64,7 +64,7 @@ public final class Reports {
 
   /** The other sheets of an epoch that may have a row for one of this sheet's phones. */
   public static List<ReportSheet> rivals(ReportSheet sheet, List<ReportSheet> all) {
-    Lane lane = sheet.lane();
+    FeedSpec lane = sheet.lane();
     return all.stream()
         .filter(other -> !other.equals(sheet))
         .filter(other -> other.lane().firstPhone() < lane.endPhone())

@@ -5,12 +5,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import throng.cluster.ClusterStatus;
 import throng.cluster.LocalCluster;
+import throng.cluster.admin.ClusterStatus;
 
 /** Waits for what a cluster must do by itself. */
 final class Await {
-  static final Duration PATIENCE = Duration.ofMinutes(2);
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   /** Says what is still in the way, if anything is. */
@@ -24,8 +24,8 @@ final class Await {
   static void clear(Obstacle obstacle) throws IOException {
     Stopwatch waited = Stopwatch.createStarted();
     for (Optional<String> found = obstacle.find(); found.isPresent(); found = obstacle.find()) {
-      if (waited.elapsed().compareTo(PATIENCE) > 0) {
-        throw new IOException("after " + PATIENCE.toSeconds() + " s, " + found.get());
+      if (waited.elapsed().compareTo(TIMEOUT) > 0) {
+        throw new IOException("after " + TIMEOUT.toSeconds() + " s, " + found.get());
       }
       Uninterruptibles.sleepUninterruptibly(PAUSE);
     }

@@ -19,19 +19,23 @@ final class DiskDamage extends ProcessFaults.Kill {
   private static final int MOST_BYTES_TORN = 64;
 
   private final NodeProcess node;
-  private final Kind kind;
+  private final FaultKind kind;
   private final Path backup;
   private final RandomGenerator random;
   private final Consumer<String> notes;
   private boolean replaced;
 
   /**
-   * Damage of a kind that {@link Kind#losesData}.
+   * Damage of a kind that {@link FaultKind#losesData}.
    *
    * @param backup the node's old or forked disk, if there is one
    */
   DiskDamage(
-      NodeProcess node, Kind kind, Path backup, RandomGenerator random, Consumer<String> notes) {
+      NodeProcess node,
+      FaultKind kind,
+      Path backup,
+      RandomGenerator random,
+      Consumer<String> notes) {
     super(List.of(node));
     this.node = node;
     this.kind = kind;
@@ -47,13 +51,13 @@ final class DiskDamage extends ProcessFaults.Kill {
     try (Stream<Path> all = Files.walk(node.data())) {
       files = all.filter(Files::isRegularFile).filter(DiskDamage::hasBytes).sorted().toList();
     }
-    if (kind == Kind.FLIPPED_BIT && !files.isEmpty()) {
+    if (kind == FaultKind.FLIPPED_BIT && !files.isEmpty()) {
       flipBit(files.get(random.nextInt(files.size())));
-    } else if (kind == Kind.TORN_WRITE && !files.isEmpty()) {
+    } else if (kind == FaultKind.TORN_WRITE && !files.isEmpty()) {
       tear(files.stream().max(Comparator.comparing(f -> f.toFile().lastModified())).orElseThrow());
     } else {
       wipe(node.data());
-      if ((kind == Kind.OLD_DISK || kind == Kind.FORKED_DISK) && Files.exists(backup)) {
+      if ((kind == FaultKind.OLD_DISK || kind == FaultKind.FORKED_DISK) && Files.exists(backup)) {
         copy(backup, node.data());
       }
     }
@@ -62,7 +66,7 @@ final class DiskDamage extends ProcessFaults.Kill {
   /** A node may refuse to run on a corrupt disk, and is then given an empty one. */
   @Override
   public void nurse() throws IOException {
-    if (kind == Kind.FLIPPED_BIT && !replaced && !node.running()) {
+    if (kind == FaultKind.FLIPPED_BIT && !replaced && !node.running()) {
       replaced = true;
       notes.accept(node.name() + " stopped on its corrupt disk, and got an empty one");
       wipe(node.data());

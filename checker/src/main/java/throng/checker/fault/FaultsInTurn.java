@@ -8,7 +8,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import throng.checker.promise.Promise;
 import throng.cluster.LocalCluster;
-import throng.cluster.Membership;
+import throng.cluster.NodeAdmin;
 import throng.cluster.NodeProcess;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -19,12 +19,12 @@ final class FaultsInTurn {
   private FaultsInTurn() {}
 
   /** Adds three storage servers. Then the three homes of some blocks die, and are removed. */
-  record Removals(Rig rig, List<Node> spares, int partition, Consumer<String> notes)
+  record Removals(TestBed testBed, List<Node> spares, int partition, Consumer<String> notes)
       implements Fault {
     @Override
     public void prepare() throws IOException {
       for (Node spare : spares) {
-        rig.add(spare);
+        testBed.add(spare);
       }
     }
 
@@ -33,10 +33,10 @@ final class FaultsInTurn {
 
     @Override
     public void follow() throws IOException {
-      LocalCluster cluster = rig.cluster();
+      LocalCluster cluster = testBed.cluster();
       Placement placement =
-          new Placement(cluster.operator().knownCatalog(), cluster.parameters().epochs());
-      List<Node> ranked = placement.rank(partition, rig.oldHours().endHour() - 1);
+          new Placement(cluster.admin().knownCatalog(), cluster.parameters().epochs());
+      List<Node> ranked = placement.rank(partition, testBed.oldHours().endHour() - 1);
       for (Node home : ranked.subList(0, Placement.COPIES)) {
         Await.healthy(cluster);
         cluster.node(home.name()).kill();
@@ -46,7 +46,7 @@ final class FaultsInTurn {
         FutureTask<Void> removal =
             new FutureTask<>(
                 () -> {
-                  new Membership(cluster.operator()).remove(home.name(), false, progress -> {});
+                  new NodeAdmin(cluster.admin()).remove(home.name(), false, progress -> {});
                   return null;
                 });
         Thread thread = new Thread(removal, "removal");
@@ -56,14 +56,15 @@ final class FaultsInTurn {
         if (!removal.isDone()) {
           demandCopies(Placement.COPIES);
         }
-        Futures.getChecked(removal, IOException.class, Await.PATIENCE);
+        Futures.getChecked(removal, IOException.class, Await.TIMEOUT);
       }
     }
 
-    private void demandCopies(int copies) throws Broken {
-      long lacking = Copies.of(rig.cluster().operator(), rig.oldHours()).fewerThan(copies);
+    private void demandCopies(int copies) throws BrokenPromiseException {
+      long lacking =
+          CopyCounter.of(testBed.cluster().admin(), testBed.oldHours()).fewerThan(copies);
       if (lacking > 0) {
-        throw new Broken(
+        throw new BrokenPromiseException(
             Promise.P1,
             "all was well, and %d blocks were on fewer than %d live servers"
                 .formatted(lacking, copies));
@@ -79,7 +80,8 @@ final class FaultsInTurn {
    *
    * @param late whether the second waits, if all is well by then, until the epoch is nearly over
    */
-  record Kills(Rig rig, NodeProcess first, NodeProcess second, boolean late, Consumer<String> notes)
+  record Kills(
+      TestBed testBed, NodeProcess first, NodeProcess second, boolean late, Consumer<String> notes)
       implements Fault {
     private static final double EARLY = 0.3;
     private static final double LATE = 0.95;
@@ -89,18 +91,18 @@ final class FaultsInTurn {
 
     @Override
     public void follow() throws IOException {
-      Epochs epochs = rig.cluster().parameters().epochs();
+      Epochs epochs = testBed.cluster().parameters().epochs();
       long early = (long) (EARLY * epochs.lengthMillis());
-      long epoch = epochs.at(rig.clock().now() - early) + 1;
+      long epoch = epochs.at(testBed.clock().now() - early) + 1;
       long start = epochs.startMillis(epoch);
-      rig.clock().sleepUntil(start + early);
+      testBed.clock().sleepUntil(start + early);
       first.kill();
       first.start();
       if (late) {
-        rig.clock().sleepUntil(start + (long) (LATE * epochs.lengthMillis()));
+        testBed.clock().sleepUntil(start + (long) (LATE * epochs.lengthMillis()));
       }
-      Await.healthy(rig.cluster());
-      long struck = rig.clock().now();
+      Await.healthy(testBed.cluster());
+      long struck = testBed.clock().now();
       second.kill();
       notes.accept(
           "%s was killed %d ms into epoch %d, and %s at %d ms, when all was well"

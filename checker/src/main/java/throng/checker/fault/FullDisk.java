@@ -18,15 +18,15 @@ final class FullDisk implements Fault {
   /** The fault lasts this much longer, so that the node has to write. */
   private static final long WRITING_MILLIS = 4_000;
 
-  private final Rig rig;
+  private final TestBed testBed;
   private final NodeProcess node;
   private final Path aside;
   private final Consumer<String> notes;
 
-  FullDisk(Rig rig, NodeProcess node, Consumer<String> notes) {
-    this.rig = rig;
+  FullDisk(TestBed testBed, NodeProcess node, Consumer<String> notes) {
+    this.testBed = testBed;
     this.node = node;
-    this.aside = rig.scratch("aside-" + node.name());
+    this.aside = testBed.scratch("aside-" + node.name());
     this.notes = notes;
   }
 
@@ -59,7 +59,7 @@ final class FullDisk implements Fault {
     moveAside();
     mount(node.data());
     moveBack();
-    rig.cluster().startNode(node.name(), progress -> {});
+    testBed.cluster().startNode(node.name(), progress -> {});
   }
 
   @Override
@@ -77,12 +77,12 @@ final class FullDisk implements Fault {
         throw full;
       }
     }
-    rig.clock().sleep(WRITING_MILLIS);
+    testBed.clock().sleep(WRITING_MILLIS);
   }
 
   @Override
   public void heal() throws IOException {
-    LocalCluster cluster = rig.cluster();
+    LocalCluster cluster = testBed.cluster();
     cluster.status().nodes().stream()
         .filter(member -> member.name().equals(node.name()))
         .forEach(member -> notes.accept("on a full disk, " + member.describe()));

@@ -11,9 +11,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import throng.checker.evidence.OldHours;
-import throng.cluster.ClusterSpec;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.Block;
 import throng.model.Digest;
 import throng.model.Epochs;
@@ -23,10 +23,10 @@ import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
-import throng.net.Endpoint;
 import throng.net.Settings;
+import throng.net.node.ClientEndpoint;
 import throng.protocol.BlockReader.StoredEpoch;
-import throng.protocol.Publishing;
+import throng.protocol.PublishProtocol;
 
 /**
  * Before a run, has real storage servers write its {@link OldHours}, and the disks of other
@@ -41,24 +41,24 @@ public final class Histories {
   /** A gateway copies the segments that it has been asked about twice. */
   private static final int ASKINGS_TO_COPY = 3;
 
-  private final Rig rig;
+  private final TestBed testBed;
   private final LocalCluster cluster;
   private final OldHours hours;
 
-  public Histories(Rig rig) {
-    this.rig = rig;
-    cluster = rig.cluster();
-    hours = rig.oldHours();
+  public Histories(TestBed testBed) {
+    this.testBed = testBed;
+    cluster = testBed.cluster();
+    hours = testBed.oldHours();
   }
 
   /** The disks that the servers had before a restore, by name. */
-  static Path forked(Rig rig) {
-    return rig.scratch("forked-disks");
+  static Path forked(TestBed testBed) {
+    return testBed.scratch("forked-disks");
   }
 
   /** The disks of another cluster's servers, by name. */
-  static Path foreign(Rig rig) {
-    return rig.scratch("foreign-disks");
+  static Path foreign(TestBed testBed) {
+    return testBed.scratch("foreign-disks");
   }
 
   /** Call it before the cluster starts. It may leave some nodes running. */
@@ -67,12 +67,12 @@ public final class Histories {
       return;
     }
     CompletableFuture<Void> other =
-        schedule.uses(Kind.FOREIGN_FILES)
+        schedule.uses(FaultKind.FOREIGN_FILES)
             ? CompletableFuture.runAsync(this::writeForeign, task -> new Thread(task).start())
             : CompletableFuture.completedFuture(null);
     try {
       publish(cluster, hours);
-      if (schedule.uses(Kind.FORKED_DISK)) {
+      if (schedule.uses(FaultKind.FORKED_DISK)) {
         forkAndRestore();
       }
       other.join();
@@ -84,10 +84,10 @@ public final class Histories {
   private void writeForeign() {
     ClusterSpec spec =
         ClusterSpec.of(cluster.parameters()).withNodes(3, cluster.nodes(Role.STORAGE).size(), 1);
-    try (LocalCluster other = LocalCluster.create(rig.scratch("other-cluster"), spec)) {
+    try (LocalCluster other = LocalCluster.create(testBed.scratch("other-cluster"), spec)) {
       other.tether();
       publish(other, hours.unrelated(FOREIGN_HOURS_MORE));
-      takeDisks(other, foreign(rig));
+      takeDisks(other, foreign(testBed));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -95,19 +95,19 @@ public final class Histories {
 
   /** Lets the gateways get to know a fork, and leaves them running while storage goes back. */
   private void forkAndRestore() throws IOException {
-    Path kept = rig.scratch("restored-disks");
+    Path kept = testBed.scratch("restored-disks");
     takeDisks(cluster, kept);
     OldHours fork = hours.fork();
     for (NodeProcess gateway : cluster.nodes(Role.GATEWAY)) {
       gateway.start();
     }
     publish(cluster, fork);
-    HourlyCounts counts = new HourlyCounts(rig, fork);
+    HourlyCounts counts = new HourlyCounts(testBed, fork);
     Await.clear(counts::failure);
     for (int i = 0; i < ASKINGS_TO_COPY; i++) {
       counts.askEachHour();
     }
-    takeDisks(cluster, forked(rig));
+    takeDisks(cluster, forked(testBed));
     for (NodeProcess server : cluster.nodes(Role.STORAGE)) {
       DiskDamage.copy(kept.resolve(server.name()), server.data());
     }
@@ -130,17 +130,17 @@ public final class Histories {
     Await.clear(
         () ->
             servers.stream()
-                .map(server -> to.operator().ask(server.node()))
+                .map(server -> to.admin().ask(server.node()))
                 .filter(member -> member.answer() == null)
                 .map(member -> member.describe())
                 .findFirst());
-    try (Endpoint proxy = Endpoint.open(unrouted(to.nodes(Role.PROXY).get(0), to))) {
+    try (ClientEndpoint proxy = ClientEndpoint.open(unrouted(to.nodes(Role.PROXY).get(0), to))) {
       Manifest previous = null;
       for (StoredEpoch epoch : history.epochs()) {
         Manifest manifest = sendBlocks(proxy, epoch, Optional.ofNullable(previous));
         Signed signed = Signed.sign(manifest.encode(), proxy.credentials().signingKey());
         servers.stream()
-            .map(s -> proxy.network().call(s.node(), Publishing.MANIFEST, signed, CALL_MILLIS))
+            .map(s -> proxy.network().call(s.node(), PublishProtocol.MANIFEST, signed, CALL_MILLIS))
             .toList()
             .forEach(CompletableFuture::join);
         previous = manifest;
@@ -151,15 +151,16 @@ public final class Histories {
 
   /** A proxy's folder without its relays, since this is no part of the run's record. */
   private Path unrouted(NodeProcess proxy, LocalCluster of) throws IOException {
-    Path copy = rig.scratch("publisher-of-" + of.folder().path().getFileName());
+    Path copy = testBed.scratch("publisher-of-" + of.folder().path().getFileName());
     if (!Files.exists(copy)) {
       DiskDamage.copy(proxy.folder(), copy);
-      Rig.with(Settings.read(copy), Map.of(), 0).write(copy);
+      TestBed.with(Settings.read(copy), Map.of(), 0).write(copy);
     }
     return copy;
   }
 
-  private static Manifest sendBlocks(Endpoint proxy, StoredEpoch stored, Optional<Manifest> last) {
+  private static Manifest sendBlocks(
+      ClientEndpoint proxy, StoredEpoch stored, Optional<Manifest> last) {
     Parameters parameters = proxy.settings().parameters();
     Placement placement = new Placement(proxy.settings().catalog(), parameters.epochs());
     long epoch = stored.summary().epoch();
@@ -168,10 +169,10 @@ public final class Histories {
     for (Block block : stored.blocks()) {
       byte[] bytes = block.encode(parameters.k());
       digests.add(Digest.of(bytes));
-      Publishing.Blocks one = new Publishing.Blocks(List.of(bytes));
+      PublishProtocol.Blocks one = new PublishProtocol.Blocks(List.of(bytes));
       List<Node> ranked = placement.rank(block.partition(), placement.span(epoch));
       for (Node home : ranked.subList(0, Placement.COPIES)) {
-        calls.add(proxy.network().call(home, Publishing.BLOCKS, one, CALL_MILLIS));
+        calls.add(proxy.network().call(home, PublishProtocol.BLOCKS, one, CALL_MILLIS));
       }
     }
     calls.forEach(CompletableFuture::join);

@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.OldHours;
 import throng.checker.promise.Promise;
-import throng.cluster.Addresses;
 import throng.cluster.NodeProcess;
-import throng.cluster.Partner;
+import throng.cluster.folder.Addresses;
+import throng.cluster.partner.GatewayClient;
 import throng.model.Bounds;
 import throng.model.Json;
 import throng.model.Placement;
@@ -30,14 +30,15 @@ final class HourlyCounts {
 
   private final OldHours hours;
   private final Bounds bounds;
-  private final Map<String, Partner> gateways = new TreeMap<>();
+  private final Map<String, GatewayClient> gateways = new TreeMap<>();
   private int asked;
 
-  HourlyCounts(Rig rig, OldHours hours) throws IOException {
+  HourlyCounts(TestBed testBed, OldHours hours) throws IOException {
     this.hours = hours;
-    bounds = rig.cluster().parameters().bounds();
-    for (NodeProcess gateway : rig.cluster().nodes(Role.GATEWAY)) {
-      Partner partner = new Partner(Addresses.url(gateway.node()), rig.cluster().partnerKey());
+    bounds = testBed.cluster().parameters().bounds();
+    for (NodeProcess gateway : testBed.cluster().nodes(Role.GATEWAY)) {
+      GatewayClient partner =
+          new GatewayClient(Addresses.url(gateway.node()), testBed.cluster().partnerKey());
       gateways.put(gateway.name(), partner);
     }
   }
@@ -68,14 +69,15 @@ final class HourlyCounts {
   }
 
   /** Asks every gateway about the hours {@code [from, to)}, and throws if one is wrong. */
-  List<Failure> ask(long from, long to) throws Broken {
+  List<Failure> ask(long from, long to) throws BrokenPromiseException {
     List<Failure> failures = new ArrayList<>();
-    for (Map.Entry<String, Partner> gateway : gateways.entrySet()) {
+    for (Map.Entry<String, GatewayClient> gateway : gateways.entrySet()) {
       JsonNode answer;
       try {
         answer = gateway.getValue().count(question(from, to));
       } catch (IOException e) {
-        int status = e instanceof Partner.Refusal refusal ? refusal.status() : Exchange.NO_RESPONSE;
+        int status =
+            e instanceof GatewayClient.Refusal refusal ? refusal.status() : Exchange.NO_RESPONSE;
         failures.add(new Failure(gateway.getKey(), status, String.valueOf(e.getMessage())));
         continue;
       }
@@ -101,7 +103,8 @@ final class HourlyCounts {
     return question.put("from", start(from) + "").put("to", start(to) + "").put("step", "1h");
   }
 
-  private void check(String gateway, long hour, JsonNode answer, JsonNode point) throws Broken {
+  private void check(String gateway, long hour, JsonNode answer, JsonNode point)
+      throws BrokenPromiseException {
     OptionalDouble truth =
         hours.epochs(hour).stream()
             .mapToLong(
@@ -116,7 +119,7 @@ final class HourlyCounts {
             ? count.isNumber() && Math.abs(count.asDouble() - truth.getAsDouble()) <= ROUNDING
             : count.isNull() && inGap(answer, hour);
     if (!right) {
-      throw new Broken(
+      throw new BrokenPromiseException(
           Promise.P3,
           "%s answers %s for the hour from %s, which has %s"
               .formatted(

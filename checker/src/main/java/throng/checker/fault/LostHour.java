@@ -14,17 +14,17 @@ import throng.model.Role;
 
 /** Deletes every copy of an old hour, and then does what the operator is told to. */
 final class LostHour extends ProcessFaults.Kill {
-  private final Rig rig;
+  private final TestBed testBed;
   private final OldHours hours;
   private final long hour;
   private final boolean withManifests;
   private final Consumer<String> notes;
 
   /** Of all the hour's files, or only of its segments. */
-  LostHour(Rig rig, long hour, boolean withManifests, Consumer<String> notes) {
-    super(rig.cluster().nodes(Role.STORAGE));
-    this.rig = rig;
-    this.hours = rig.oldHours();
+  LostHour(TestBed testBed, long hour, boolean withManifests, Consumer<String> notes) {
+    super(testBed.cluster().nodes(Role.STORAGE));
+    this.testBed = testBed;
+    this.hours = testBed.oldHours();
     this.hour = hour;
     this.withManifests = withManifests;
     this.notes = notes;
@@ -33,7 +33,7 @@ final class LostHour extends ProcessFaults.Kill {
   @Override
   public void follow() throws IOException {
     super.follow();
-    for (NodeProcess server : rig.cluster().nodes(Role.STORAGE)) {
+    for (NodeProcess server : testBed.cluster().nodes(Role.STORAGE)) {
       String names = hour + (withManifests ? ".*" : ".{*.segment,block-log}");
       try (DirectoryStream<Path> files = Files.newDirectoryStream(server.data(), names)) {
         for (Path file : files) {
@@ -42,13 +42,13 @@ final class LostHour extends ProcessFaults.Kill {
       }
     }
     super.heal();
-    HourlyCounts counts = new HourlyCounts(rig, hours);
+    HourlyCounts counts = new HourlyCounts(testBed, hours);
     Await.clear(() -> unnamed(counts));
     Await.clear(this::unlisted);
-    if (rig.cluster().status().healthy()) {
+    if (testBed.cluster().status().healthy()) {
       throw new IOException("status says that all is well, and " + name() + " is lost");
     }
-    Shell.throng(rig, "gap", "declare", HourlyCounts.start(hour).toString());
+    Shell.throng(testBed, "gap", "declare", HourlyCounts.start(hour).toString());
     notes.accept(name() + " was named as lost, and is declared a gap");
     hours.lose(hour);
   }
@@ -70,7 +70,7 @@ final class LostHour extends ProcessFaults.Kill {
   }
 
   private Optional<String> unlisted() throws IOException {
-    String list = Shell.throng(rig, "gap", "list");
+    String list = Shell.throng(testBed, "gap", "list");
     return list.contains(name())
         ? Optional.empty()
         : Optional.of(name() + " is lost, and gap list says: " + list);

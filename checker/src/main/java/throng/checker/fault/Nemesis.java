@@ -9,13 +9,13 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import throng.checker.evidence.RunClock;
-import throng.checker.evidence.Spell;
+import throng.checker.evidence.TimeInterval;
 import throng.checker.promise.Findings;
 import throng.checker.promise.Promise;
-import throng.cluster.ClusterStatus;
-import throng.cluster.Failures;
+import throng.cluster.ErrorMessages;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
+import throng.cluster.admin.ClusterStatus;
 import throng.model.Epochs;
 import throng.model.Role;
 
@@ -26,28 +26,28 @@ import throng.model.Role;
 public final class Nemesis {
   private static final long POLL_MILLIS = 250;
 
-  private final Rig rig;
+  private final TestBed testBed;
   private final LocalCluster cluster;
   private final RunClock clock;
   private final Epochs epochs;
   private final Schedule schedule;
   private final Findings findings;
   private final Consumer<String> notes;
-  private final List<Spell> beyondBudget = new ArrayList<>();
-  private final List<Spell> ledgerLost = new ArrayList<>();
-  private final List<Spell> cutOff = new ArrayList<>();
-  private final List<Spell> inTurn = new ArrayList<>();
+  private final List<TimeInterval> beyondBudget = new ArrayList<>();
+  private final List<TimeInterval> ledgerLost = new ArrayList<>();
+  private final List<TimeInterval> cutOff = new ArrayList<>();
+  private final List<TimeInterval> inTurn = new ArrayList<>();
   private final HourlyCounts oldCounts;
 
-  public Nemesis(Rig rig, Schedule schedule, Findings findings, Consumer<String> notes)
+  public Nemesis(TestBed testBed, Schedule schedule, Findings findings, Consumer<String> notes)
       throws IOException {
-    this.rig = rig;
+    this.testBed = testBed;
     this.schedule = schedule;
     this.findings = findings;
     this.notes = notes;
-    cluster = rig.cluster();
-    clock = rig.clock();
-    oldCounts = new HourlyCounts(rig, rig.oldHours());
+    cluster = testBed.cluster();
+    clock = testBed.clock();
+    oldCounts = new HourlyCounts(testBed, testBed.oldHours());
     epochs = cluster.parameters().epochs();
   }
 
@@ -58,9 +58,9 @@ public final class Nemesis {
    * @param answered gives the newest epoch in which the main feed had a report counted or sparse
    * @return the spells in which the faults were beyond the budget
    */
-  public List<Spell> run(long firstEpoch, LongSupplier answered, long untilMillis)
+  public List<TimeInterval> run(long firstEpoch, LongSupplier answered, long untilMillis)
       throws IOException {
-    if (schedule.uses(Kind.OLD_DISK)) {
+    if (schedule.uses(FaultKind.OLD_DISK)) {
       backUp();
     }
     boolean recovered = true;
@@ -74,18 +74,19 @@ public final class Nemesis {
       try {
         awaitRecovery(inflict(round, untilMillis), firstEpoch, answered);
       } catch (IOException e) {
-        Promise promise = e instanceof Broken broken ? broken.promise() : Promise.AVAILABLE;
-        findings.add(promise, "%s", Failures.describe(e));
+        Promise promise =
+            e instanceof BrokenPromiseException broken ? broken.promise() : Promise.AVAILABLE;
+        findings.add(promise, "%s", ErrorMessages.describe(e));
         recovered = false;
       }
       if (round.inTurn()) {
-        inTurn.add(new Spell(started, clock.now()));
+        inTurn.add(new TimeInterval(started, clock.now()));
       }
       if (round.mayCutOffFeeds()) {
-        cutOff.add(new Spell(started, clock.now()));
+        cutOff.add(new TimeInterval(started, clock.now()));
       }
       if (!round.withinBudget()) {
-        beyondBudget.add(new Spell(started, clock.now() + epochs.lengthMillis()));
+        beyondBudget.add(new TimeInterval(started, clock.now() + epochs.lengthMillis()));
         clock.sleep(epochs.lengthMillis());
       }
     }
@@ -93,17 +94,17 @@ public final class Nemesis {
   }
 
   /** The rounds so far whose faults followed each other as soon as all was well. */
-  public List<Spell> inTurn() {
+  public List<TimeInterval> inTurn() {
     return List.copyOf(inTurn);
   }
 
   /** The times so far when every proxy was dead, and lost its disk. */
-  public List<Spell> ledgerLost() {
+  public List<TimeInterval> ledgerLost() {
     return List.copyOf(ledgerLost);
   }
 
   /** The rounds so far that may have kept a well-behaved feed from the proxies. */
-  public List<Spell> cutOff() {
+  public List<TimeInterval> cutOff() {
     return List.copyOf(cutOff);
   }
 
@@ -113,18 +114,18 @@ public final class Nemesis {
     for (NodeProcess node : cluster.nodes()) {
       if (node.node().role() != Role.GATEWAY) {
         Shell.signal("STOP", List.of(node));
-        DiskDamage.copy(node.data(), Faults.backup(rig, node));
+        DiskDamage.copy(node.data(), FaultFactory.backup(testBed, node));
         Shell.signal("CONT", List.of(node));
       }
     }
-    beyondBudget.add(new Spell(started, clock.now()));
+    beyondBudget.add(new TimeInterval(started, clock.now()));
     clock.sleep(epochs.lengthMillis());
   }
 
   private List<Fault> inflict(Round round, long untilMillis) throws IOException {
     SplittableRandom random = new SplittableRandom(round.seed());
     List<String> plan = new ArrayList<>();
-    Faults maker = new Faults(rig, random, plan::add, notes);
+    FaultFactory maker = new FaultFactory(testBed, random, plan::add, notes);
     List<Fault> faults = new ArrayList<>();
     for (Round.Blow blow : round.blows()) {
       List<Fault> parts = maker.of(blow);
@@ -133,7 +134,7 @@ public final class Nemesis {
     }
     each(faults, Fault::prepare);
     int servers = cluster.nodes(Role.STORAGE).size();
-    rig.aim().strikeAt(round.step(), servers, random, () -> strike(faults));
+    testBed.timer().strikeAt(round.step(), servers, random, () -> strike(faults));
     long struck = clock.now();
     long hold = Math.min(round.holdMillis(), Math.max(epochs.lengthMillis(), untilMillis - struck));
     notes.accept(
@@ -147,7 +148,7 @@ public final class Nemesis {
     each(faults, Fault::follow);
     clock.sleep(hold);
     if (round.losesLedger()) {
-      ledgerLost.add(new Spell(struck, clock.now()));
+      ledgerLost.add(new TimeInterval(struck, clock.now()));
     }
     each(faults, Fault::heal);
     return faults;
@@ -182,7 +183,7 @@ public final class Nemesis {
     ClusterStatus status = cluster.status();
     long newest = status.newest();
     if (epochs.endMillis(Math.max(firstEpoch, newest)) > clock.now()) {
-      throw new Broken(
+      throw new BrokenPromiseException(
           Promise.P4, "the gateways count " + epochs.start(newest) + ", which has not ended");
     }
     Optional<String> found =
@@ -194,8 +195,8 @@ public final class Nemesis {
       found = oldCounts.failure();
     }
     return found
-        .or(() -> Copies.of(cluster.operator(), firstEpoch, newest + 1).flaw())
-        .or(() -> Copies.of(cluster.operator(), rig.oldHours()).flaw());
+        .or(() -> CopyCounter.of(cluster.admin(), firstEpoch, newest + 1).flaw())
+        .or(() -> CopyCounter.of(cluster.admin(), testBed.oldHours()).flaw());
   }
 
   private static Optional<String> unless(boolean fine, String obstacle) {

@@ -68,13 +68,13 @@ final class ProcessFaults {
     /** The fault lasts this much longer, so that the node is up for part of it. */
     private static final long START_MILLIS = 6_000;
 
-    private final Rig rig;
+    private final TestBed testBed;
     private final NodeProcess node;
     private final long skewMillis;
 
-    WrongClock(Rig rig, NodeProcess node, long skewMillis) {
+    WrongClock(TestBed testBed, NodeProcess node, long skewMillis) {
       super(List.of(node));
-      this.rig = rig;
+      this.testBed = testBed;
       this.node = node;
       this.skewMillis = skewMillis;
     }
@@ -82,7 +82,7 @@ final class ProcessFaults {
     @Override
     public void follow() throws IOException {
       restart(skewMillis);
-      rig.clock().sleep(START_MILLIS);
+      testBed.clock().sleep(START_MILLIS);
     }
 
     @Override
@@ -92,7 +92,7 @@ final class ProcessFaults {
 
     private void restart(long skew) throws IOException {
       node.kill();
-      rig.skew(node, skew);
+      testBed.skew(node, skew);
       node.start();
     }
   }

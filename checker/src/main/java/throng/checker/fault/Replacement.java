@@ -8,14 +8,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
-import throng.cluster.Membership;
+import throng.cluster.NodeAdmin;
 import throng.cluster.NodeProcess;
 import throng.model.Node;
 
 /** Adds a node under load, then drains and removes another of its role. */
-record Replacement(Rig rig, Node spare, NodeProcess leaving) implements Fault {
+record Replacement(TestBed testBed, Node spare, NodeProcess leaving) implements Fault {
   /** The commands would wait a day, for months of history. */
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   @Override
   public void strike() {}
@@ -24,7 +24,7 @@ record Replacement(Rig rig, Node spare, NodeProcess leaving) implements Fault {
   public void follow() throws IOException {
     ExecutorService thread = Executors.newSingleThreadExecutor();
     try {
-      SimpleTimeLimiter.create(thread).callUninterruptiblyWithTimeout(this::replace, PATIENCE);
+      SimpleTimeLimiter.create(thread).callUninterruptiblyWithTimeout(this::replace, TIMEOUT);
     } catch (ExecutionException | UncheckedExecutionException | TimeoutException e) {
       throw new IOException(leaving.name() + " could not be replaced: " + e, e);
     } finally {
@@ -33,8 +33,8 @@ record Replacement(Rig rig, Node spare, NodeProcess leaving) implements Fault {
   }
 
   private Node replace() throws IOException {
-    rig.add(spare);
-    new Membership(rig.cluster().operator()).remove(leaving.name(), false, progress -> {});
+    testBed.add(spare);
+    new NodeAdmin(testBed.cluster().admin()).remove(leaving.name(), false, progress -> {});
     leaving.kill();
     return spare;
   }

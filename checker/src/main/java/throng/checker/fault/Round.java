@@ -7,9 +7,9 @@ import java.util.List;
  *
  * @param seed settles the details, such as which bit flips
  */
-record Round(Step step, long holdMillis, List<Blow> blows, long seed) {
+record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
   /** One fault of a round. */
-  record Blow(Kind kind, Victim victim) {}
+  record Blow(FaultKind kind, Victim victim) {}
 
   /** Whether it harms no more than one proxy and one storage server, so that all is promised. */
   boolean withinBudget() {

@@ -77,13 +77,13 @@ final class RunningFaults {
 
   /** Takes a node's data folder away. A server could still answer from its open files. */
   static final class DeletedFolder implements Fault {
-    private final Rig rig;
+    private final TestBed testBed;
     private final NodeProcess node;
     private final Consumer<String> notes;
     private final List<Path> segments = new ArrayList<>();
 
-    DeletedFolder(Rig rig, NodeProcess node, Consumer<String> notes) {
-      this.rig = rig;
+    DeletedFolder(TestBed testBed, NodeProcess node, Consumer<String> notes) {
+      this.testBed = testBed;
       this.node = node;
       this.notes = notes;
     }
@@ -107,7 +107,7 @@ final class RunningFaults {
     }
 
     private Path bin() {
-      return rig.scratch("deleted-" + node.name());
+      return testBed.scratch("deleted-" + node.name());
     }
 
     @Override
@@ -123,7 +123,7 @@ final class RunningFaults {
       if (!Files.isDirectory(node.data())) {
         return Optional.of(node.name() + " runs without a data folder");
       }
-      List<NodeProcess> servers = rig.cluster().nodes(Role.STORAGE);
+      List<NodeProcess> servers = testBed.cluster().nodes(Role.STORAGE);
       return segments.stream()
           .filter(
               name ->

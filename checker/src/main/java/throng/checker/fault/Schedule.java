@@ -16,9 +16,9 @@ import throng.checker.evidence.OldHours;
 import throng.checker.fault.Round.Blow;
 
 /**
- * The rounds of a run, drawn from its seed alone. No round but {@link Kind#LOST_HOUR} destroys the
- * data of two storage servers, or of several proxies short of all, since the cluster then needs an
- * operator.
+ * The rounds of a run, drawn from its seed alone. No round but {@link FaultKind#LOST_HOUR} destroys
+ * the data of two storage servers, or of several proxies short of all, since the cluster then needs
+ * an operator.
  */
 public final class Schedule {
   /** How much a round may harm. */
@@ -53,11 +53,11 @@ public final class Schedule {
   /** The blows that have a round to themselves. */
   private static final List<Blow> LONE =
       List.of(
-          new Blow(Kind.NO_DESCRIPTORS, Victim.SERVERS),
-          new Blow(Kind.CLOCK_JUMP, Victim.MOST_PROXIES),
-          new Blow(Kind.LOST_HOUR, Victim.SERVERS),
-          new Blow(Kind.KILLS_IN_TURN, Victim.FOLLOWER),
-          new Blow(Kind.REMOVALS_IN_TURN, Victim.STORAGE));
+          new Blow(FaultKind.NO_DESCRIPTORS, Victim.SERVERS),
+          new Blow(FaultKind.CLOCK_JUMP, Victim.MOST_PROXIES),
+          new Blow(FaultKind.LOST_HOUR, Victim.SERVERS),
+          new Blow(FaultKind.KILLS_IN_TURN, Victim.FOLLOWER),
+          new Blow(FaultKind.REMOVALS_IN_TURN, Victim.STORAGE));
 
   private final SplittableRandom random;
 
@@ -67,7 +67,7 @@ public final class Schedule {
   /** Likewise, for the {@link #LONE} rounds. */
   private final SplittableRandom lone;
 
-  private final Set<Kind> kinds;
+  private final Set<FaultKind> kinds;
   private final Severity severity;
   private final List<Blow> loneBlows;
 
@@ -77,7 +77,7 @@ public final class Schedule {
   private int oldHours = USUAL_OLD_HOURS;
 
   /** A schedule of the faults in {@code kinds}, which is not empty. */
-  public Schedule(long seed, Set<Kind> kinds, Severity severity) {
+  public Schedule(long seed, Set<FaultKind> kinds, Severity severity) {
     SplittableRandom root = new SplittableRandom(seed);
     this.random = root.split();
     this.intake = root.split();
@@ -89,7 +89,7 @@ public final class Schedule {
             .filter(blow -> kinds.contains(blow.kind()))
             .filter(this::fitsSeverity)
             .toList();
-    boolean replaces = severity == Severity.WITHIN_BUDGET && kinds.contains(Kind.REPLACE);
+    boolean replaces = severity == Severity.WITHIN_BUDGET && kinds.contains(FaultKind.REPLACE);
     if (severity != Severity.ANY
         && !replaces
         && loneBlows.isEmpty()
@@ -99,13 +99,13 @@ public final class Schedule {
   }
 
   /** One short round for each of {@code kinds}, in their usual order, however long that takes. */
-  public static Schedule onceEach(long seed, Set<Kind> kinds) {
+  public static Schedule onceEach(long seed, Set<FaultKind> kinds) {
     Schedule schedule = new Schedule(seed, kinds, Severity.ANY);
     schedule.remaining = new ArrayDeque<>(kinds.stream().sorted().map(Schedule::typical).toList());
     return schedule;
   }
 
-  private static Blow typical(Kind kind) {
+  private static Blow typical(FaultKind kind) {
     Victim victim =
         Stream.of(Victim.STORAGE, Victim.LEADER, Victim.EVERYONE)
             .filter(each -> each.kinds().contains(kind))
@@ -133,7 +133,7 @@ public final class Schedule {
 
   /** How many hours storage holds at the start. */
   public int oldHours() {
-    return kinds.stream().anyMatch(Kind::needsOldHours) ? oldHours : 0;
+    return kinds.stream().anyMatch(FaultKind::needsOldHours) ? oldHours : 0;
   }
 
   /** Whether another round follows. */
@@ -141,26 +141,28 @@ public final class Schedule {
     return remaining == null ? timeLeft : !remaining.isEmpty();
   }
 
-  boolean uses(Kind kind) {
+  boolean uses(FaultKind kind) {
     return kinds.contains(kind);
   }
 
   /** The next round. It has no blows if those that it drew are not allowed. */
   Round next() {
     if (remaining != null) {
-      return new Round(Step.TAKE, ONCE_HOLD_MILLIS, List.of(remaining.remove()), lone.nextLong());
+      return new Round(
+          EpochStep.TAKE, ONCE_HOLD_MILLIS, List.of(remaining.remove()), lone.nextLong());
     }
     if (!loneBlows.isEmpty() && lone.nextInt(LONE_ROUND_ONE_IN) == 0) {
       Blow blow = loneBlows.get(lone.nextInt(loneBlows.size()));
       long hold = lone.nextLong(SHORTEST_HOLD_MILLIS, USUAL_HOLD_MILLIS);
-      return new Round(Step.TAKE, hold, List.of(blow), lone.nextLong());
+      return new Round(EpochStep.TAKE, hold, List.of(blow), lone.nextLong());
     }
     if (severity == Severity.ANY && intake.nextInt(INTAKE_ROUND_ONE_IN) == 0) {
       return nextAtIntake();
     }
     boolean worst = severity == Severity.WORST_MOMENT;
-    List<Step> steps = List.copyOf(EnumSet.range(worst ? Step.FREEZE : Step.TAKE, Step.ANSWER));
-    Step step = steps.get(random.nextInt(steps.size()));
+    List<EpochStep> steps =
+        List.copyOf(EnumSet.range(worst ? EpochStep.FREEZE : EpochStep.TAKE, EpochStep.ANSWER));
+    EpochStep step = steps.get(random.nextInt(steps.size()));
     long longest = random.nextInt(LONG_HOLD_ONE_IN) == 0 ? LONGEST_HOLD_MILLIS : USUAL_HOLD_MILLIS;
     long hold = random.nextLong(SHORTEST_HOLD_MILLIS, longest);
     List<Blow> blows = new ArrayList<>();
@@ -181,14 +183,14 @@ public final class Schedule {
     List<Blow> blows = new ArrayList<>();
     draw(intake, blows, victim, kind -> true);
     long hold = intake.nextLong(SHORTEST_HOLD_MILLIS, LONGEST_INTAKE_HOLD_MILLIS);
-    return new Round(Step.TAKE, hold, blows, intake.nextLong());
+    return new Round(EpochStep.TAKE, hold, blows, intake.nextLong());
   }
 
   private void drawWithinBudget(List<Blow> blows) {
     Victim proxy = random.nextInt(3) == 0 ? Victim.FOLLOWER : Victim.LEADER;
     int shape = random.nextInt(12);
-    if (shape == 0 && uses(Kind.REPLACE)) {
-      blows.add(new Blow(Kind.REPLACE, random.nextBoolean() ? proxy : Victim.STORAGE));
+    if (shape == 0 && uses(FaultKind.REPLACE)) {
+      blows.add(new Blow(FaultKind.REPLACE, random.nextBoolean() ? proxy : Victim.STORAGE));
       return;
     }
     if (shape > 1) {
@@ -221,16 +223,17 @@ public final class Schedule {
   /** Two of a role, of which the second keeps its data and its clock. */
   private void drawPair(List<Blow> blows, Victim first, Victim second) {
     draw(blows, first, kind -> true);
-    draw(blows, second, kind -> !kind.losesData() && kind != Kind.CLOCK);
+    draw(blows, second, kind -> !kind.losesData() && kind != FaultKind.CLOCK);
   }
 
-  private void draw(List<Blow> blows, Victim victim, Predicate<Kind> allowed) {
+  private void draw(List<Blow> blows, Victim victim, Predicate<FaultKind> allowed) {
     draw(random, blows, victim, allowed);
   }
 
   private void draw(
-      SplittableRandom source, List<Blow> blows, Victim victim, Predicate<Kind> allowed) {
-    List<Kind> choice = victim.kinds().stream().filter(kinds::contains).filter(allowed).toList();
+      SplittableRandom source, List<Blow> blows, Victim victim, Predicate<FaultKind> allowed) {
+    List<FaultKind> choice =
+        victim.kinds().stream().filter(kinds::contains).filter(allowed).toList();
     if (!choice.isEmpty()) {
       blows.add(new Blow(choice.get(source.nextInt(choice.size())), victim));
     }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import throng.cluster.Jvm;
+import throng.cluster.JvmLauncher;
 import throng.cluster.NodeProcess;
 
 /** Runs the system's commands, for what Java can't do itself. */
@@ -22,13 +22,13 @@ final class Shell {
   }
 
   /** Runs one of the operator's commands on the run's cluster, as {@link #run} does. */
-  static String throng(Rig rig, String... words) throws IOException {
+  static String throng(TestBed testBed, String... words) throws IOException {
     List<String> arguments = new ArrayList<>(List.of(words));
-    arguments.addAll(List.of("--dir", rig.cluster().folder().path().toString()));
+    arguments.addAll(List.of("--dir", testBed.cluster().folder().path().toString()));
     try {
       // The command's module depends on this one.
       Class<?> main = Class.forName("throng.cli.Throng");
-      return run(Jvm.command(List.of("-XX:TieredStopAtLevel=1"), main, arguments));
+      return run(JvmLauncher.command(List.of("-XX:TieredStopAtLevel=1"), main, arguments));
     } catch (ClassNotFoundException e) {
       throw new IOException("the throng command is not on the class path", e);
     }

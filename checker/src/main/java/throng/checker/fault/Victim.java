@@ -1,18 +1,18 @@
 package throng.checker.fault;
 
-import static throng.checker.fault.Kind.CLOCK;
-import static throng.checker.fault.Kind.CUT_FROM_PROXIES;
-import static throng.checker.fault.Kind.CUT_FROM_STORAGE;
-import static throng.checker.fault.Kind.DEAFEN;
-import static throng.checker.fault.Kind.DELETED_FOLDER;
-import static throng.checker.fault.Kind.FLAP;
-import static throng.checker.fault.Kind.ISOLATE;
-import static throng.checker.fault.Kind.KILL;
-import static throng.checker.fault.Kind.MUTE;
-import static throng.checker.fault.Kind.NO_DESCRIPTORS;
-import static throng.checker.fault.Kind.PAUSE;
-import static throng.checker.fault.Kind.RESTART;
-import static throng.checker.fault.Kind.SPLIT;
+import static throng.checker.fault.FaultKind.CLOCK;
+import static throng.checker.fault.FaultKind.CUT_FROM_PROXIES;
+import static throng.checker.fault.FaultKind.CUT_FROM_STORAGE;
+import static throng.checker.fault.FaultKind.DEAFEN;
+import static throng.checker.fault.FaultKind.DELETED_FOLDER;
+import static throng.checker.fault.FaultKind.FLAP;
+import static throng.checker.fault.FaultKind.ISOLATE;
+import static throng.checker.fault.FaultKind.KILL;
+import static throng.checker.fault.FaultKind.MUTE;
+import static throng.checker.fault.FaultKind.NO_DESCRIPTORS;
+import static throng.checker.fault.FaultKind.PAUSE;
+import static throng.checker.fault.FaultKind.RESTART;
+import static throng.checker.fault.FaultKind.SPLIT;
 
 import java.util.EnumSet;
 import java.util.Locale;
@@ -42,11 +42,12 @@ enum Victim {
   EVERYONE;
 
   /** What can happen to it, besides being replaced and faults in turn. */
-  Set<Kind> kinds() {
+  Set<FaultKind> kinds() {
     return switch (this) {
       case LEADER, FOLLOWER -> ofAnyNode(Set.of(), Set.of());
       case STORAGE, OTHER_STORAGE ->
-          ofAnyNode(Set.of(Kind.FOREIGN_FILES, Kind.FORKED_DISK), Set.of(CUT_FROM_STORAGE));
+          ofAnyNode(
+              Set.of(FaultKind.FOREIGN_FILES, FaultKind.FORKED_DISK), Set.of(CUT_FROM_STORAGE));
       case GATEWAY ->
           EnumSet.of(
               KILL,
@@ -57,17 +58,17 @@ enum Victim {
               CLOCK,
               NO_DESCRIPTORS,
               DELETED_FOLDER);
-      case MOST_PROXIES -> EnumSet.of(Kind.CLOCK_JUMP);
-      case SERVERS -> EnumSet.of(NO_DESCRIPTORS, Kind.LOST_HOUR);
+      case MOST_PROXIES -> EnumSet.of(FaultKind.CLOCK_JUMP);
+      case SERVERS -> EnumSet.of(NO_DESCRIPTORS, FaultKind.LOST_HOUR);
       case FEED, MAIN_FEED -> EnumSet.of(MUTE, DEAFEN, FLAP, ISOLATE);
       case TWO_PROXIES -> EnumSet.of(KILL, SPLIT);
-      case PROXIES -> EnumSet.of(Kind.EMPTY_DISK, Kind.OLD_DISK);
+      case PROXIES -> EnumSet.of(FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
       case EVERYONE -> EnumSet.of(KILL, PAUSE, SPLIT, CUT_FROM_PROXIES);
     };
   }
 
-  private static Set<Kind> ofAnyNode(Set<Kind> more, Set<Kind> fewer) {
-    Set<Kind> kinds = EnumSet.range(KILL, CLOCK);
+  private static Set<FaultKind> ofAnyNode(Set<FaultKind> more, Set<FaultKind> fewer) {
+    Set<FaultKind> kinds = EnumSet.range(KILL, CLOCK);
     kinds.remove(SPLIT);
     kinds.addAll(Set.of(NO_DESCRIPTORS, DELETED_FOLDER));
     kinds.addAll(more);

@@ -25,8 +25,8 @@ import throng.checker.evidence.Message;
 import throng.checker.evidence.RunClock;
 import throng.model.Node;
 import throng.model.Role;
-import throng.net.Credentials;
-import throng.net.Identity;
+import throng.net.tls.Credentials;
+import throng.net.tls.Identity;
 
 /**
  * Relays that stand before the run's storage servers and see every frame in the clear. The run made

@@ -13,8 +13,8 @@ import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.Reports.Fate;
 import throng.checker.scan.AnswerCheck;
-import throng.checker.scan.History;
-import throng.checker.scan.Window;
+import throng.checker.scan.AnswerWindow;
+import throng.checker.scan.StoredObjects;
 import throng.model.Epochs;
 import throng.model.Place;
 
@@ -31,13 +31,13 @@ public final class CountCheck {
    */
   private record Truth(BitSet surely, BitSet perhaps) {}
 
-  private final History history;
+  private final StoredObjects history;
   private final Epochs epochs;
   private final List<Place> places;
   private final Reports reports;
   private final Findings findings;
 
-  public CountCheck(History history, List<Place> places, Reports reports, Findings findings) {
+  public CountCheck(StoredObjects history, List<Place> places, Reports reports, Findings findings) {
     this.history = history;
     this.epochs = history.parameters().epochs();
     this.places = places;
@@ -108,7 +108,7 @@ public final class CountCheck {
 
     private void checkTruth(Exchange exchange) {
       JsonNode answer = exchange.answer();
-      Window window = Window.of(answer, epochs);
+      AnswerWindow window = AnswerWindow.of(answer, epochs);
       if (window.last() > window.newest() || !reportsCover(window)) {
         return;
       }
@@ -133,12 +133,12 @@ public final class CountCheck {
       }
     }
 
-    private boolean wholeSlots(Window window) {
+    private boolean wholeSlots(AnswerWindow window) {
       return window.first() % epochs.perSlot() == 0 && (window.last() + 1) % epochs.perSlot() == 0;
     }
 
     /** A cluster that was running before may hold people of whom this run knows nothing. */
-    private boolean reportsCover(Window window) {
+    private boolean reportsCover(AnswerWindow window) {
       for (long epoch = window.first(); epoch <= window.last(); epoch++) {
         if (reports.sheets(epoch).isEmpty() && history.weight(epoch) > 0) {
           return false;

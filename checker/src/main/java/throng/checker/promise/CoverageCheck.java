@@ -8,7 +8,7 @@ import java.util.Set;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.Reports.Fate;
-import throng.checker.evidence.Spell;
+import throng.checker.evidence.TimeInterval;
 import throng.client.Verdict;
 import throng.model.Block;
 import throng.model.Epochs;
@@ -31,8 +31,8 @@ public final class CoverageCheck {
   private final Grid grid;
   private final Epochs epochs;
   private final Reports reports;
-  private final List<Spell> beyondBudget;
-  private final List<Spell> cutOff;
+  private final List<TimeInterval> beyondBudget;
+  private final List<TimeInterval> cutOff;
   private final Findings findings;
 
   /**
@@ -44,8 +44,8 @@ public final class CoverageCheck {
   public CoverageCheck(
       Parameters parameters,
       Reports reports,
-      List<Spell> beyondBudget,
-      List<Spell> cutOff,
+      List<TimeInterval> beyondBudget,
+      List<TimeInterval> cutOff,
       Findings findings) {
     this.grid = parameters.grid();
     this.epochs = parameters.epochs();
@@ -86,9 +86,10 @@ public final class CoverageCheck {
   }
 
   /** Whether a spell met an epoch, or the next, in which it is sealed. */
-  private boolean during(List<Spell> spells, long epoch) {
-    return spells.stream()
-        .anyMatch(spell -> spell.overlaps(epochs.startMillis(epoch), epochs.endMillis(epoch + 1)));
+  private boolean during(List<TimeInterval> intervals, long epoch) {
+    return intervals.stream()
+        .anyMatch(
+            interval -> interval.overlaps(epochs.startMillis(epoch), epochs.endMillis(epoch + 1)));
   }
 
   /** Bounds on how many reports an epoch lacks. */

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import throng.checker.evidence.Lane;
+import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 
@@ -77,7 +77,7 @@ public final class LeakCheck {
   public void search(String where, byte[] bytes) {
     findings.count("bytes_searched", bytes.length);
     String text = new String(bytes, ISO_8859_1);
-    if (text.contains(Lane.PHONE_PREFIX) || inBinary(bytes) || inText(text)) {
+    if (text.contains(FeedSpec.PHONE_PREFIX) || inBinary(bytes) || inText(text)) {
       findings.add(Promise.P5, "%s holds a phone's id or position", where);
     }
   }

@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Route;
+import throng.checker.scan.AnswerWindow;
 import throng.checker.scan.CellCheck;
-import throng.checker.scan.History;
-import throng.checker.scan.Window;
+import throng.checker.scan.StoredObjects;
 import throng.model.Json;
 
 /**
@@ -26,13 +26,13 @@ public final class RouteCheck {
       "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share";
   private static final Splitter COMMAS = Splitter.on(',');
 
-  private final History history;
+  private final StoredObjects history;
   private final CellCheck cells;
   private final int k;
   private final Findings findings;
   private final Map<JsonNode, JsonNode> closedCounts = new HashMap<>();
 
-  public RouteCheck(History history, Findings findings) {
+  public RouteCheck(StoredObjects history, Findings findings) {
     this.history = history;
     this.findings = findings;
     cells = new CellCheck(history);
@@ -101,7 +101,7 @@ public final class RouteCheck {
   private List<String> ofDevices(JsonNode answer, JsonNode count) {
     double people = count.at("/people/count").asDouble();
     ObjectNode expected = Json.MAPPER.createObjectNode();
-    if (!history.isWholeEnough(Window.of(count, history.parameters().epochs()))) {
+    if (!history.isWholeEnough(AnswerWindow.of(count, history.parameters().epochs()))) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else if (people < k) {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");

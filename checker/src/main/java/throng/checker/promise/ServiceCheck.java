@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
-import throng.checker.evidence.Spell;
-import throng.checker.scan.Window;
+import throng.checker.evidence.TimeInterval;
+import throng.checker.scan.AnswerWindow;
 import throng.client.Verdict;
 import throng.model.Epochs;
 import throng.protocol.BlockReader.StoredEpoch;
@@ -29,8 +29,8 @@ public final class ServiceCheck {
 
   private final Epochs epochs;
   private final Duration freshWithin;
-  private final List<Spell> excused;
-  private final List<Spell> lossless;
+  private final List<TimeInterval> excused;
+  private final List<TimeInterval> lossless;
   private final Findings findings;
   private final NavigableMap<Long, Long> acknowledgedMillis = new TreeMap<>();
   private final NavigableMap<Long, Long> sentMillis = new TreeMap<>();
@@ -44,8 +44,8 @@ public final class ServiceCheck {
   public ServiceCheck(
       Epochs epochs,
       Duration freshWithin,
-      List<Spell> excused,
-      List<Spell> lossless,
+      List<TimeInterval> excused,
+      List<TimeInterval> lossless,
       Findings findings) {
     this.epochs = epochs;
     this.freshWithin = freshWithin;
@@ -108,7 +108,8 @@ public final class ServiceCheck {
 
   private void checkLossAllowed(long epoch, Multiset<Verdict> verdicts) {
     if (lossless.stream()
-        .anyMatch(spell -> spell.overlaps(epochs.startMillis(epoch), epochs.endMillis(epoch)))) {
+        .anyMatch(
+            interval -> interval.overlaps(epochs.startMillis(epoch), epochs.endMillis(epoch)))) {
       findings.add(
           Promise.AVAILABLE,
           "epoch %d lost reports to faults that waited until all was well: %s",
@@ -175,7 +176,7 @@ public final class ServiceCheck {
   /** An answer about "now" must include whatever was acknowledged 15 s before it was asked. */
   private void checkNotStale(Exchange exchange) {
     if (exchange.answer().hasNonNull("as_of") || !exchange.question().has("from")) {
-      long newest = Window.of(exchange.answer(), epochs).newest();
+      long newest = AnswerWindow.of(exchange.answer(), epochs).newest();
       Map.Entry<Long, Long> missed = acknowledgedMillis.higherEntry(newest);
       if (missed != null && missed.getValue() + PROMISED_MILLIS < exchange.askedMillis()) {
         findings.add(
@@ -190,7 +191,7 @@ public final class ServiceCheck {
 
   /** Within the budget, a question that names an acknowledged epoch gets it, not a prediction. */
   private void checkNamedEpochs(Exchange exchange) {
-    Window window = Window.of(exchange.answer(), epochs);
+    AnswerWindow window = AnswerWindow.of(exchange.answer(), epochs);
     Long acknowledged = acknowledgedMillis.get(window.first());
     if (window.first() > window.newest()
         && exchange.question().path("from").equals(exchange.answer().path("from"))
@@ -208,7 +209,7 @@ public final class ServiceCheck {
   private void checkFresh(String gateway, List<Exchange> answers, long askingSinceMillis) {
     NavigableMap<Long, Long> shownMillis = new TreeMap<>();
     for (Exchange answer : answers) {
-      long newest = Window.of(answer.answer(), epochs).lastStored();
+      long newest = AnswerWindow.of(answer.answer(), epochs).lastStored();
       shownMillis.merge(newest, answer.answeredMillis(), Math::min);
     }
     sentMillis.forEach(
@@ -238,6 +239,6 @@ public final class ServiceCheck {
   }
 
   private boolean excused(long from, long to) {
-    return excused.stream().anyMatch(spell -> spell.overlaps(from, to));
+    return excused.stream().anyMatch(interval -> interval.overlaps(from, to));
   }
 }

@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import throng.checker.evidence.Message;
-import throng.checker.evidence.Spell;
+import throng.checker.evidence.TimeInterval;
 import throng.model.Block;
 import throng.model.Box;
 import throng.model.Catalog;
@@ -29,11 +29,11 @@ import throng.model.PlaceCount;
 import throng.model.Rest;
 import throng.model.Role;
 import throng.model.Wgs84;
-import throng.net.Method;
+import throng.net.rpc.RpcMethod;
 import throng.protocol.BlockReader.StoredEpoch;
+import throng.protocol.EpochSummary;
 import throng.protocol.Notice;
-import throng.protocol.Publishing;
-import throng.protocol.Summary;
+import throng.protocol.PublishProtocol;
 
 /**
  * Checks all that the trusted side sent to storage: P5, P6, and when P1 began to hold. A message
@@ -106,7 +106,7 @@ public final class TrafficCheck implements Consumer<Message> {
   public void finish(
       NavigableMap<Long, StoredEpoch> stored,
       Map<Long, Long> acknowledgedMillis,
-      List<Spell> ledgerLost) {
+      List<TimeInterval> ledgerLost) {
     acknowledgedMillis.forEach(this::checkDurableBy);
     manifests.values().forEach(this::checkChain);
     blocks.forEach(
@@ -123,7 +123,7 @@ public final class TrafficCheck implements Consumer<Message> {
     stored.forEach(
         (epoch, held) -> {
           Manifest sent = manifests.get(epoch);
-          if (sent == null || !Summary.of(sent).equals(held.summary())) {
+          if (sent == null || !EpochSummary.of(sent).equals(held.summary())) {
             findings.add(Promise.P6, "epoch %d: storage serves a manifest it was not sent", epoch);
           }
         });
@@ -131,36 +131,39 @@ public final class TrafficCheck implements Consumer<Message> {
   }
 
   /** An epoch that was on its way when the whole ledger was lost may become a gap, and no more. */
-  private boolean abandoned(Part part, List<Spell> ledgerLost) {
+  private boolean abandoned(Part part, List<TimeInterval> ledgerLost) {
     Manifest manifest = manifests.get(part.epoch());
     long received = Objects.requireNonNull(blockMillis.get(part));
     return (manifest == null || manifest.gap())
-        && ledgerLost.stream().anyMatch(spell -> spell.overlaps(received, received + epochMillis));
+        && ledgerLost.stream()
+            .anyMatch(interval -> interval.overlaps(received, received + epochMillis));
   }
 
   private void read(Message message) {
     int method = message.method();
     if (!message.call()) {
       exactly(message.body(), new byte[0]);
-    } else if (method == Publishing.BLOCKS.id()) {
+    } else if (method == PublishProtocol.BLOCKS.id()) {
       List<Part> parts = new ArrayList<>();
-      request(Publishing.BLOCKS, message).blocks().forEach(bytes -> parts.add(readBlock(bytes)));
+      request(PublishProtocol.BLOCKS, message)
+          .blocks()
+          .forEach(bytes -> parts.add(readBlock(bytes)));
       unanswered.put(message.callId(), parts);
       parts.forEach(part -> blockMillis.putIfAbsent(part, message.millis()));
-    } else if (method == Publishing.MANIFEST.id()) {
-      readManifest(request(Publishing.MANIFEST, message).content(), message.millis());
-    } else if (method == Publishing.CATALOG.id()) {
-      byte[] bytes = request(Publishing.CATALOG, message).content();
+    } else if (method == PublishProtocol.MANIFEST.id()) {
+      readManifest(request(PublishProtocol.MANIFEST, message).content(), message.millis());
+    } else if (method == PublishProtocol.CATALOG.id()) {
+      byte[] bytes = request(PublishProtocol.CATALOG, message).content();
       exactly(bytes, Catalog.decode(bytes).encode());
-    } else if (method == Publishing.NOTICE.id()) {
-      byte[] bytes = request(Publishing.NOTICE, message).content();
+    } else if (method == PublishProtocol.NOTICE.id()) {
+      byte[] bytes = request(PublishProtocol.NOTICE, message).content();
       Notice notice = Notice.decode(bytes);
       exactly(bytes, notice.encode());
       notices.onNotice(message, notice.epoch());
-    } else if (method == Publishing.TIP.id()) {
-      request(Publishing.TIP, message);
-    } else if (method == Publishing.CLOCK.id()) {
-      request(Publishing.CLOCK, message);
+    } else if (method == PublishProtocol.TIP.id()) {
+      request(PublishProtocol.TIP, message);
+    } else if (method == PublishProtocol.CLOCK.id()) {
+      request(PublishProtocol.CLOCK, message);
     } else {
       throw new IllegalArgumentException("a call of method " + method);
     }
@@ -293,7 +296,7 @@ public final class TrafficCheck implements Consumer<Message> {
     }
   }
 
-  private static <Q> Q request(Method<Q, ?> method, Message message) {
+  private static <Q> Q request(RpcMethod<Q, ?> method, Message message) {
     Q request = method.request().read(Unpooled.wrappedBuffer(message.body()));
     ByteBuf again = Unpooled.buffer();
     method.request().write(request, again);

@@ -17,10 +17,10 @@ public final class AnswerCheck {
   /** The servers measure a circle on a polygon within 6 cm of it, and the scan within 1 cm. */
   private static final double CIRCLE_MARGIN = 0.07;
 
-  private final History history;
+  private final StoredObjects history;
   private final @Nullable Place place;
-  private final Area inner;
-  private final Area outer;
+  private final ScanArea inner;
+  private final ScanArea outer;
   private final Scan least;
   private final Scan most;
 
@@ -29,7 +29,7 @@ public final class AnswerCheck {
    *
    * @param places the cluster's named places
    */
-  public AnswerCheck(History history, Collection<Place> places, JsonNode question) {
+  public AnswerCheck(StoredObjects history, Collection<Place> places, JsonNode question) {
     this.history = history;
     place =
         places.stream()
@@ -38,8 +38,8 @@ public final class AnswerCheck {
             .orElse(null);
     JsonNode area = question.path("area");
     boolean circle = area.path("type").asText().equals("Circle");
-    inner = place == null ? Area.read(area, -CIRCLE_MARGIN) : Area.read(place.shape());
-    outer = circle ? Area.read(area, CIRCLE_MARGIN) : inner;
+    inner = place == null ? ScanArea.read(area, -CIRCLE_MARGIN) : ScanArea.read(place.shape());
+    outer = circle ? ScanArea.read(area, CIRCLE_MARGIN) : inner;
     least = new Scan(history, inner);
     most = circle ? new Scan(history, outer) : least;
   }

@@ -16,19 +16,19 @@ public final class CellCheck {
   private static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
   private static final int BITS_PER_DIGIT = 5;
 
-  private final History history;
+  private final StoredObjects history;
   private final Epochs epochs;
 
-  public CellCheck(History history) {
+  public CellCheck(StoredObjects history) {
     this.history = history;
     epochs = history.parameters().epochs();
   }
 
   /** What is wrong with a heat map, a line each. */
   public List<String> ofHeatMap(JsonNode answer) {
-    long epoch = epochs.at(Window.millis(answer.path("time")));
+    long epoch = epochs.at(AnswerWindow.millis(answer.path("time")));
     long stored =
-        answer.hasNonNull("as_of") ? epochs.at(Window.millis(answer.path("as_of"))) : epoch;
+        answer.hasNonNull("as_of") ? epochs.at(AnswerWindow.millis(answer.path("as_of"))) : epoch;
     JsonNode xs = answer.required("longitudes");
     JsonNode ys = answer.required("latitudes");
     List<String> differences = new ArrayList<>();
@@ -58,16 +58,16 @@ public final class CellCheck {
   public List<String> ofDensity(JsonNode answer) {
     List<String> differences = new ArrayList<>();
     for (JsonNode interval : answer.required("timedPopulationDensityData")) {
-      long first = epochs.at(Window.millis(interval.path("startTime")));
-      long last = epochs.at(Window.millis(interval.path("endTime")) - 1);
+      long first = epochs.at(AnswerWindow.millis(interval.path("startTime")));
+      long last = epochs.at(AnswerWindow.millis(interval.path("endTime")) - 1);
       for (JsonNode cell : interval.required("cellPopulationDensityData")) {
-        checkDensity(cell, new Window(first, last, last), differences);
+        checkDensity(cell, new AnswerWindow(first, last, last), differences);
       }
     }
     return differences;
   }
 
-  private void checkDensity(JsonNode cell, Window window, List<String> differences) {
+  private void checkDensity(JsonNode cell, AnswerWindow window, List<String> differences) {
     Bounds served = history.parameters().bounds();
     Envelope box =
         geohash(cell.path("geohash").asText())
@@ -96,7 +96,7 @@ public final class CellCheck {
   }
 
   private Scan scan(Envelope degrees) {
-    return new Scan(history, Area.read(new GeometryFactory().toGeometry(degrees).toText()));
+    return new Scan(history, ScanArea.read(new GeometryFactory().toGeometry(degrees).toText()));
   }
 
   private static void compare(

@@ -14,7 +14,7 @@ import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.PlaceCount;
-import throng.protocol.Summary;
+import throng.protocol.EpochSummary;
 
 /** What one answer should say, by a {@link Scan}. */
 final class Expectation {
@@ -28,27 +28,27 @@ final class Expectation {
   private static final double SHARE_DOUBT = 1e-5;
   private static final double MAX_DRIFT_PER_INFLOW = 4;
 
-  private final History history;
+  private final StoredObjects history;
   private final Epochs epochs;
   private final @Nullable Place place;
   private final Scan scan;
   private final JsonNode question;
   private final JsonNode answer;
-  private final Window window;
+  private final AnswerWindow window;
   private final NavigableMap<Long, Numbers> present = new TreeMap<>();
   private final List<Expected> numbers = new ArrayList<>();
   private final List<String> misstatements = new ArrayList<>();
   private double inflow;
 
   Expectation(
-      History history, @Nullable Place place, Scan scan, JsonNode question, JsonNode answer) {
+      StoredObjects history, @Nullable Place place, Scan scan, JsonNode question, JsonNode answer) {
     this.history = history;
     this.place = place;
     this.scan = scan;
     this.question = question;
     this.answer = answer;
     epochs = history.parameters().epochs();
-    window = Window.of(answer, epochs);
+    window = AnswerWindow.of(answer, epochs);
     for (long epoch = window.first(); epoch <= window.last(); epoch++) {
       Numbers then =
           epoch <= window.newest() ? scan.present(epoch) : scan.predicted(window.newest(), epoch);
@@ -98,7 +98,7 @@ final class Expectation {
       misstatements.add("a window that reaches the future is closed");
     }
     List<Long> gaps = new ArrayList<>();
-    answer.path("gaps").forEach(gap -> Window.of(gap, epochs).epochs().forEach(gaps::add));
+    answer.path("gaps").forEach(gap -> AnswerWindow.of(gap, epochs).epochs().forEach(gaps::add));
     check("gaps", gaps, window.epochs().filter(e -> !present.containsKey(e)).boxed().toList());
   }
 
@@ -165,7 +165,7 @@ final class Expectation {
 
   /** A slot's stored count of visitors who had not been there in some slots before. */
   private int newcomers(Place named, long slot, int slotsBefore) {
-    Summary closing = history.manifest((slot + 1) * epochs.perSlot() - 1);
+    EpochSummary closing = history.manifest((slot + 1) * epochs.perSlot() - 1);
     if (closing == null) {
       return 0;
     }
@@ -187,7 +187,10 @@ final class Expectation {
       String path = "/series/" + i;
       long first = window.first() + i * step;
       Collection<Numbers> inStep = present.subMap(first, first + step).values();
-      check(path + "/time", Window.millis(answer.at(path + "/time")), epochs.startMillis(first));
+      check(
+          path + "/time",
+          AnswerWindow.millis(answer.at(path + "/time")),
+          epochs.startMillis(first));
       expect(path, Numbers.mean(inStep));
       expectNumber(path + "/peak", highest(inStep).count());
       expectCaveats(path, first, Math.min(window.last(), first + step - 1));
@@ -208,7 +211,7 @@ final class Expectation {
           path + "/coverage",
           history
               .released(LongStream.of(used))
-              .mapToDouble(Summary::coverage)
+              .mapToDouble(EpochSummary::coverage)
               .min()
               .orElse(Double.NaN));
     }
@@ -224,7 +227,7 @@ final class Expectation {
   /** The epoch that the answer names as its peak must have the peak's count. */
   private void expectPeakTime() {
     JsonNode time = answer.at("/peak/time");
-    Numbers then = time.isTextual() ? present.get(epochs.at(Window.millis(time))) : null;
+    Numbers then = time.isTextual() ? present.get(epochs.at(AnswerWindow.millis(time))) : null;
     expectNumber("/peak/count", then == null ? Double.NaN : then.count());
   }
 

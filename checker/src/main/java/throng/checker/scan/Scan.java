@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
-import throng.checker.scan.Area.Overlap;
-import throng.checker.scan.History.Group;
-import throng.checker.scan.History.Placed;
+import throng.checker.scan.ScanArea.Overlap;
+import throng.checker.scan.StoredObjects.Group;
+import throng.checker.scan.StoredObjects.Placed;
 import throng.model.Motions;
 import throng.model.Parameters;
 
@@ -29,19 +29,19 @@ public final class Scan {
   /** One stored epoch's numbers, of still and of moving objects. */
   private record Sums(Numbers still, Numbers moving, double inflow, double drift) {}
 
-  private final History history;
+  private final StoredObjects history;
   private final Parameters parameters;
-  private final Area area;
-  private final Travel travel;
+  private final ScanArea area;
+  private final PredictionScan predictionScan;
   private final BitSet tiles = new BitSet();
   private final Int2ObjectMap<Measured> measured = new Int2ObjectOpenHashMap<>();
   private final Map<Long, Sums> sums = new HashMap<>();
 
-  public Scan(History history, Area wholeArea) {
+  public Scan(StoredObjects history, ScanArea wholeArea) {
     this.history = history;
     parameters = history.parameters();
     area = wholeArea.clip(parameters.bounds());
-    travel = new Travel(history, area);
+    predictionScan = new PredictionScan(history, area);
     List<Envelope> regions = history.tiles();
     for (int tile = 0; tile < regions.size(); tile++) {
       tiles.set(tile, area.overlap(regions.get(tile)).any());
@@ -62,7 +62,7 @@ public final class Scan {
   /** The people of {@code base} who meet the area at some time in the later epochs named. */
   public @Nullable Numbers passing(long base, long first, long last) {
     Sums stored = sums(base);
-    return stored == null ? null : stored.still.plus(travel.meeting(base, first, last));
+    return stored == null ? null : stored.still.plus(predictionScan.meeting(base, first, last));
   }
 
   /** How many people a stored epoch's vectors carry into the area during it; 0 for a gap. */
@@ -81,20 +81,20 @@ public final class Scan {
 
   /** The most people that the blank tiles of a stored epoch may hide; 0 for a gap. */
   public int withheldAtMost(long epoch) {
-    History.Objects objects = history.objects(epoch);
+    StoredObjects.Objects objects = history.objects(epoch);
     BitSet blank = (BitSet) tiles.clone();
     blank.andNot(objects == null ? tiles : objects.tiles());
     return (parameters.k() - 1) * blank.cardinality();
   }
 
   private @Nullable Sums sums(long epoch) {
-    History.Objects objects = history.objects(epoch);
+    StoredObjects.Objects objects = history.objects(epoch);
     return objects == null ? null : sums.computeIfAbsent(epoch, unused -> sum(objects));
   }
 
-  private Sums sum(History.Objects objects) {
-    Tally still = new Tally();
-    Tally moving = new Tally();
+  private Sums sum(StoredObjects.Objects objects) {
+    NumbersSum still = new NumbersSum();
+    NumbersSum moving = new NumbersSum();
     double inflow = 0;
     double drift = 0;
     for (Group group : objects.byTile().values()) {
@@ -115,7 +115,7 @@ public final class Scan {
     return new Sums(still.numbers(), moving.numbers(), inflow, drift);
   }
 
-  private void addRest(int weight, Overlap overlap, Tally tally) {
+  private void addRest(int weight, Overlap overlap, NumbersSum tally) {
     long limit = (parameters.k() - 1L + parameters.margin()) * tiles.cardinality();
     long most = weight >= 2L * parameters.k() ? Math.min(weight, limit) : weight;
     double count = weight * overlap.share();

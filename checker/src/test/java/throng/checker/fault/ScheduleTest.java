@@ -23,8 +23,8 @@ class ScheduleTest {
     List<Round> rounds = rounds(1, Severity.ANY);
     List<Blow> blows = rounds.stream().flatMap(round -> round.blows().stream()).toList();
 
-    assertThat(rounds).extracting(Round::step).contains(Step.values());
-    assertThat(blows).extracting(Blow::kind).contains(Kind.values());
+    assertThat(rounds).extracting(Round::step).contains(EpochStep.values());
+    assertThat(blows).extracting(Blow::kind).contains(FaultKind.values());
     assertThat(blows).extracting(Blow::victim).contains(Victim.values());
   }
 
@@ -51,26 +51,26 @@ class ScheduleTest {
 
   @Test
   void onceEachHasOneRoundOfEveryKindWhateverTheTime() {
-    Schedule schedule = Schedule.onceEach(1, EnumSet.allOf(Kind.class));
-    List<Kind> struck = new ArrayList<>();
+    Schedule schedule = Schedule.onceEach(1, EnumSet.allOf(FaultKind.class));
+    List<FaultKind> struck = new ArrayList<>();
 
     while (schedule.hasNext(false)) {
       schedule.next().blows().forEach(blow -> struck.add(blow.kind()));
     }
 
-    assertThat(struck).containsExactly(Kind.values());
+    assertThat(struck).containsExactly(FaultKind.values());
   }
 
   @Test
   void faultsInTurnAreWithinTheBudget() {
     assertThat(rounds(1, Severity.WITHIN_BUDGET).stream().flatMap(round -> round.blows().stream()))
         .extracting(Blow::kind)
-        .contains(Kind.KILLS_IN_TURN, Kind.REMOVALS_IN_TURN)
-        .doesNotContain(Kind.CLOCK_JUMP, Kind.LOST_HOUR);
+        .contains(FaultKind.KILLS_IN_TURN, FaultKind.REMOVALS_IN_TURN)
+        .doesNotContain(FaultKind.CLOCK_JUMP, FaultKind.LOST_HOUR);
   }
 
   private static List<Round> rounds(long seed, Severity severity) {
-    Schedule schedule = new Schedule(seed, EnumSet.allOf(Kind.class), severity);
+    Schedule schedule = new Schedule(seed, EnumSet.allOf(FaultKind.class), severity);
     return Stream.generate(schedule::next).limit(2000).toList();
   }
 }

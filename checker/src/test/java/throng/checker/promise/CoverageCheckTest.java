@@ -12,12 +12,12 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import throng.checker.evidence.Lane;
+import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
-import throng.checker.evidence.Spell;
+import throng.checker.evidence.TimeInterval;
 import throng.client.Verdict;
-import throng.cluster.ClusterSpec;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
@@ -25,7 +25,7 @@ import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.protocol.BlockReader.StoredEpoch;
-import throng.protocol.Summary;
+import throng.protocol.EpochSummary;
 
 /** An epoch of 100 reports, of which storage holds some in the first cell. */
 class CoverageCheckTest {
@@ -33,8 +33,8 @@ class CoverageCheckTest {
       Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
   private static final Grid GRID = PARAMETERS.grid();
   private static final int NEXT_TILE = 16;
-  private static final List<Spell> ALWAYS = List.of(Spell.ALWAYS);
-  private static final List<Spell> NEVER = List.of();
+  private static final List<TimeInterval> ALWAYS = List.of(TimeInterval.ALWAYS);
+  private static final List<TimeInterval> NEVER = List.of();
 
   private Reports reports;
   private ReportSheet sheet;
@@ -43,7 +43,7 @@ class CoverageCheckTest {
   @BeforeEach
   void openSheet(@TempDir Path folder) throws IOException {
     reports = new Reports(folder, PARAMETERS.epochs());
-    sheet = reports.newSheet(new Lane("feed", 0, 100, false), 0);
+    sheet = reports.newSheet(new FeedSpec("feed", 0, 100, false), 0);
   }
 
   @Test
@@ -101,12 +101,12 @@ class CoverageCheckTest {
   }
 
   private Set<Promise> broken(
-      int weight, int coveragePercent, List<Spell> beyondBudget, List<Spell> cutOff) {
+      int weight, int coveragePercent, List<TimeInterval> beyondBudget, List<TimeInterval> cutOff) {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     objects.add(CloakedObjects.key(GRID.regionAt(0, 0, 0), Motions.STILL), weight);
     StoredEpoch stored =
         new StoredEpoch(
-            new Summary(0, false, null, coveragePercent, 100, List.of()),
+            new EpochSummary(0, false, null, coveragePercent, 100, List.of()),
             List.of(new Block(0, 0, objects.build())));
     Findings findings = new Findings();
     new CoverageCheck(PARAMETERS, reports, beyondBudget, cutOff, findings).check(List.of(stored));

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import throng.checker.evidence.Lane;
+import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 import throng.client.Verdict;
-import throng.cluster.ClusterSpec;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
@@ -30,7 +30,7 @@ import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rest;
 import throng.protocol.BlockReader.StoredEpoch;
-import throng.protocol.Summary;
+import throng.protocol.EpochSummary;
 
 /** Small epochs whose reports do, or do not, fit what is stored. Cells are in the first row. */
 class ReportCheckTest {
@@ -50,7 +50,7 @@ class ReportCheckTest {
   @BeforeEach
   void openSheet(@TempDir Path folder) throws IOException {
     reports = new Reports(folder, PARAMETERS.epochs());
-    sheet = reports.newSheet(new Lane("feed", 0, 100, false), 0);
+    sheet = reports.newSheet(new FeedSpec("feed", 0, 100, false), 0);
   }
 
   @Test
@@ -144,7 +144,7 @@ class ReportCheckTest {
     weights.forEach(objects::add);
     StoredEpoch stored =
         new StoredEpoch(
-            new Summary(0, false, rest, 1, 1, List.of()),
+            new EpochSummary(0, false, rest, 1, 1, List.of()),
             List.of(new Block(0, 0, objects.build())));
     Findings findings = new Findings();
     new ReportCheck(PARAMETERS, reports, findings).check(new TreeMap<>(Map.of(0L, stored)));

@@ -49,8 +49,8 @@ class ScanTest {
        "withheld_at_most": 19, "data_share": 0.666666,
        "gaps": [{"from": "1970-01-01T00:00:10Z", "to": "1970-01-01T00:00:20Z"}]}""";
 
-  private final History history =
-      new History(Parameters.defaults(new Bounds(0, -0.1, 0.2, 0.1), ClockSource.WALL));
+  private final StoredObjects history =
+      new StoredObjects(Parameters.defaults(new Bounds(0, -0.1, 0.2, 0.1), ClockSource.WALL));
 
   @BeforeEach
   void readDump() throws IOException {
@@ -90,7 +90,7 @@ class ScanTest {
     for (int trial = 0; trial < 1000; trial++) {
       Coordinate from = new Coordinate(random.nextDouble(1e5), random.nextDouble(1e5));
       Coordinate to = new Coordinate(181 * from.x, 181 * from.y);
-      Area swept = Area.read(star(random)).sweep(new Sweep(from, to));
+      ScanArea swept = ScanArea.read(star(random)).sweep(new SweptArea(from, to));
 
       // Every star holds its middle, so the track of that is wholly inside the sweep.
       for (int i = 0; i < 10; i++) {
@@ -112,8 +112,8 @@ class ScanTest {
 
   @Test
   void takesTheInflowFromTheRegionOutsideAnEdge() throws IOException {
-    history.add(3, new Shape(new Bounds(0.009, 0, 0.010, 0.001), 5.5659745, 0, false), 20);
-    history.add(3, new Shape(new Bounds(0.010, 0, 0.011, 0.001), 5.5659745, 0, false), 60);
+    history.add(3, new ObjectShape(new Bounds(0.009, 0, 0.010, 0.001), 5.5659745, 0, false), 20);
+    history.add(3, new ObjectShape(new Bounds(0.010, 0, 0.011, 0.001), 5.5659745, 0, false), 60);
 
     assertThat(scan().inflow(3)).isCloseTo(10, within(1e-3));
   }
@@ -132,7 +132,7 @@ class ScanTest {
   }
 
   private Scan scan() throws IOException {
-    return new Scan(history, Area.read(json(QUESTION).path("area"), 0));
+    return new Scan(history, ScanArea.read(json(QUESTION).path("area"), 0));
   }
 
   private static JsonNode json(String text) throws IOException {

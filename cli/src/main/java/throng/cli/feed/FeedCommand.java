@@ -12,11 +12,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import throng.cli.ClusterCommand;
 import throng.cli.Inputs;
-import throng.cli.Output;
-import throng.cluster.Folders;
+import throng.cli.OutputOption;
+import throng.cluster.folder.FolderResolver;
 import throng.model.Role;
-import throng.net.Credentials;
 import throng.net.Settings;
+import throng.net.tls.Credentials;
 
 /** {@code throng feed}. */
 @Command(
@@ -37,12 +37,12 @@ public final class FeedCommand extends ClusterCommand {
   private @Nullable Path verdicts;
 
   @Mixin private FeedOptions options;
-  @Mixin private Output output;
+  @Mixin private OutputOption output;
 
   @Override
-  protected void run() throws IOException, InterruptedException {
+  public void run() throws IOException, InterruptedException {
     options.check();
-    Path folder = Folders.feed(dir());
+    Path folder = FolderResolver.feed(dir());
     Role role = Credentials.load(folder).role();
     if (role != Role.FEED) {
       throw new IllegalArgumentException(
@@ -59,7 +59,7 @@ public final class FeedCommand extends ClusterCommand {
     try (InputStream in = standardInput ? System.in : Inputs.open(file)) {
       Feeder feeder =
           new Feeder(
-              in, standardInput || !Files.isRegularFile(file), options, totals, Output::note);
+              in, standardInput || !Files.isRegularFile(file), options, totals, OutputOption::note);
       try (VerdictFile out =
           verdicts == null
               ? null

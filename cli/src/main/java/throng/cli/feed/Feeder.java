@@ -28,8 +28,8 @@ import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.ReportField;
-import throng.cluster.Failures;
-import throng.cluster.Progress;
+import throng.cluster.ErrorMessages;
+import throng.cluster.admin.ProgressThrottle;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 
@@ -113,7 +113,7 @@ final class Feeder {
     try {
       file.write();
     } catch (IOException | UncheckedIOException e) {
-      throw new IOException("can't write the verdicts: " + Failures.describe(e), e);
+      throw new IOException("can't write the verdicts: " + ErrorMessages.describe(e), e);
     }
   }
 
@@ -121,7 +121,7 @@ final class Feeder {
     try {
       csv.split(records::add);
     } catch (UncheckedIOException e) {
-      throw new IOException("the input is cut short or damaged: " + Failures.describe(e), e);
+      throw new IOException("the input is cut short or damaged: " + ErrorMessages.describe(e), e);
     } finally {
       totals.unused(csv.unused());
       records.handOver();
@@ -145,7 +145,7 @@ final class Feeder {
             ? new Replay(feed.parameters(), feed.clockEpoch(), Replay.WINDOW_ROWS, known, sending)
             : null;
     Numbering numbering = new Numbering(feed, replay == null ? sending::send : replay::add);
-    Consumer<String> progress = Progress.throttled(notes);
+    Consumer<String> progress = ProgressThrottle.throttled(notes);
     Stopwatch waited = Stopwatch.createUnstarted();
     while (true) {
       waited.start();

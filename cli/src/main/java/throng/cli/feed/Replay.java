@@ -50,7 +50,7 @@ final class Replay {
   private final int capacity;
   private final Known known;
   private final Target target;
-  private final NavigableMap<Long, Bucket> waiting = new TreeMap<>();
+  private final NavigableMap<Long, EpochBuffer> waiting = new TreeMap<>();
   private long clock;
   private boolean advanced;
   private int held;
@@ -77,7 +77,7 @@ final class Replay {
     } else if (row.epoch() < clock) {
       target.refuse(row, Verdict.LATE);
     } else {
-      waiting.computeIfAbsent(row.epoch(), Bucket::new).add(row);
+      waiting.computeIfAbsent(row.epoch(), EpochBuffer::new).add(row);
       if (++held >= capacity) {
         releaseThrough(medianEpoch());
       }
@@ -95,10 +95,10 @@ final class Replay {
     long end = endOfBulk();
     int most = waiting.values().stream().mapToInt(b -> b.fresh).reduce(freshAtClock, Math::max);
     waiting.headMap(end, true).descendingMap().values().stream()
-        .filter(bucket -> bucket.fresh > 0 && bucket.fresh * MINORITY >= most)
+        .filter(buffer -> buffer.fresh > 0 && buffer.fresh * MINORITY >= most)
         .findFirst()
-        .ifPresent(bucket -> releaseThrough(bucket.epoch));
-    waiting.values().forEach(bucket -> bucket.fresh = 0);
+        .ifPresent(buffer -> releaseThrough(buffer.epoch));
+    waiting.values().forEach(buffer -> buffer.fresh = 0);
     freshAtClock = 0;
   }
 
@@ -119,13 +119,13 @@ final class Replay {
     boolean goesOn = held > 1;
     long reached = clock;
     while (!waiting.isEmpty()) {
-      Bucket bucket = waiting.firstEntry().getValue();
+      EpochBuffer buffer = waiting.firstEntry().getValue();
       goesOn &=
-          bucket.firstNumber() > lastRowSent
-              && bucket.epoch - reached <= epochsIn(parameters.retentionMillis());
-      boolean sparse = clock == Epochs.NONE || (goesOn && !bucket.hasPhones(parameters.k()));
-      reached = bucket.epoch;
-      take(bucket.epoch, row -> target.refuse(row, sparse ? Verdict.SPARSE : Verdict.FUTURE));
+          buffer.firstNumber() > lastRowSent
+              && buffer.epoch - reached <= epochsIn(parameters.retentionMillis());
+      boolean sparse = clock == Epochs.NONE || (goesOn && !buffer.hasPhones(parameters.k()));
+      reached = buffer.epoch;
+      take(buffer.epoch, row -> target.refuse(row, sparse ? Verdict.SPARSE : Verdict.FUTURE));
     }
   }
 
@@ -147,12 +147,12 @@ final class Replay {
 
   /** A crowd that ends in a few minutes of single rows has a phone whose clock is fast. */
   private long withoutFastPhone(long end) {
-    Optional<Bucket> shared =
+    Optional<EpochBuffer> shared =
         waiting.headMap(end, true).descendingMap().values().stream()
-            .filter(bucket -> bucket.size() > 1)
+            .filter(buffer -> buffer.size() > 1)
             .findFirst();
-    long epoch = shared.map(bucket -> bucket.epoch).orElse(clock);
-    boolean crowd = shared.map(Bucket::size).orElse(rowsAtClock) >= parameters.k();
+    long epoch = shared.map(buffer -> buffer.epoch).orElse(clock);
+    boolean crowd = shared.map(EpochBuffer::size).orElse(rowsAtClock) >= parameters.k();
     return crowd && end - epoch <= epochsIn(HOLE_MILLIS) ? Math.min(end, epoch + 1) : end;
   }
 
@@ -203,21 +203,21 @@ final class Replay {
 
   /** A row that time has not caught up with must not hold up the verdicts after it for ever. */
   private void evictRowsBefore(long number) {
-    for (Bucket bucket : List.copyOf(waiting.values())) {
-      if (bucket.firstNumber() < number) {
+    for (EpochBuffer buffer : List.copyOf(waiting.values())) {
+      if (buffer.firstNumber() < number) {
         // The cluster takes the next epoch's rows without time moving.
-        boolean next = advanced && bucket.epoch == clock + 1;
-        take(bucket.epoch, next ? this::send : row -> target.refuse(row, Verdict.FUTURE));
+        boolean next = advanced && buffer.epoch == clock + 1;
+        take(buffer.epoch, next ? this::send : row -> target.refuse(row, Verdict.FUTURE));
       }
     }
   }
 
   private long medianEpoch() {
     long seen = 0;
-    for (Bucket bucket : waiting.values()) {
-      seen += bucket.size();
+    for (EpochBuffer buffer : waiting.values()) {
+      seen += buffer.size();
       if (2 * seen >= held) {
-        return bucket.epoch;
+        return buffer.epoch;
       }
     }
     throw new IllegalStateException("no rows wait");
@@ -225,7 +225,7 @@ final class Replay {
 
   private List<Run> runs() {
     List<Run> runs = new ArrayList<>();
-    for (Map.Entry<Long, Bucket> entry : waiting.entrySet()) {
+    for (Map.Entry<Long, EpochBuffer> entry : waiting.entrySet()) {
       long epoch = entry.getKey();
       int rows = entry.getValue().size();
       boolean crowded = entry.getValue().hasPhones(parameters.k());
@@ -244,9 +244,9 @@ final class Replay {
   }
 
   private void take(long epoch, Consumer<Row> action) {
-    Bucket bucket = waiting.remove(epoch);
-    held -= bucket.size();
-    bucket.forEach(action);
+    EpochBuffer buffer = waiting.remove(epoch);
+    held -= buffer.size();
+    buffer.forEach(action);
   }
 
   private void send(Row row) {

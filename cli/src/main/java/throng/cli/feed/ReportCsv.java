@@ -65,7 +65,8 @@ final class ReportCsv {
   /** Reads to the end. */
   void split(Consumer<Fields> rows) {
     char separator = first.separator;
-    for (CsvRecord row : Header.parser(separator).ofCsvRecord(new ClosedQuotes(lines, separator))) {
+    for (CsvRecord row :
+        Header.parser(separator).ofCsvRecord(new UnclosedQuoteFilter(lines, separator))) {
       long line = first.line + row.getStartingLineNumber();
       if (Header.blankFrom(row, 0)) {
         continue;
@@ -134,7 +135,7 @@ final class ReportCsv {
     if (row.getField(0).equals(Lines.TOO_LONG)) {
       return "the line is longer than " + Lines.MAX_CHARS + " characters";
     }
-    if (row.getField(0).equals(ClosedQuotes.UNCLOSED)) {
+    if (row.getField(0).equals(UnclosedQuoteFilter.UNCLOSED)) {
       return "a quote is not closed at the end of its field";
     }
     return unreadable != null

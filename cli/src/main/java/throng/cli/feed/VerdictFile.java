@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
-import throng.cluster.Spreadsheets;
+import throng.cluster.export.FormulaEscaper;
 import throng.model.Epochs;
 
 /**
@@ -82,7 +82,7 @@ final class VerdictFile implements Closeable {
         Verdict verdict = Objects.requireNonNull(page.verdicts[at]);
         csv.writeRecord(
             Long.toString(++row),
-            Spreadsheets.asText(
+            FormulaEscaper.asText(
                 stretch.phones.substring(at == 0 ? 0 : page.phoneEnds[at - 1], page.phoneEnds[at])),
             name(page.epochs[at]),
             verdict.kind(),

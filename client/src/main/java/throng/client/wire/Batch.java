@@ -3,7 +3,7 @@ package throng.client.wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
-import throng.net.Codec;
+import throng.net.rpc.Codec;
 
 /**
  * Parcels of one epoch. On the wire: the epoch (8 bytes, little-endian), then parcels to the end.

@@ -6,9 +6,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Node;
 import throng.model.Role;
-import throng.net.Codec;
-import throng.net.Empty;
-import throng.net.Method;
+import throng.net.rpc.Codec;
+import throng.net.rpc.Empty;
+import throng.net.rpc.RpcMethod;
 
 /** A feed's calls to a proxy. A proxy makes them too, for feeds that speak JSON to it. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -24,8 +24,8 @@ public final class FeedProtocol {
 
   private static final Set<Role> FEEDS = Set.of(Role.FEED, Role.PROXY);
 
-  public static final Method<Batch, Receipt> SUBMIT =
-      new Method<>(100, "submit", Batch.codec(Rows.BYTES), Receipt.CODEC, FEEDS);
+  public static final RpcMethod<Batch, Receipt> SUBMIT =
+      new RpcMethod<>(100, "submit", Batch.codec(Rows.BYTES), Receipt.CODEC, FEEDS);
 
   /** Asks for a {@link View}: at once, or as soon as an epoch after {@code published} is. */
   public record Watch(long published, boolean immediately) {}
@@ -42,7 +42,7 @@ public final class FeedProtocol {
     public static final long NO_TIME = Long.MIN_VALUE;
   }
 
-  public static final Method<Watch, View> WATCH = cbor(101, "watch", Watch.class, View.class);
+  public static final RpcMethod<Watch, View> WATCH = cbor(101, "watch", Watch.class, View.class);
 
   /** How many of a feed's rows an epoch should count. */
   public record Due(long epoch, long rows) {}
@@ -76,7 +76,7 @@ public final class FeedProtocol {
     }
   }
 
-  public static final Method<Progress, Empty> PROGRESS =
+  public static final RpcMethod<Progress, Empty> PROGRESS =
       cbor(102, "progress", Progress.class, Empty.class);
 
   /** Asks for a feed's verdicts in some shards of a published epoch. */
@@ -98,7 +98,7 @@ public final class FeedProtocol {
   /** A ruling for each shard whose fate can be proved now. */
   public record Rulings(List<Ruling> rulings) {}
 
-  public static final Method<Ask, Rulings> ASK = cbor(103, "ask", Ask.class, Rulings.class);
+  public static final RpcMethod<Ask, Rulings> ASK = cbor(103, "ask", Ask.class, Rulings.class);
 
   private FeedProtocol() {}
 
@@ -107,7 +107,7 @@ public final class FeedProtocol {
     return epoch > currentEpoch + 1;
   }
 
-  private static <Q, R> Method<Q, R> cbor(int id, String name, Class<Q> in, Class<R> out) {
-    return new Method<>(id, name, Codec.cbor(in), Codec.cbor(out), FEEDS);
+  private static <Q, R> RpcMethod<Q, R> cbor(int id, String name, Class<Q> in, Class<R> out) {
+    return new RpcMethod<>(id, name, Codec.cbor(in), Codec.cbor(out), FEEDS);
   }
 }

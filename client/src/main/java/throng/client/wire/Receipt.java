@@ -2,7 +2,7 @@ package throng.client.wire;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import throng.net.Codec;
+import throng.net.rpc.Codec;
 
 /**
  * A proxy's answer to a batch. It is not the acknowledgement. The order is the byte on the wire.

@@ -9,32 +9,32 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import throng.gateway.question.Plan;
+import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
-import throng.gateway.read.Snapshot;
-import throng.gateway.read.Stretch;
-import throng.index.Counts;
-import throng.index.Forecast;
-import throng.protocol.Summary;
+import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SpanCounts;
+import throng.index.counts.Counts;
+import throng.index.prediction.Forecast;
+import throng.protocol.EpochSummary;
 
 /** Puts a {@link Forecast} beside the exact numbers of an open window, and changes none of them. */
 public final class Forecaster {
   /** A larger loss may have fallen far more on some areas than on others. */
   private static final double MIN_COVERAGE = 0.875;
 
-  private final Plan plan;
+  private final QuestionPlan plan;
   private final Window window;
 
   /** As if no report had been lost, or a loss would be taken for a trend. */
   private final Map<Long, Double> stored = new HashMap<>();
 
-  /** Takes what {@link throng.gateway.read.Precedents} read for the plan. */
-  public Forecaster(Plan plan, List<Stretch> precedents) {
+  /** Takes what {@link throng.gateway.read.ForecastInputs} read for the plan. */
+  public Forecaster(QuestionPlan plan, List<SpanCounts> forecastInputs) {
     this.plan = plan;
     window = plan.window();
-    for (Stretch stretch : precedents) {
-      Counts counts = stretch.counts().get();
-      for (Summary summary : stretch.present()) {
+    for (SpanCounts spanCounts : forecastInputs) {
+      Counts counts = spanCounts.counts().get();
+      for (EpochSummary summary : spanCounts.present()) {
         if (summary.coverage() >= MIN_COVERAGE) {
           double count = counts.count(summary.epoch()) + rest(summary);
           stored.put(summary.epoch(), count / summary.coverage());
@@ -49,7 +49,7 @@ public final class Forecaster {
    * @param newest empty if that is a gap
    * @param predicted the epochs that its objects have already been moved to
    */
-  public Answer addTo(Answer exact, Optional<Snapshot> newest, Counts predicted) {
+  public Answer addTo(Answer exact, Optional<EpochSnapshot> newest, Counts predicted) {
     return newest
         .filter(snapshot -> snapshot.summary().coverage() >= MIN_COVERAGE)
         .flatMap(snapshot -> forecast(snapshot, predicted))
@@ -58,7 +58,7 @@ public final class Forecaster {
             () -> exact.with(new Answer.Estimate(time(0), null, null, null, 0), exact.series()));
   }
 
-  private Optional<Forecast> forecast(Snapshot newest, Counts predicted) {
+  private Optional<Forecast> forecast(EpochSnapshot newest, Counts predicted) {
     return Forecast.of(
         plan.epochs(),
         window.newest(),
@@ -110,7 +110,7 @@ public final class Forecaster {
         .orElseThrow();
   }
 
-  private double rest(Summary summary) {
+  private double rest(EpochSummary summary) {
     return plan.area().rest(summary.rest()).count();
   }
 

@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.Window;
-import throng.gateway.read.Snapshot;
-import throng.index.Frame;
-import throng.index.HeatMap;
-import throng.index.Raster;
+import throng.gateway.read.EpochSnapshot;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.HeatMap;
+import throng.index.prediction.Raster;
 
 /**
  * A heat map of one epoch, field for field as partners get it.
@@ -35,7 +35,7 @@ public record GridAnswer(
     List<BigDecimal> longitudes,
     List<BigDecimal> latitudes,
     @Nullable Cells cells,
-    @JsonInclude(Include.NON_NULL) @Nullable List<Regions.Region> regions) {
+    @JsonInclude(Include.NON_NULL) @Nullable List<RegionList.Region> regions) {
 
   /** Each number of a count, by row and then column. */
   public record Cells(
@@ -46,7 +46,7 @@ public record GridAnswer(
 
   /** {@code source} is the window's one epoch or, if that is predicted, the newest. */
   public static GridAnswer of(
-      Frame frame, GridQuestion question, Window window, Optional<Snapshot> source) {
+      ReferenceFrame frame, GridQuestion question, Window window, Optional<EpochSnapshot> source) {
     Raster raster = question.raster();
     long epoch = window.first();
     return new GridAnswer(
@@ -60,7 +60,9 @@ public record GridAnswer(
         edges(raster.rows(), raster::latitude),
         source.map(snapshot -> cells(frame.k(), raster, snapshot, epoch)).orElse(null),
         question.regions()
-            ? source.map(snapshot -> Regions.of(frame, raster, snapshot, epoch)).orElse(List.of())
+            ? source
+                .map(snapshot -> RegionList.of(frame, raster, snapshot, epoch))
+                .orElse(List.of())
             : null);
   }
 
@@ -68,7 +70,7 @@ public record GridAnswer(
     return IntStream.rangeClosed(0, cells).mapToDouble(edge).mapToObj(Decimals::degrees).toList();
   }
 
-  private static Cells cells(int k, Raster raster, Snapshot snapshot, long epoch) {
+  private static Cells cells(int k, Raster raster, EpochSnapshot snapshot, long epoch) {
     HeatMap map = snapshot.index().heat(raster, epoch, snapshot.summary().rest());
     return new Cells(
         rows(raster, (column, row) -> Decimals.of(map.count(column, row))),

@@ -1,10 +1,10 @@
 package throng.gateway.answer;
 
-import throng.gateway.question.Plan;
+import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
-import throng.index.Counts;
-import throng.index.DualSpaceIndex;
-import throng.index.Total;
+import throng.index.counts.Counts;
+import throng.index.counts.Total;
+import throng.index.prediction.DualSpaceIndex;
 
 /**
  * What some of the newest epoch's objects add to an open window, as they move along their vectors.
@@ -13,7 +13,7 @@ import throng.index.Total;
  * @param passing those who meet the area then; in a mixed window, from the newest epoch on
  */
 public record Prediction(Counts counts, Total passing) {
-  public static Prediction of(Plan plan, DualSpaceIndex objects) {
+  public static Prediction of(QuestionPlan plan, DualSpaceIndex objects) {
     Window window = plan.window();
     Counts counts = new Counts(window.split(), window.predicted());
     objects.count(plan.area(), counts);

@@ -8,56 +8,57 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import throng.gateway.Counter;
-import throng.gateway.Front;
+import throng.gateway.CountExecutor;
+import throng.gateway.RequestPipeline;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.Partners;
 import throng.gateway.question.Problem;
-import throng.gateway.read.Calendar;
-import throng.index.Frame;
-import throng.net.NodeContext;
+import throng.gateway.read.WindowResolver;
+import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
+import throng.net.node.NodeContext;
 
 /** What every CAMARA operation shares: its access token, its correlator and its form of error. */
 public final class Camara {
   private static final String CORRELATOR = "x-correlator";
   private static final Pattern VALID_CORRELATOR = Pattern.compile("[\\w:;./<>{}-]{0,256}");
-  private static final byte[] SINK = Callbacks.SINK.getBytes(UTF_8);
+  private static final byte[] SINK = CallbackValidator.SINK.getBytes(UTF_8);
   private static final List<String> OTHER_METHODS = List.of("GET", "PUT", "PATCH", "DELETE");
 
   record ErrorInfo(int status, String code, String message) {}
 
-  private final Front front;
+  private final RequestPipeline pipeline;
   private final Routes http;
   private final Tokens tokens;
 
-  public Camara(NodeContext context, Front front, Routes http, Partners partners) {
-    this.front = front;
+  public Camara(NodeContext context, RequestPipeline pipeline, Routes http, Partners partners) {
+    this.pipeline = pipeline;
     this.http = http;
     tokens = new Tokens(context.loop(), partners);
   }
 
   /** Adds both APIs, and the endpoint that gives out their tokens. */
-  public void addRoutes(Frame frame, Calendar calendar, Counter counter) {
+  public void addRoutes(
+      ReferenceFrame frame, WindowResolver resolver, CountExecutor countExecutor) {
     TokenRoute token = new TokenRoute(tokens, List.of(DensityRoute.SCOPE, DeviceCountRoute.SCOPE));
-    front.on("POST", "/oauth2/token", token::authenticate, token, TokenRoute::refuse);
+    pipeline.on("POST", "/oauth2/token", token::authenticate, token, TokenRoute::refuse);
     add(
         "/population-density-data/",
         "v0.3/retrieve",
         DensityRoute.SCOPE,
-        new DensityRoute(frame, calendar, counter));
+        new DensityRoute(frame, resolver, countExecutor));
     add(
         "/region-device-count/",
         "v0.2/count",
         DeviceCountRoute.SCOPE,
-        new DeviceCountRoute(frame, calendar, counter));
+        new DeviceCountRoute(frame, resolver, countExecutor));
   }
 
-  private void add(String root, String operation, String scope, Front.Handler handler) {
+  private void add(String root, String operation, String scope, RequestPipeline.Handler handler) {
     String path = root + operation;
-    front.on(
+    pipeline.on(
         "POST",
         path,
         request -> tokens.authorize(request.header("Authorization"), scope),
@@ -77,14 +78,14 @@ public final class Camara {
     http.on(method, path, request -> completedFuture(correlated(request, response)));
   }
 
-  private record Operation(Front.Handler handler) implements Front.Handler {
+  private record Operation(RequestPipeline.Handler handler) implements RequestPipeline.Handler {
     @Override
     public CompletableFuture<Response> handle(Caller caller, Request request) {
       String correlator = request.header(CORRELATOR);
       if (correlator != null && !VALID_CORRELATOR.matcher(correlator).matches()) {
         throw Problem.invalid(CORRELATOR, "must be at most 256 letters, digits and -_:;./<>{}");
       }
-      return Refusal.answering(
+      return CamaraException.answering(
               () -> handler.handle(caller, request),
               refusal -> error(refusal.status(), refusal.code(), refusal.reason()))
           .thenApply(response -> correlated(request, response));
@@ -117,7 +118,7 @@ public final class Camara {
           case INTERNAL -> error(500, "INTERNAL", message);
           case UNAVAILABLE -> error(503, "UNAVAILABLE", message);
         };
-    return Front.withRetryAfter(response, problem);
+    return RequestPipeline.withRetryAfter(response, problem);
   }
 
   private static Response error(int status, String code, String message) {

@@ -8,8 +8,8 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 
 /** The answer to a {@link DensityQuestion}, field for field as partners get it. */
 record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
@@ -45,15 +45,15 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
     }
 
     /** The answer has no field for those withheld, so they go into the maximum. */
-    static Value of(String geohash, Area served, Answer answer, Frame frame) {
+    static Value of(String geohash, Area served, Answer answer, ReferenceFrame frame) {
       BigDecimal mean = answer.mean().count();
-      if (mean == null || !Evidence.suffices(answer)) {
+      if (mean == null || !CoverageThreshold.suffices(answer)) {
         return without(geohash, DataType.NO_DATA);
       }
       if (mean.doubleValue() < frame.k()) {
         return without(geohash, DataType.LOW_DENSITY);
       }
-      double km2 = Ground.squareMetres(served) / SQUARE_METRES_PER_KM2;
+      double km2 = CamaraShapes.squareMetres(served) / SQUARE_METRES_PER_KM2;
       double min = requireNonNull(answer.mean().min()).doubleValue();
       double max =
           requireNonNull(answer.mean().max()).doubleValue()

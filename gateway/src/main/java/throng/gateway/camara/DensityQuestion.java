@@ -10,8 +10,8 @@ import org.locationtech.jts.geom.Polygon;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Durations;
 import throng.model.Epochs;
 
@@ -27,7 +27,7 @@ record DensityQuestion(Polygon polygon, Optional<Area> served, int precision, Pe
   /** Cells times hours. Each is one count. */
   static final int MAX_VALUES = 2000;
 
-  static final Refusal.Code TOO_EARLY = code(400, "MIN_STARTTIME_EXCEEDED");
+  static final CamaraException.Code TOO_EARLY = code(400, "MIN_STARTTIME_EXCEEDED");
 
   /** The specification's default, about 150 m. Finer cells would only cut up the same regions. */
   private static final int FINEST_PRECISION = 7;
@@ -39,35 +39,42 @@ record DensityQuestion(Polygon polygon, Optional<Area> served, int precision, Pe
   private static final int PRESENT_EPOCHS = 3;
 
   private static final List<String> FIELDS =
-      List.of(Ground.AREA, START, END, "precision", Callbacks.SINK, Callbacks.CREDENTIAL);
+      List.of(
+          CamaraShapes.AREA,
+          START,
+          END,
+          "precision",
+          CallbackValidator.SINK,
+          CallbackValidator.CREDENTIAL);
 
-  private static final Refusal.Code INVALID_SINK = new Refusal.Code(400, "INVALID_SINK");
-  private static final Refusal.Code INVALID_AREA = code(400, "INVALID_AREA");
-  private static final Refusal.Code BACKWARDS = code(400, "INVALID_END_TIME");
-  private static final Refusal.Code TOO_LATE = code(400, "MAX_STARTTIME_EXCEEDED");
-  private static final Refusal.Code TOO_LONG = code(400, "MAX_TIME_PERIOD_EXCEEDED");
-  private static final Refusal.Code ACROSS_NOW = code(400, "INVALID_TIME_PERIOD");
-  private static final Refusal.Code TOO_FINE = code(422, "UNSUPPORTED_PRECISION");
-  private static final Refusal.Code TOO_BIG = code(422, "UNSUPPORTED_SYNC_RESPONSE");
-  private static final Refusal.Code UNSUPPORTED = code(422, "UNSUPPORTED_REQUEST");
+  private static final CamaraException.Code INVALID_SINK =
+      new CamaraException.Code(400, "INVALID_SINK");
+  private static final CamaraException.Code INVALID_AREA = code(400, "INVALID_AREA");
+  private static final CamaraException.Code BACKWARDS = code(400, "INVALID_END_TIME");
+  private static final CamaraException.Code TOO_LATE = code(400, "MAX_STARTTIME_EXCEEDED");
+  private static final CamaraException.Code TOO_LONG = code(400, "MAX_TIME_PERIOD_EXCEEDED");
+  private static final CamaraException.Code ACROSS_NOW = code(400, "INVALID_TIME_PERIOD");
+  private static final CamaraException.Code TOO_FINE = code(422, "UNSUPPORTED_PRECISION");
+  private static final CamaraException.Code TOO_BIG = code(422, "UNSUPPORTED_SYNC_RESPONSE");
+  private static final CamaraException.Code UNSUPPORTED = code(422, "UNSUPPORTED_REQUEST");
 
   /** A geohash cell, and the part of it that lies in the service area. */
   record Cell(String geohash, Optional<Area> served) {}
 
-  private static Refusal.Code code(int status, String name) {
-    return new Refusal.Code(status, "POPULATION_DENSITY_DATA." + name);
+  private static CamaraException.Code code(int status, String name) {
+    return new CamaraException.Code(status, "POPULATION_DENSITY_DATA." + name);
   }
 
-  static DensityQuestion read(Frame frame, byte[] body) {
+  static DensityQuestion read(ReferenceFrame frame, byte[] body) {
     Fields fields = Fields.read(body, FIELDS);
-    JsonNode area = Ground.area(fields);
+    JsonNode area = CamaraShapes.area(fields);
     if (!area.get("areaType").asText().equals("POLYGON")) {
       throw INVALID_AREA.because("area.areaType: must be POLYGON");
     }
-    Polygon polygon = Ground.polygon(area, INVALID_AREA);
+    Polygon polygon = CamaraShapes.polygon(area, INVALID_AREA);
     Period period = Period.read(fields, START, END, BACKWARDS);
     int precision = precision(fields);
-    Callbacks.refuse(fields, INVALID_SINK, UNSUPPORTED);
+    CallbackValidator.refuse(fields, INVALID_SINK, UNSUPPORTED);
     return new DensityQuestion(polygon, served(frame, polygon), precision, period);
   }
 
@@ -87,8 +94,8 @@ record DensityQuestion(Polygon polygon, Optional<Area> served, int precision, Pe
     return value.intValue();
   }
 
-  private static Optional<Area> served(Frame frame, Geometry lonLat) {
-    return Ground.served(() -> Area.of(frame, lonLat, Ground.AREA), INVALID_AREA);
+  private static Optional<Area> served(ReferenceFrame frame, Geometry lonLat) {
+    return CamaraShapes.served(() -> Area.of(frame, lonLat, CamaraShapes.AREA), INVALID_AREA);
   }
 
   /** Refuses a period that is too long, or is not all past or all within the horizon. */
@@ -112,7 +119,7 @@ record DensityQuestion(Polygon polygon, Optional<Area> served, int precision, Pe
   }
 
   /** The cells that the polygon overlaps. Slow if there are many. */
-  List<Cell> cells(Frame frame) {
+  List<Cell> cells(ReferenceFrame frame) {
     int hours = period.hours().size();
     int limit = MAX_VALUES / hours;
     return Geohashes.covering(polygon, precision, limit)

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import throng.gateway.Counter;
-import throng.gateway.Front;
+import throng.gateway.CountExecutor;
+import throng.gateway.RequestPipeline;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.camara.DensityAnswer.DataType;
 import throng.gateway.camara.DensityAnswer.Interval;
@@ -17,17 +17,18 @@ import throng.gateway.camara.DensityAnswer.Value;
 import throng.gateway.camara.DensityQuestion.Cell;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
-import throng.gateway.question.Plan;
 import throng.gateway.question.Problem;
+import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Window;
-import throng.gateway.question.Worker;
-import throng.gateway.read.Calendar;
-import throng.index.Frame;
+import throng.gateway.read.WindowResolver;
+import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** Population Density Data 0.3: one count for each geohash cell in each hour. */
-record DensityRoute(Frame frame, Calendar calendar, Counter counter) implements Front.Handler {
+record DensityRoute(ReferenceFrame frame, WindowResolver resolver, CountExecutor countExecutor)
+    implements RequestPipeline.Handler {
   static final String SCOPE = "population-density-data:read";
 
   /** How many of one request's counts are under way at once. */
@@ -37,7 +38,7 @@ record DensityRoute(Frame frame, Calendar calendar, Counter counter) implements 
   private static final double CUTTING_COST = 20;
 
   /** One value of the answer. A cell outside the service area has no plan. */
-  private record Part(String geohash, Optional<Plan> plan) {}
+  private record Part(String geohash, Optional<QuestionPlan> plan) {}
 
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
@@ -48,7 +49,7 @@ record DensityRoute(Frame frame, Calendar calendar, Counter counter) implements 
 
   /** Where the calendar refuses a period, the specification has a code for why. */
   private CompletableFuture<Window> window(DensityQuestion question) {
-    return calendar
+    return resolver
         .window(question.period().when(), DensityQuestion.START, DensityQuestion.END)
         .exceptionallyCompose(
             failure -> {
@@ -57,7 +58,7 @@ record DensityRoute(Frame frame, Calendar calendar, Counter counter) implements 
                 throw DensityQuestion.TOO_EARLY.because(String.valueOf(problem.getMessage()));
               }
               if (problem.kind() == Problem.Kind.INVALID) {
-                question.checkPeriod(frame.epochs(), calendar.newest());
+                question.checkPeriod(frame.epochs(), resolver.newest());
               }
               return CompletableFuture.failedFuture(failure);
             });
@@ -81,8 +82,8 @@ record DensityRoute(Frame frame, Calendar calendar, Counter counter) implements 
       Window window =
           hour.when().window(frame.epochs(), newest, DensityQuestion.START, DensityQuestion.END);
       for (Cell cell : cells) {
-        Optional<Plan> plan =
-            cell.served().map(area -> Plan.of(frame.epochs(), area, null, window, 0));
+        Optional<QuestionPlan> plan =
+            cell.served().map(area -> QuestionPlan.of(frame.epochs(), area, null, window, 0));
         parts.add(new Part(cell.geohash(), plan));
       }
     }
@@ -95,7 +96,7 @@ record DensityRoute(Frame frame, Calendar calendar, Counter counter) implements 
 
   /** Each count waits for an earlier one, so a failure stops those behind it. */
   private CompletableFuture<Response> answer(
-      DensityQuestion question, List<Part> parts, Worker worker) {
+      DensityQuestion question, List<Part> parts, QuestionWorker worker) {
     List<CompletableFuture<Value>> values = new ArrayList<>();
     for (Part part : parts) {
       values.add(
@@ -126,12 +127,12 @@ record DensityRoute(Frame frame, Calendar calendar, Counter counter) implements 
         clipped ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.SUPPORTED_AREA, intervals);
   }
 
-  private CompletableFuture<Value> value(Part part, Worker worker) {
+  private CompletableFuture<Value> value(Part part, QuestionWorker worker) {
     if (part.plan().isEmpty()) {
       return completedFuture(Value.without(part.geohash(), DataType.NO_DATA));
     }
-    Plan plan = part.plan().get();
-    return counter.answer(
+    QuestionPlan plan = part.plan().get();
+    return countExecutor.answer(
         plan, worker, answer -> Value.of(part.geohash(), plan.area(), answer, frame));
   }
 }

@@ -9,8 +9,8 @@ import throng.gateway.question.Fields;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
 import throng.gateway.question.When;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Durations;
 
 /**
@@ -23,56 +23,63 @@ record DeviceCountQuestion(Optional<Area> served, When when) {
   static final String END = "endtime";
 
   /** The specification spells it with three Ps. */
-  static final Refusal.Code UNSUPPORTED = code("UNSUPPPORTED_REQUEST");
+  static final CamaraException.Code UNSUPPORTED = code("UNSUPPPORTED_REQUEST");
 
   private static final double MIN_SERVED_SHARE = 0.5;
   private static final List<String> FIELDS =
-      List.of(Ground.AREA, START, END, "filter", Callbacks.SINK, Callbacks.CREDENTIAL);
+      List.of(
+          CamaraShapes.AREA,
+          START,
+          END,
+          "filter",
+          CallbackValidator.SINK,
+          CallbackValidator.CREDENTIAL);
 
-  private static final Refusal.Code INVALID_SINK = new Refusal.Code(400, "INVALID_ARGUMENT");
-  private static final Refusal.Code INVALID_CIRCLE = code("INVALID_CIRCLE_AREA");
-  private static final Refusal.Code INVALID_POLYGON = code("INVALID_POLYGON_AREA");
-  private static final Refusal.Code ONE_TIME = code("TIME_INVALID_ARGUMENT");
-  private static final Refusal.Code BACKWARDS = code("INVALID_END_DATE");
-  private static final Refusal.Code TOO_BIG = code("UNSUPPORTED_SYNC_RESPONSE");
+  private static final CamaraException.Code INVALID_SINK =
+      new CamaraException.Code(400, "INVALID_ARGUMENT");
+  private static final CamaraException.Code INVALID_CIRCLE = code("INVALID_CIRCLE_AREA");
+  private static final CamaraException.Code INVALID_POLYGON = code("INVALID_POLYGON_AREA");
+  private static final CamaraException.Code ONE_TIME = code("TIME_INVALID_ARGUMENT");
+  private static final CamaraException.Code BACKWARDS = code("INVALID_END_DATE");
+  private static final CamaraException.Code TOO_BIG = code("UNSUPPORTED_SYNC_RESPONSE");
 
-  private static Refusal.Code code(String name) {
-    return new Refusal.Code(400, "REGION_DEVICE_COUNT." + name);
+  private static CamaraException.Code code(String name) {
+    return new CamaraException.Code(400, "REGION_DEVICE_COUNT." + name);
   }
 
-  static DeviceCountQuestion read(Frame frame, byte[] body) {
+  static DeviceCountQuestion read(ReferenceFrame frame, byte[] body) {
     Fields fields = Fields.read(body, FIELDS);
-    JsonNode area = Ground.area(fields);
+    JsonNode area = CamaraShapes.area(fields);
     Optional<Area> served =
         switch (area.get("areaType").asText()) {
           case "CIRCLE" -> circle(frame, area);
           case "POLYGON" -> polygon(frame, area);
           default -> throw Problem.invalid("area.areaType", "must be CIRCLE or POLYGON");
         };
-    Callbacks.refuse(fields, INVALID_SINK, UNSUPPORTED);
+    CallbackValidator.refuse(fields, INVALID_SINK, UNSUPPORTED);
     if (fields.get("filter") != null) {
       throw UNSUPPORTED.because("filter: nothing is stored about a device's type or roaming");
     }
     return new DeviceCountQuestion(served, when(fields));
   }
 
-  private static Optional<Area> circle(Frame frame, JsonNode area) {
+  private static Optional<Area> circle(ReferenceFrame frame, JsonNode area) {
     JsonNode radius = area.path("radius");
     if (!area.hasNonNull("center") || !radius.isNumber() || radius.doubleValue() < 1) {
       throw INVALID_CIRCLE.because("area: a circle needs a center, and a radius of at least 1 m");
     }
-    Fields.requireKnown(area, Ground.AREA + ".", List.of("areaType", "center", "radius"));
-    Coordinate centre = Ground.point(area.get("center"), "area.center");
+    Fields.requireKnown(area, CamaraShapes.AREA + ".", List.of("areaType", "center", "radius"));
+    Coordinate centre = CamaraShapes.point(area.get("center"), "area.center");
     double metres = radius.doubleValue();
     double whole = Math.PI * metres * metres;
-    return Ground.served(
-            () -> Area.circle(frame, centre.x, centre.y, metres, Ground.AREA), INVALID_CIRCLE)
-        .filter(part -> Ground.squareMetres(part) >= MIN_SERVED_SHARE * whole);
+    return CamaraShapes.served(
+            () -> Area.circle(frame, centre.x, centre.y, metres, CamaraShapes.AREA), INVALID_CIRCLE)
+        .filter(part -> CamaraShapes.squareMetres(part) >= MIN_SERVED_SHARE * whole);
   }
 
-  private static Optional<Area> polygon(Frame frame, JsonNode area) {
-    Polygon whole = Ground.polygon(area, INVALID_POLYGON);
-    return Ground.served(() -> Area.of(frame, whole, Ground.AREA), INVALID_POLYGON)
+  private static Optional<Area> polygon(ReferenceFrame frame, JsonNode area) {
+    Polygon whole = CamaraShapes.polygon(area, INVALID_POLYGON);
+    return CamaraShapes.served(() -> Area.of(frame, whole, CamaraShapes.AREA), INVALID_POLYGON)
         .filter(part -> part.geometry().getArea() >= MIN_SERVED_SHARE * whole.getArea());
   }
 

@@ -6,21 +6,22 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import throng.gateway.Counter;
-import throng.gateway.Front;
+import throng.gateway.CountExecutor;
+import throng.gateway.RequestPipeline;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.partner.Caller;
-import throng.gateway.question.Plan;
 import throng.gateway.question.Problem;
-import throng.gateway.read.Calendar;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.gateway.question.QuestionPlan;
+import throng.gateway.read.WindowResolver;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** Region Device Count 0.2: the {@code people} of one count. */
-record DeviceCountRoute(Frame frame, Calendar calendar, Counter counter) implements Front.Handler {
+record DeviceCountRoute(ReferenceFrame frame, WindowResolver resolver, CountExecutor countExecutor)
+    implements RequestPipeline.Handler {
   static final String SCOPE = "region-device-count:count";
 
   enum Status {
@@ -48,10 +49,10 @@ record DeviceCountRoute(Frame frame, Calendar calendar, Counter counter) impleme
       return completedFuture(new Devices(Status.AREA_NOT_SUPPORTED, null));
     }
     Area area = question.served().get();
-    return calendar
+    return resolver
         .window(question.when(), DeviceCountQuestion.START, DeviceCountQuestion.END)
-        .thenApply(window -> Plan.of(frame.epochs(), area, null, window, 0))
-        .thenCompose(plan -> counter.count(caller, plan, this::devices))
+        .thenApply(window -> QuestionPlan.of(frame.epochs(), area, null, window, 0))
+        .thenCompose(plan -> countExecutor.count(caller, plan, this::devices))
         .exceptionallyCompose(DeviceCountRoute::outOfReach);
   }
 
@@ -68,7 +69,7 @@ record DeviceCountRoute(Frame frame, Calendar calendar, Counter counter) impleme
 
   private Devices devices(Answer answer) {
     BigDecimal people = answer.people().count();
-    if (people == null || !Evidence.suffices(answer)) {
+    if (people == null || !CoverageThreshold.suffices(answer)) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
     double devices = people.doubleValue();

@@ -40,7 +40,7 @@ final class Geohashes {
   /** A cell, in longitude and latitude. */
   static Geometry box(String geohash) {
     Rectangle box = GeohashUtils.decodeBoundary(geohash, SpatialContext.GEO);
-    return Ground.GEOMETRY.toGeometry(
+    return CamaraShapes.GEOMETRY.toGeometry(
         new Envelope(box.getMinX(), box.getMaxX(), box.getMinY(), box.getMaxY()));
   }
 

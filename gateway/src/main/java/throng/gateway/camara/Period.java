@@ -12,7 +12,8 @@ record Period(long start, long end) {
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
   /** Reads two times that must both be there. CAMARA has no relative ones. */
-  static Period read(Fields fields, String startField, String endField, Refusal.Code backwards) {
+  static Period read(
+      Fields fields, String startField, String endField, CamaraException.Code backwards) {
     Period period =
         new Period(
             fields.instant(startField).toEpochMilli(), fields.instant(endField).toEpochMilli());

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import throng.gateway.Front;
+import throng.gateway.RequestPipeline;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Problem;
 import throng.model.PartnerKey;
@@ -23,7 +23,7 @@ import throng.net.http.Response;
  * {@code POST /oauth2/token}: the client credentials grant of RFC 6749. The client's id is the name
  * of an API key, and its secret is the key.
  */
-final class TokenRoute implements Front.Handler {
+final class TokenRoute implements RequestPipeline.Handler {
   /** The form is read before the caller is known, so it must be cheap. */
   private static final int MAX_FORM_BYTES = 4096;
 
@@ -103,7 +103,7 @@ final class TokenRoute implements Front.Handler {
           denial(status, "invalid_client", cause)
               .withHeader("WWW-Authenticate", "Basic realm=\"throng\"");
       case OVER_LIMIT, UNAVAILABLE ->
-          Front.withRetryAfter(denial(status, "temporarily_unavailable", cause), problem);
+          RequestPipeline.withRetryAfter(denial(status, "temporarily_unavailable", cause), problem);
       case INTERNAL -> denial(status, "server_error", cause);
       default -> denial(status, "invalid_request", cause);
     };

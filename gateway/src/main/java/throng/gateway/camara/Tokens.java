@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.partner.Partners;
 import throng.gateway.question.Problem;
 import throng.model.PartnerKey;
-import throng.net.Loop;
+import throng.net.loop.Loop;
 
 /**
  * Access tokens that any gateway can check, though gateways share no secret and keep no state.

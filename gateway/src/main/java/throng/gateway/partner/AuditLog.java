@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.gateway.answer.AnswerJson;
-import throng.net.Loop;
 import throng.net.MemoryBudget;
+import throng.net.loop.Loop;
 
 /**
  * Who asked what, as lines of JSON in {@code questions.jsonl}. A full file becomes {@code

@@ -5,7 +5,7 @@ import java.util.function.Function;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
 import throng.gateway.question.Problem;
-import throng.gateway.question.Worker;
+import throng.gateway.question.QuestionWorker;
 import throng.model.PartnerKey;
 
 /** One request of a known partner. All work done for it is charged to its key. */
@@ -34,13 +34,14 @@ public final class Caller {
    *
    * @param cost in units of one small count
    */
-  public <T> CompletableFuture<T> spend(double cost, Function<Worker, CompletableFuture<T>> work) {
+  public <T> CompletableFuture<T> spend(
+      double cost, Function<QuestionWorker, CompletableFuture<T>> work) {
     return spend(cost, Footprint.ofOther(cost), work);
   }
 
   /** The same for work that knows about how many bytes it holds. */
   public <T> CompletableFuture<T> spend(
-      double cost, long bytes, Function<Worker, CompletableFuture<T>> work) {
+      double cost, long bytes, Function<QuestionWorker, CompletableFuture<T>> work) {
     CompletableFuture<T> result = partners.spend(key, cost, bytes, work);
     this.cost += cost;
     return result;

@@ -10,11 +10,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Decimals;
 import throng.gateway.question.Problem;
-import throng.gateway.question.Worker;
-import throng.gateway.read.Follower;
+import throng.gateway.question.QuestionWorker;
+import throng.gateway.read.ManifestFollower;
 import throng.model.Catalog;
 import throng.model.PartnerKey;
-import throng.net.Loop;
+import throng.net.loop.Loop;
 
 /** Knows the catalog's keys, and holds each to its limits on this gateway. */
 public final class Partners {
@@ -30,18 +30,18 @@ public final class Partners {
   }
 
   private final Loop loop;
-  private final Follower follower;
-  private final Scheduler scheduler;
+  private final ManifestFollower follower;
+  private final QuestionScheduler scheduler;
   private final Map<String, Usage> usage = new HashMap<>();
   private final Map<String, PartnerKey> byHash = new HashMap<>();
   private @Nullable Catalog indexed;
   private int inFlight;
   private long admitted;
 
-  public Partners(Loop loop, Follower follower) {
+  public Partners(Loop loop, ManifestFollower follower) {
     this.loop = loop;
     this.follower = follower;
-    scheduler = new Scheduler(loop);
+    scheduler = new QuestionScheduler(loop);
   }
 
   /** The key in an {@code Authorization} header; throws a {@link Problem} unless it is valid. */
@@ -114,7 +114,10 @@ public final class Partners {
   }
 
   <T> CompletableFuture<T> spend(
-      PartnerKey key, double cost, long bytes, Function<Worker, CompletableFuture<T>> work) {
+      PartnerKey key,
+      double cost,
+      long bytes,
+      Function<QuestionWorker, CompletableFuture<T>> work) {
     CompletableFuture<T> result = scheduler.run(key.hash(), cost, bytes, work);
     usageOf(key).cost.charge(cost);
     return result;

@@ -1,6 +1,6 @@
 package throng.gateway.question;
 
-import throng.index.Forecast;
+import throng.index.prediction.Forecast;
 
 /**
  * What work is charged to a key, in units of one small count. It is known before the work starts,
@@ -33,14 +33,14 @@ public final class Cost {
     return bytes / BODY_BYTES_PER_UNIT;
   }
 
-  public static double ofCount(Plan plan) {
+  public static double ofCount(QuestionPlan plan) {
     Window window = plan.window();
     long ahead = (window.end() - window.split()) * READS_PER_PREDICTED_EPOCH;
     if (plan.forecast()) {
       ahead += Forecast.DAYS_BACK.size() * (window.end() - window.newest());
     }
     double cellReads = (double) plan.area().outlineCells() * ahead;
-    for (Plan.Part part : plan.parts()) {
+    for (QuestionPlan.Part part : plan.parts()) {
       long stored = Math.min(part.end(), window.split()) - part.first();
       cellReads += (double) part.area().outlineCells() * (COVER_READS + stored);
     }

@@ -17,15 +17,15 @@ public final class Footprint {
 
   private Footprint() {}
 
-  public static int ofAreas(Plan plan) {
+  public static int ofAreas(QuestionPlan plan) {
     long bytes = 0;
-    for (Plan.Part part : plan.parts()) {
+    for (QuestionPlan.Part part : plan.parts()) {
       bytes += part.area().heapBytes();
     }
     return (int) Math.min(Integer.MAX_VALUE / 2, bytes);
   }
 
-  public static long ofCount(Plan plan) {
+  public static long ofCount(QuestionPlan plan) {
     return ofAreas(plan)
         + BYTES_PER_POINT * plan.points()
         + BYTES_PER_EPOCH * Math.min(PAGE_EPOCHS, plan.window().length());

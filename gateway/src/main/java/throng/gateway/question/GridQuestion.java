@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import throng.index.AreaException;
-import throng.index.Frame;
-import throng.index.Raster;
+import throng.index.area.AreaException;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.Raster;
 import throng.model.Bounds;
 import throng.model.Parameters;
 
@@ -27,7 +27,7 @@ public record GridQuestion(Raster raster, long cell, When when, boolean regions)
   private static final int MAX_LEVEL = 24;
 
   /** Reads the body of {@code POST /v1/grid}. */
-  public static GridQuestion read(Parameters parameters, Frame frame, byte[] body) {
+  public static GridQuestion read(Parameters parameters, ReferenceFrame frame, byte[] body) {
     Fields fields = Fields.read(body, FIELDS);
     When when = new When(fields.start("time"), null, fields.millis("max_staleness"));
     JsonNode bbox = fields.get("bbox");
@@ -54,7 +54,7 @@ public record GridQuestion(Raster raster, long cell, When when, boolean regions)
   }
 
   /** The squares of a level that meet a view, or null if there are more than {@code most}. */
-  private static @Nullable Raster raster(Frame frame, Bounds view, int level, int most) {
+  private static @Nullable Raster raster(ReferenceFrame frame, Bounds view, int level, int most) {
     try {
       Raster raster = Raster.cells(frame, view, level);
       return raster.columns() * raster.rows() <= most ? raster : null;

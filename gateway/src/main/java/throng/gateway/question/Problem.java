@@ -2,7 +2,7 @@ package throng.gateway.question;
 
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import throng.index.AreaException;
+import throng.index.area.AreaException;
 import throng.net.CallException;
 
 /** Why a request gets no answer. The message is for the partner, and names the cause. */

@@ -2,8 +2,8 @@ package throng.gateway.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 
 /**
  * How many people were, or will be, somewhere.
@@ -16,7 +16,7 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
       List.of("place", "area", "from", "to", "step", "forecast", "max_staleness");
 
   /** Reads the body of {@code POST /v1/count}. Slow for an area with many vertices. */
-  public static Question read(Frame frame, byte[] body) {
+  public static Question read(ReferenceFrame frame, byte[] body) {
     Fields fields = Fields.read(body, FIELDS);
     When when = new When(fields.start("from"), fields.end("to"), fields.millis("max_staleness"));
     long stepMillis = fields.millis("step");
@@ -24,7 +24,7 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
     return new Question(where(frame, fields), when, stepMillis, forecast);
   }
 
-  private static Where where(Frame frame, Fields fields) {
+  private static Where where(ReferenceFrame frame, Fields fields) {
     String place = fields.text("place");
     JsonNode area = fields.get("area");
     if (place != null && area != null) {

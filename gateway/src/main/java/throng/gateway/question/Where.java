@@ -1,6 +1,6 @@
 package throng.gateway.question;
 
-import throng.index.Area;
+import throng.index.area.Area;
 
 /** The ground that a question is about. */
 public sealed interface Where {

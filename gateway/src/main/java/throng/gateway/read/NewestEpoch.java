@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import throng.net.Loop;
+import throng.net.loop.Loop;
 
 /**
  * Which epoch a gateway treats as the newest. While it fetches a new one, it stays with the one
@@ -18,13 +18,13 @@ final class NewestEpoch {
   private static final long MAX_LAG_MILLIS = 400;
 
   private final Loop loop;
-  private final Follower follower;
+  private final ManifestFollower follower;
   private boolean fetching;
   private long atHand;
   private long lagUntil;
   private CompletableFuture<Void> arrival = completedFuture(null);
 
-  NewestEpoch(Loop loop, Follower follower) {
+  NewestEpoch(Loop loop, ManifestFollower follower) {
     this.loop = loop;
     this.follower = follower;
     follower.onNewHistory(() -> lagUntil = 0);
@@ -32,12 +32,12 @@ final class NewestEpoch {
 
   /** The newest epoch or, for a moment while that is being fetched, the one that was before it. */
   long atHand() {
-    return fetching && loop.elapsedMillis() < lagUntil ? atHand : follower.tip().newest();
+    return fetching && loop.elapsedMillis() < lagUntil ? atHand : follower.range().newest();
   }
 
   /** Completes when a question about epochs before {@code end} has no more to gain by waiting. */
   CompletableFuture<Void> settled(long end) {
-    return end > follower.tip().newest() ? arrival : completedFuture(null);
+    return end > follower.range().newest() ? arrival : completedFuture(null);
   }
 
   boolean isFetching() {
@@ -46,7 +46,7 @@ final class NewestEpoch {
 
   /** Runs the fetch of the newest epoch, whose manifest follows that of {@code previous}. */
   void fetch(long previous, Supplier<CompletableFuture<Void>> fetch) {
-    long newest = follower.tip().newest();
+    long newest = follower.range().newest();
     fetching = true;
     atHand = previous == newest - 1 ? previous : newest;
     lagUntil = loop.elapsedMillis() + MAX_LAG_MILLIS;

@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.PlaceCount;
-import throng.net.Network;
-import throng.protocol.Anchored;
-import throng.protocol.Reading;
-import throng.protocol.Replicas;
-import throng.protocol.Summary;
+import throng.net.rpc.Network;
+import throng.protocol.AnchoredRead;
+import throng.protocol.EpochSummary;
+import throng.protocol.ReadProtocol;
+import throng.protocol.ReplicaReader;
 
 /**
  * The visitors of named places, cached by place and slot. Those of each new manifest are kept, and
@@ -24,20 +24,20 @@ public final class PlaceCounts {
   private static final long MAX_CACHED_BYTES = 16 << 20;
 
   private static final int BYTES_PER_ENTRY = PlaceCount.HEAP_BYTES + 100;
-  private static final Replicas.Patience PATIENCE = new Replicas.Patience(80, 5000);
+  private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(80, 5000);
 
   private record Key(int place, long slot) {}
 
   private final Network network;
   private final Epochs epochs;
-  private final Follower follower;
+  private final ManifestFollower follower;
   private final Cache<Key, PlaceCount> cache =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumSize(MAX_CACHED_BYTES / BYTES_PER_ENTRY)
           .build();
 
-  PlaceCounts(Network network, Epochs epochs, Follower follower) {
+  PlaceCounts(Network network, Epochs epochs, ManifestFollower follower) {
     this.network = network;
     this.epochs = epochs;
     this.follower = follower;
@@ -54,7 +54,7 @@ public final class PlaceCounts {
     for (long slot = epochs.slot(from); slot < epochs.slot(to); slot++) {
       PlaceCount count = cache.getIfPresent(new Key(place, slot));
       if (count == null) {
-        return follower.spread().read(to - 1, () -> fetch(place, from, to));
+        return follower.propagation().read(to - 1, () -> fetch(place, from, to));
       }
       counts.add(count);
     }
@@ -67,22 +67,23 @@ public final class PlaceCounts {
         .thenApply(found -> keep(place, epochs.slot(from), epochs.slot(to), found));
   }
 
-  private CompletableFuture<List<Summary>> ask(int place, Reading.Range range) {
-    Anchored<Reading.PlaceRange> asked =
-        follower.anchored(range.to(), new Reading.PlaceRange(place, range));
+  private CompletableFuture<List<EpochSummary>> ask(int place, ReadProtocol.Range range) {
+    AnchoredRead<ReadProtocol.PlaceRange> asked =
+        follower.anchored(range.to(), new ReadProtocol.PlaceRange(place, range));
     return follower
         .replicas()
         .any(
-            PATIENCE,
+            TIMEOUTS,
             server ->
-                network.call(server, Reading.PLACE_SUMMARIES, asked, PATIENCE.deadlineMillis()));
+                network.call(
+                    server, ReadProtocol.PLACE_SUMMARIES, asked, TIMEOUTS.deadlineMillis()));
   }
 
-  private List<PlaceCount> keep(int place, long firstSlot, long endSlot, List<Summary> found) {
+  private List<PlaceCount> keep(int place, long firstSlot, long endSlot, List<EpochSummary> found) {
     List<PlaceCount> counts =
         new ArrayList<>(
             Collections.nCopies((int) (endSlot - firstSlot), new PlaceCount(place, List.of())));
-    for (Summary summary : found) {
+    for (EpochSummary summary : found) {
       int index = (int) (epochs.slot(summary.epoch()) - firstSlot);
       summary.places().forEach(count -> counts.set(index, count));
     }

@@ -17,9 +17,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import throng.index.Frame;
-import throng.index.Segment;
-import throng.net.Loop;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.history.Segment;
+import throng.net.loop.Loop;
 
 /**
  * A bounded folder of segments, from which the one that was used longest ago goes first. Nothing is
@@ -46,7 +46,7 @@ final class SegmentFiles {
   private record Written(Copy copy, long freeBytes) {}
 
   private final Loop loop;
-  private final Frame frame;
+  private final ReferenceFrame frame;
   private final Path folder;
   private final long maxBytes;
   private final CompletableFuture<?> emptied;
@@ -56,7 +56,7 @@ final class SegmentFiles {
   private long weight;
   private boolean full;
 
-  SegmentFiles(Loop loop, Frame frame, Path folder, long maxBytes) {
+  SegmentFiles(Loop loop, ReferenceFrame frame, Path folder, long maxBytes) {
     this.loop = loop;
     this.frame = frame;
     this.folder = folder;

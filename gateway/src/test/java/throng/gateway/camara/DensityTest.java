@@ -2,8 +2,8 @@ package throng.gateway.camara;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static throng.gateway.Cluster.START;
-import static throng.gateway.Cluster.time;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -11,7 +11,7 @@ import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.PolygonArea;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Envelope;
-import throng.gateway.Cluster;
+import throng.gateway.GatewayCluster;
 import throng.model.Bounds;
 
 class DensityTest extends OperationTest {
@@ -69,7 +69,9 @@ class DensityTest extends OperationTest {
         String question =
             "{'area':%s,'from':%s,'to':%s}"
                 .formatted(
-                    Cluster.polygon(box), interval.get("startTime"), interval.get("endTime"));
+                    GatewayCluster.polygon(box),
+                    interval.get("startTime"),
+                    interval.get("endTime"));
         assertAgrees(cell, cluster.count(question).json(), squareKilometres(box));
       }
     }
@@ -126,7 +128,7 @@ class DensityTest extends OperationTest {
     assertThat(answer.findValuesAsText("dataType")).contains("NO_DATA", "DENSITY_ESTIMATION");
     for (JsonNode cell : answer.findParents("geohash")) {
       assertThat(cell.get("dataType").asText().equals("NO_DATA"))
-          .isEqualTo(bounds(cell.get("geohash").asText()).east() <= Cluster.BOUNDS.west());
+          .isEqualTo(bounds(cell.get("geohash").asText()).east() <= GatewayCluster.BOUNDS.west());
     }
   }
 
@@ -148,9 +150,10 @@ class DensityTest extends OperationTest {
   void aCellThatIsPartlyServedHasTheDensityOfThatPart() {
     JsonNode answer = answer(body(polygon(SQUARE), START, NOW, ",'precision':1"));
 
-    JsonNode everyone = cluster.count(Cluster.question(Cluster.BOUNDS, START, NOW, "")).json();
+    JsonNode everyone =
+        cluster.count(GatewayCluster.question(GatewayCluster.BOUNDS, START, NOW, "")).json();
     assertThat(answer.findValuesAsText("geohash")).containsExactly("u");
-    assertAgrees(answer.findParent("geohash"), everyone, squareKilometres(Cluster.BOUNDS));
+    assertAgrees(answer.findParent("geohash"), everyone, squareKilometres(GatewayCluster.BOUNDS));
   }
 
   @Test

@@ -1,12 +1,12 @@
 package throng.gateway.camara;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.time;
+import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import throng.gateway.Cluster;
+import throng.gateway.GatewayCluster;
 import throng.model.Bounds;
 
 class DeviceCountTest extends OperationTest {
@@ -63,9 +63,11 @@ class DeviceCountTest extends OperationTest {
 
   @Test
   void scenario01WithNoTimesItCountsTheNewestEpoch() {
-    assertCounts(valid(""), "SUPPORTED_AREA", in(Cluster.polygon(SQUARE)));
+    assertCounts(valid(""), "SUPPORTED_AREA", in(GatewayCluster.polygon(SQUARE)));
     assertCounts(
-        valid(",'starttime':null,'endtime':null"), "SUPPORTED_AREA", in(Cluster.polygon(SQUARE)));
+        valid(",'starttime':null,'endtime':null"),
+        "SUPPORTED_AREA",
+        in(GatewayCluster.polygon(SQUARE)));
     assertCounts(
         in(circle(10.1, 80)),
         "SUPPORTED_AREA",
@@ -76,7 +78,7 @@ class DeviceCountTest extends OperationTest {
   void scenario02AnAreaThatIsMostlyServedCountsThatPart() {
     Bounds edge = new Bounds(9.996, 45.069, 10.005, 45.071);
 
-    assertCounts(in(polygon(edge)), "PART_OF_AREA_NOT_SUPPORTED", in(Cluster.polygon(edge)));
+    assertCounts(in(polygon(edge)), "PART_OF_AREA_NOT_SUPPORTED", in(GatewayCluster.polygon(edge)));
     assertCounts(
         in(circle(10.0002, 500)),
         "PART_OF_AREA_NOT_SUPPORTED",
@@ -102,7 +104,7 @@ class DeviceCountTest extends OperationTest {
       assertCounts(
           valid(times(window[0], window[1])),
           "SUPPORTED_AREA",
-          Cluster.question(SQUARE, window[0], window[1], ""));
+          GatewayCluster.question(SQUARE, window[0], window[1], ""));
     }
   }
 
@@ -117,7 +119,9 @@ class DeviceCountTest extends OperationTest {
   @Test
   void aPeriodThatHasAGapOrHasExpiredHasNoCount() {
     assertCounts(
-        valid(times(FIRST, NOW)), "SUPPORTED_AREA", Cluster.question(SQUARE, FIRST, NOW, ""));
+        valid(times(FIRST, NOW)),
+        "SUPPORTED_AREA",
+        GatewayCluster.question(SQUARE, FIRST, NOW, ""));
     assertNoCount(valid(times(FIRST - 1, NOW)), "TIME_INTERVAL_NO_DATA_FOUND");
     long expired = cluster.publisher.expiredBefore - 1;
     assertNoCount(valid(times(expired, expired + 1)), "TIME_INTERVAL_NO_DATA_FOUND");
@@ -135,7 +139,9 @@ class DeviceCountTest extends OperationTest {
       assertNoCount(valid(times), "TIME_INTERVAL_NO_DATA_FOUND");
     }
     assertCounts(
-        valid(times(FIRST, NOW)), "SUPPORTED_AREA", Cluster.question(SQUARE, FIRST, NOW, ""));
+        valid(times(FIRST, NOW)),
+        "SUPPORTED_AREA",
+        GatewayCluster.question(SQUARE, FIRST, NOW, ""));
   }
 
   @Test

@@ -2,7 +2,7 @@ package throng.gateway.camara;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.gateway.Cluster.START;
+import static throng.gateway.GatewayCluster.START;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -16,9 +16,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import throng.gateway.Cluster;
-import throng.gateway.Cluster.Reply;
-import throng.gateway.Publisher;
+import throng.gateway.FakePublisher;
+import throng.gateway.GatewayCluster;
+import throng.gateway.GatewayCluster.Reply;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
@@ -46,7 +46,7 @@ abstract class OperationTest {
 
   static final String SINK = "'sink':'https://partner.example/answers?code=sesame'";
 
-  final Cluster cluster = new Cluster(1, ClockSource.FEED);
+  final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
   private String token;
 
   abstract String path();
@@ -65,7 +65,7 @@ abstract class OperationTest {
       cluster.publisher.publish(epoch, crowds(epoch));
     }
     cluster.world.runFor(100);
-    token = token("harborline", Cluster.KEY, scope());
+    token = token("harborline", GatewayCluster.KEY, scope());
   }
 
   /** Crowds that grow, some on the move: in the square, and at the western edge. */
@@ -85,7 +85,7 @@ abstract class OperationTest {
 
   /** Publishes the epoch {@link #NOW} with the usual crowds, though one shard lost reports. */
   void publishWithReportsLost() {
-    cluster.publisher.wholeShards = Publisher.SHARDS - 1;
+    cluster.publisher.wholeShards = FakePublisher.SHARDS - 1;
     cluster.publisher.publish(NOW, crowds(NOW));
     cluster.world.runFor(100);
   }
@@ -181,7 +181,8 @@ abstract class OperationTest {
             .isEqualTo("400 INVALID_ARGUMENT");
       }
     }
-    Reply reply = cluster.call(Cluster.request(token, "POST", path() + "?precision=5", valid("")));
+    Reply reply =
+        cluster.call(GatewayCluster.request(token, "POST", path() + "?precision=5", valid("")));
     assertThat(error(reply)).isEqualTo("400 INVALID_ARGUMENT");
   }
 
@@ -228,7 +229,7 @@ abstract class OperationTest {
   void aTokenNeedsTheScope() {
     String other = scope().equals(DensityRoute.SCOPE) ? DeviceCountRoute.SCOPE : DensityRoute.SCOPE;
 
-    assertThat(error(send(token("harborline", Cluster.KEY, other), valid(""))))
+    assertThat(error(send(token("harborline", GatewayCluster.KEY, other), valid(""))))
         .isEqualTo("403 PERMISSION_DENIED");
   }
 
@@ -267,7 +268,7 @@ abstract class OperationTest {
     assertThat(audit(1))
         .hasSize(2)
         .allMatch(line -> line.contains(path()) && line.contains("area"));
-    assertThat(audit(0) + " " + audit(1)).doesNotContain(Cluster.KEY, token, "sesame");
+    assertThat(audit(0) + " " + audit(1)).doesNotContain(GatewayCluster.KEY, token, "sesame");
   }
 
   private List<String> audit(int gateway) throws IOException {
@@ -294,7 +295,7 @@ abstract class OperationTest {
 
   @Test
   void aCorrelatorIsOptionalAndAMalformedOneIsNotSentBack() {
-    Request request = Cluster.request(token, "POST", path(), valid(""));
+    Request request = GatewayCluster.request(token, "POST", path(), valid(""));
     assertThat(cluster.call(request).status()).isEqualTo(200);
 
     request.headers().set("x-correlator", "two words");

@@ -11,18 +11,18 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import throng.gateway.Cluster;
-import throng.gateway.Cluster.Reply;
+import throng.gateway.GatewayCluster;
+import throng.gateway.GatewayCluster.Reply;
 import throng.model.ClockSource;
 import throng.model.PartnerKey;
 import throng.net.http.Request;
 
 class TokenTest {
-  private static final String CLIENT = "harborline:" + Cluster.KEY;
+  private static final String CLIENT = "harborline:" + GatewayCluster.KEY;
   private static final String GRANT = "grant_type=client_credentials";
   private static final String COUNT = "/region-device-count/v0.2/count";
 
-  private final Cluster cluster = new Cluster(1, ClockSource.FEED);
+  private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
 
   private Reply ask(String client, String form) {
     String basic = "Basic " + Base64.getEncoder().encodeToString(client.getBytes(UTF_8));
@@ -36,7 +36,7 @@ class TokenTest {
   }
 
   private int statusWith(String token, String path) {
-    return cluster.call(Cluster.request(token, "POST", path, "{}")).status();
+    return cluster.call(GatewayCluster.request(token, "POST", path, "{}")).status();
   }
 
   @Test
@@ -68,13 +68,13 @@ class TokenTest {
 
   @Test
   void onlyTheHolderOfAKeyIsToldItsName() {
-    assertThat(ask("other:" + Cluster.KEY, GRANT).text()).contains("harborline");
+    assertThat(ask("other:" + GatewayCluster.KEY, GRANT).text()).contains("harborline");
     assertThat(ask("other:guess", GRANT).text()).doesNotContain("harborline");
   }
 
   @Test
   void refusalsAreOAuthsOwn() {
-    assertThat(List.of("harborline:guess", "other:" + Cluster.KEY, "harborline", "%:%"))
+    assertThat(List.of("harborline:guess", "other:" + GatewayCluster.KEY, "harborline", "%:%"))
         .map(client -> denial(client, GRANT))
         .containsOnly("401 invalid_client");
     assertThat(List.of("", "{}", "scope=%", GRANT + "&" + GRANT, GRANT + "&".repeat(5000)))
@@ -90,14 +90,14 @@ class TokenTest {
     EncryptedJWT real = EncryptedJWT.parse(ask(CLIENT, GRANT).json().get("access_token").asText());
     real.decrypt(new DirectDecrypter(Tokens.cipherKey(key)));
 
-    for (String secret : List.of(key.hash(), Cluster.KEY)) {
+    for (String secret : List.of(key.hash(), GatewayCluster.KEY)) {
       JWTClaimsSet claims =
           new JWTClaimsSet.Builder(real.getJWTClaimsSet()).claim("api_key", secret).build();
       EncryptedJWT made = new EncryptedJWT(real.getHeader(), claims);
       made.encrypt(new DirectEncrypter(Tokens.cipherKey(key)));
 
       assertThat(statusWith(made.serialize(), COUNT))
-          .isEqualTo(secret.equals(Cluster.KEY) ? 400 : 401);
+          .isEqualTo(secret.equals(GatewayCluster.KEY) ? 400 : 401);
     }
   }
 }

@@ -10,21 +10,21 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import throng.gateway.Cluster;
+import throng.gateway.GatewayCluster;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.testkit.Machine;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 class AuditLogTest {
   private final World world =
       new World(
           1,
-          Parameters.defaults(Cluster.BOUNDS, ClockSource.WALL),
+          Parameters.defaults(GatewayCluster.BOUNDS, ClockSource.WALL),
           new Catalog(1, List.of(), List.of(), List.of(), List.of()));
-  private final Machine<?> machine = world.client("gateway", Role.GATEWAY);
+  private final SimMachine<?> machine = world.client("gateway", Role.GATEWAY);
   private final Path folder = machine.context().data().resolve("audit");
   private final AuditLog log = new AuditLog(machine.loop(), folder, 100);
 

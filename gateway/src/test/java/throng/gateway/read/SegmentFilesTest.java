@@ -7,20 +7,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import throng.gateway.Cluster;
+import throng.gateway.GatewayCluster;
 import throng.gateway.read.SegmentFiles.SegmentId;
-import throng.index.Frame;
-import throng.index.LiveHistory;
-import throng.index.Segment;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.history.LiveHistory;
+import throng.index.history.Segment;
 import throng.model.ClockSource;
 import throng.model.Digest;
 import throng.model.Role;
-import throng.net.NodeContext;
+import throng.net.node.NodeContext;
 import throng.testkit.World;
 
 class SegmentFilesTest {
-  private final World world = new Cluster(1, ClockSource.FEED).world;
-  private final Frame frame = new Frame(world.parameters());
+  private final World world = new GatewayCluster(1, ClockSource.FEED).world;
+  private final ReferenceFrame frame = new ReferenceFrame(world.parameters());
   private final NodeContext context = world.client("small", Role.GATEWAY).context();
   private final Path folder = context.data().resolve("segments");
   private final SegmentFiles files =

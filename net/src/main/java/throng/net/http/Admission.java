@@ -1,7 +1,7 @@
 package throng.net.http;
 
 import org.jspecify.annotations.Nullable;
-import throng.net.Identity;
+import throng.net.tls.Identity;
 
 /** How a route's requests are charged to the server's memory, before their bodies are read. */
 public interface Admission {

@@ -30,9 +30,9 @@ import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import throng.net.Credentials;
-import throng.net.Identity;
 import throng.net.MemoryBudget.Reservation;
+import throng.net.tls.Credentials;
+import throng.net.tls.Identity;
 
 /**
  * One client's requests, answered one at a time. If it sends the next before it has taken the last

@@ -14,9 +14,9 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import throng.net.Credentials;
 import throng.net.MemoryBudget;
 import throng.net.MemoryBudget.Reservation;
+import throng.net.tls.Credentials;
 
 /**
  * Serves {@link Routes} on connections that share one loop. A request is charged to its client's

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import throng.model.Role;
-import throng.net.Identity;
 import throng.net.MemoryBudget;
 import throng.net.MemoryBudget.Reservation;
+import throng.net.tls.Identity;
 
 /**
  * A whole HTTP request.

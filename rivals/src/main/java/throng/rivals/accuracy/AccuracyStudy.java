@@ -1,7 +1,7 @@
 package throng.rivals.accuracy;
 
-import static throng.rivals.accuracy.Table.percent;
-import static throng.rivals.accuracy.Table.spread;
+import static throng.rivals.accuracy.MarkdownTable.percent;
+import static throng.rivals.accuracy.MarkdownTable.spread;
 
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -26,8 +26,8 @@ public final class AccuracyStudy {
 
   private static final int WINDOW_MINUTES = 20;
 
-  private final Table past =
-      new Table(
+  private final MarkdownTable past =
+      new MarkdownTable(
           "People present, and visits in 20 minutes (errors are median / 95th percentile)",
           "City, phones",
           "Areas",
@@ -36,15 +36,15 @@ public final class AccuracyStudy {
           "Width of [min, max]",
           "Error of visits",
           "Bias of visits");
-  private final Table distinct =
-      new Table(
+  private final MarkdownTable distinct =
+      new MarkdownTable(
           "Different people in named places",
           "City, phones",
           "Answers",
           "Out of bounds",
           "Error, 500+ people");
-  private final Table future =
-      new Table(
+  private final MarkdownTable future =
+      new MarkdownTable(
           "People present 5 / 15 minutes ahead (all but the first as a ratio to the first)",
           "City, phones",
           "Areas",
@@ -57,9 +57,10 @@ public final class AccuracyStudy {
   private long outOfBounds;
 
   /** One cohort's samples, and the work that fills them. */
-  private record Results(Cohort cohort, Samples<Measure> stored, Samples<Method> predicted) {
+  private record Results(
+      Cohort cohort, Samples<AccuracyMeasure> stored, Samples<Method> predicted) {
     Stream<Runnable> trials() {
-      Map<Design, Samples<Measure>> designs = Map.of(Design.SHIPPED, stored);
+      Map<Design, Samples<AccuracyMeasure>> designs = Map.of(Design.SHIPPED, stored);
       return cohort
           .populations()
           .flatMap(
@@ -105,26 +106,26 @@ public final class AccuracyStudy {
     }
   }
 
-  private void addPast(Cohort cohort, Samples<Measure> samples) {
+  private void addPast(Cohort cohort, Samples<AccuracyMeasure> samples) {
     for (String group : Group.every()) {
-      if (samples.count(group, Measure.PRESENT) > 0) {
+      if (samples.count(group, AccuracyMeasure.PRESENT) > 0) {
         past.add(
             cohort,
             group,
-            samples.count(group, Measure.PRESENT),
-            spread(samples, group, Measure.PRESENT),
-            percent(samples.median(group, Measure.WIDTH)),
-            spread(samples, group, Measure.VISITS),
-            percent(samples.median(group, Measure.VISITS)));
+            samples.count(group, AccuracyMeasure.PRESENT),
+            spread(samples, group, AccuracyMeasure.PRESENT),
+            percent(samples.median(group, AccuracyMeasure.WIDTH)),
+            spread(samples, group, AccuracyMeasure.VISITS),
+            percent(samples.median(group, AccuracyMeasure.VISITS)));
       }
     }
-    long wrong = (long) samples.sum(Group.ALL, Measure.DISTINCT_OUT_OF_BOUNDS);
+    long wrong = (long) samples.sum(Group.ALL, AccuracyMeasure.DISTINCT_OUT_OF_BOUNDS);
     outOfBounds += wrong;
     distinct.add(
         cohort,
-        samples.count(Group.ALL, Measure.DISTINCT_OUT_OF_BOUNDS),
+        samples.count(Group.ALL, AccuracyMeasure.DISTINCT_OUT_OF_BOUNDS),
         wrong,
-        spread(samples, Group.ALL, Measure.DISTINCT));
+        spread(samples, Group.ALL, AccuracyMeasure.DISTINCT));
   }
 
   private void addFuture(Cohort cohort, Samples<Method> samples) {

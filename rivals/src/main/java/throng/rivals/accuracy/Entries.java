@@ -28,7 +28,7 @@ final class Entries {
 
   void advanceTo(long epoch) {
     long millis = Population.EPOCHS.referenceMillis(epoch);
-    Census.forEachPhone(simulation, (phone, fix) -> move(phone, millis, fix));
+    TrueReports.forEachPhone(simulation, (phone, fix) -> move(phone, millis, fix));
   }
 
   int visits(int zone) {

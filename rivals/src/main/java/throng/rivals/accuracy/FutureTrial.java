@@ -14,16 +14,16 @@ import throng.city.Landmark;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
+import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.Forecaster;
 import throng.gateway.answer.Prediction;
-import throng.gateway.answer.Timeline;
-import throng.gateway.question.Plan;
-import throng.gateway.read.Snapshot;
-import throng.gateway.read.Stretch;
-import throng.index.Area;
-import throng.index.Counts;
-import throng.index.Forecast;
-import throng.index.Frame;
+import throng.gateway.question.QuestionPlan;
+import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SpanCounts;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.Forecast;
 
 /**
  * Predicts people present through an afternoon, with the gateway's own classes, and compares each
@@ -85,12 +85,12 @@ final class FutureTrial {
 
   /** One epoch: all its objects, and each zone's stored and true count. */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
-  private record Moment(Snapshot snapshot, List<Stretch> stored, int[] truth) {}
+  private record Moment(EpochSnapshot snapshot, List<SpanCounts> stored, int[] truth) {}
 
   private final Population population;
   private final Samples<Method> samples;
   private final Zones zones;
-  private final Frame frame;
+  private final ReferenceFrame frame;
   private final List<Area> areas;
 
   FutureTrial(Population population, Samples<Method> samples) {
@@ -141,19 +141,19 @@ final class FutureTrial {
       long first = spell.first - TREND - ago;
       Pipeline.warmUp(List.of(pipeline), simulation, first);
       for (long epoch = first; epoch < spell.end + FURTHEST - ago; epoch += EPOCHS_APART) {
-        Census census = new Census(simulation, epoch);
-        Snapshot snapshot = pipeline.release(census).snapshot();
-        List<Stretch> stored = areas.stream().map(area -> stored(snapshot, area)).toList();
+        TrueReports census = new TrueReports(simulation, epoch);
+        EpochSnapshot snapshot = pipeline.release(census).snapshot();
+        List<SpanCounts> stored = areas.stream().map(area -> stored(snapshot, area)).toList();
         moments.put(epoch, new Moment(snapshot, stored, census.present(zones)));
       }
     }
     return epoch -> requireNonNull(moments.get(epoch));
   }
 
-  private static Stretch stored(Snapshot snapshot, Area area) {
+  private static SpanCounts stored(EpochSnapshot snapshot, Area area) {
     Counts counts = new Counts(snapshot.summary().epoch(), 1);
     snapshot.index().count(area, counts);
-    return new Stretch(List.of(snapshot.summary()), () -> counts);
+    return new SpanCounts(List.of(snapshot.summary()), () -> counts);
   }
 
   private void score(
@@ -161,15 +161,15 @@ final class FutureTrial {
     if (like.apply(now).truth[zone] < Group.FEWEST_PEOPLE) {
       return;
     }
-    Optional<Snapshot> newest = Optional.of(like.apply(now).snapshot);
+    Optional<EpochSnapshot> newest = Optional.of(like.apply(now).snapshot);
     for (int minutes : MINUTES_AHEAD) {
       long then = now + (long) minutes * Population.EPOCHS_A_MINUTE;
-      Plan plan = Pipeline.plan(areas.get(zone), then, then + 1, now).withForecast(true);
-      Timeline timeline = new Timeline(plan, frame);
-      newest.ifPresent(it -> timeline.add(it.summary(), Prediction.of(plan, it.index())));
-      Answer straight = timeline.answer(Optional.empty());
-      Stretch trend = like.apply(now - TREND).stored.get(zone);
-      Map<Method, List<Stretch>> histories =
+      QuestionPlan plan = Pipeline.plan(areas.get(zone), then, then + 1, now).withForecast(true);
+      AnswerBuilder builder = new AnswerBuilder(plan, frame);
+      newest.ifPresent(it -> builder.add(it.summary(), Prediction.of(plan, it.index())));
+      Answer straight = builder.answer(Optional.empty());
+      SpanCounts trend = like.apply(now - TREND).stored.get(zone);
+      Map<Method, List<SpanCounts>> histories =
           Map.of(
               Method.FORECAST, List.of(trend),
               Method.AFTER_A_LIKE_DAY, withYesterday(trend, like, zone, now, then),
@@ -182,22 +182,22 @@ final class FutureTrial {
       histories.forEach(
           (method, history) -> {
             Answer answer =
-                new Forecaster(plan, history).addTo(straight, newest, timeline.predicted());
+                new Forecaster(plan, history).addTo(straight, newest, builder.predicted());
             samples.add(group, method, miss(requireNonNull(answer.forecast()).mean(), truth));
           });
     }
   }
 
   private @Nullable BigDecimal present(Moment moment, int zone, long now) {
-    Plan plan = Pipeline.plan(areas.get(zone), now, now + 1, now);
-    Timeline timeline = new Timeline(plan, frame);
-    timeline.add(moment.stored.get(zone));
-    return timeline.answer(Optional.empty()).people().count();
+    QuestionPlan plan = Pipeline.plan(areas.get(zone), now, now + 1, now);
+    AnswerBuilder builder = new AnswerBuilder(plan, frame);
+    builder.add(moment.stored.get(zone));
+    return builder.answer(Optional.empty()).people().count();
   }
 
-  private static List<Stretch> withYesterday(
-      Stretch trend, LongFunction<Moment> days, int zone, long now, long then) {
-    Stream<Stretch> yesterday =
+  private static List<SpanCounts> withYesterday(
+      SpanCounts trend, LongFunction<Moment> days, int zone, long now, long then) {
+    Stream<SpanCounts> yesterday =
         Stream.of(now - TREND, now, then).map(epoch -> days.apply(epoch - DAY).stored.get(zone));
     return Stream.concat(yesterday, Stream.of(trend)).toList();
   }

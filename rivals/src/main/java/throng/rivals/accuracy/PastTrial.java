@@ -10,22 +10,22 @@ import throng.city.City;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
+import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.Prediction;
-import throng.gateway.answer.Timeline;
-import throng.gateway.question.Plan;
-import throng.gateway.read.Snapshot;
-import throng.gateway.read.Stretch;
-import throng.index.Area;
-import throng.index.Counts;
-import throng.index.LiveHistory;
+import throng.gateway.question.QuestionPlan;
+import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SpanCounts;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.history.LiveHistory;
 import throng.model.CloakedObjects;
 import throng.model.Motions;
 import throng.model.Partitions;
-import throng.protocol.Summary;
+import throng.protocol.EpochSummary;
 
 /**
  * Stores every epoch of a match day's evening peak from 17:00, under one or more designs, and asks
- * about it. Answers come from storage's index and the gateway's {@link Timeline}.
+ * about it. Answers come from storage's index and the gateway's {@link AnswerBuilder}.
  */
 final class PastTrial {
   private static final long START = Population.epoch("17:00");
@@ -43,7 +43,7 @@ final class PastTrial {
   private final List<Map.Entry<Long, int[]>> present = new ArrayList<>();
 
   /** Will add each design's results to its samples. At most an hour fits in one span. */
-  PastTrial(Population population, int minutes, Map<Design, Samples<Measure>> samples) {
+  PastTrial(Population population, int minutes, Map<Design, Samples<AccuracyMeasure>> samples) {
     simulation = population.living(Scenario.STADIUM);
     end = START + (long) minutes * Population.EPOCHS_A_MINUTE;
     City city = population.city();
@@ -59,7 +59,7 @@ final class PastTrial {
     Pipeline.warmUp(designs.stream().map(stored -> stored.pipeline).toList(), simulation, START);
     Entries entries = new Entries(simulation, zones);
     for (long epoch = START; epoch < end; epoch++) {
-      Census census = new Census(simulation, epoch);
+      TrueReports census = new TrueReports(simulation, epoch);
       designs.parallelStream().forEach(stored -> stored.add(census));
       entries.advanceTo(epoch);
       if ((end - 1 - epoch) % EPOCHS_APART == 0) {
@@ -72,7 +72,7 @@ final class PastTrial {
   private void score(Stored stored, Entries entries) {
     stored.places.ifPresent(places -> places.score(stored.samples));
     List<Area> areas = zones.asked(stored.pipeline.frame);
-    Snapshot opening = stored.releases.get(0).snapshot();
+    EpochSnapshot opening = stored.releases.get(0).snapshot();
     for (int zone = 0; zone < areas.size(); zone++) {
       Area area = areas.get(zone);
       for (Map.Entry<Long, int[]> moment : present) {
@@ -80,21 +80,22 @@ final class PastTrial {
         for (String group : groups(zone, truth)) {
           Answer.People people = stored.people(area, moment.getKey(), moment.getKey() + 1);
           double width = Samples.error(people.max(), truth) - Samples.error(people.min(), truth);
-          stored.samples.add(group, Measure.PRESENT, Samples.error(people.count(), truth));
-          stored.samples.add(group, Measure.WIDTH, width);
+          stored.samples.add(group, AccuracyMeasure.PRESENT, Samples.error(people.count(), truth));
+          stored.samples.add(group, AccuracyMeasure.WIDTH, width);
         }
       }
       int atEnd = present.get(present.size() - 1).getValue()[zone];
       for (String group : groups(zone, atEnd)) {
         BigDecimal visits = stored.people(area, START, end).count();
-        Plan plan = Pipeline.plan(area, end - 1, end, START);
+        QuestionPlan plan = Pipeline.plan(area, end - 1, end, START);
         Answer ahead =
-            new Timeline(plan, stored.pipeline.frame)
+            new AnswerBuilder(plan, stored.pipeline.frame)
                 .add(opening.summary(), Prediction.of(plan, opening.index()))
                 .answer(Optional.empty());
-        stored.samples.add(group, Measure.VISITS, Samples.error(visits, entries.visits(zone)));
         stored.samples.add(
-            group, Measure.STRAIGHT_LINES, Samples.error(ahead.mean().count(), atEnd));
+            group, AccuracyMeasure.VISITS, Samples.error(visits, entries.visits(zone)));
+        stored.samples.add(
+            group, AccuracyMeasure.STRAIGHT_LINES, Samples.error(ahead.mean().count(), atEnd));
       }
     }
   }
@@ -116,18 +117,18 @@ final class PastTrial {
   /** What one design has released. */
   private static final class Stored {
     final Pipeline pipeline;
-    final Samples<Measure> samples;
-    final Optional<NamedPlaces> places;
+    final Samples<AccuracyMeasure> samples;
+    final Optional<NamedPlaceTrial> places;
     final List<Pipeline.Release> releases = new ArrayList<>();
     private final List<LiveHistory> partitions;
 
-    Stored(Pipeline pipeline, Zones zones, Samples<Measure> samples) {
+    Stored(Pipeline pipeline, Zones zones, Samples<AccuracyMeasure> samples) {
       this.pipeline = pipeline;
       this.samples = samples;
       places =
           Optional.of(pipeline)
               .filter(each -> each.design.equals(Design.SHIPPED))
-              .map(each -> new NamedPlaces(each, zones));
+              .map(each -> new NamedPlaceTrial(each, zones));
       long span = START / pipeline.frame.epochsPerSpan();
       partitions =
           IntStream.range(0, Partitions.COUNT)
@@ -135,7 +136,7 @@ final class PastTrial {
               .toList();
     }
 
-    void add(Census census) {
+    void add(TrueReports census) {
       Pipeline.Release release = pipeline.release(census);
       releases.add(release);
       release.blocks().forEach(block -> partitions.get(block.partition()).add(block));
@@ -146,21 +147,23 @@ final class PastTrial {
               .filter(i -> objects.motion(i) != Motions.STILL)
               .map(objects::weight)
               .sum();
-      samples.add(Group.ALL, Measure.OBJECTS, objects.size());
-      samples.add(Group.ALL, Measure.WITH_VECTOR, 100.0 * withVector / census.phones());
-      samples.add(Group.ALL, Measure.REFUSED, 100.0 * release.cloaked().sparse() / census.phones());
+      samples.add(Group.ALL, AccuracyMeasure.OBJECTS, objects.size());
+      samples.add(Group.ALL, AccuracyMeasure.WITH_VECTOR, 100.0 * withVector / census.phones());
+      samples.add(
+          Group.ALL, AccuracyMeasure.REFUSED, 100.0 * release.cloaked().sparse() / census.phones());
     }
 
     Answer.People people(Area area, long first, long end) {
       Counts counts = new Counts(first, (int) (end - first));
       area.partitions().forEach(partition -> partitions.get(partition).count(area, counts));
-      List<Summary> summaries =
+      List<EpochSummary> summaries =
           releases.subList((int) (first - START), (int) (end - START)).stream()
               .map(release -> release.summary(List.of()))
               .toList();
-      Timeline timeline = new Timeline(Pipeline.plan(area, first, end, end), pipeline.frame);
-      timeline.add(new Stretch(summaries, () -> counts));
-      return timeline.answer(Optional.empty()).people();
+      AnswerBuilder builder =
+          new AnswerBuilder(Pipeline.plan(area, first, end, end), pipeline.frame);
+      builder.add(new SpanCounts(summaries, () -> counts));
+      return builder.answer(Optional.empty()).people();
     }
   }
 }

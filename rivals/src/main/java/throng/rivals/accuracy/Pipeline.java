@@ -9,18 +9,18 @@ import throng.city.Simulation;
 import throng.cloak.Cloak;
 import throng.cloak.Cloaked;
 import throng.cloak.Tally;
-import throng.gateway.question.Plan;
+import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
-import throng.gateway.read.Snapshot;
-import throng.index.Area;
-import throng.index.DualSpaceIndex;
-import throng.index.Frame;
+import throng.gateway.read.EpochSnapshot;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.PlaceCount;
-import throng.protocol.Summary;
+import throng.protocol.EpochSummary;
 
 /** Takes epochs, in order, from reports to what storage would hold, through the real cloak. */
 final class Pipeline {
@@ -29,39 +29,40 @@ final class Pipeline {
 
   final Design design;
   final Parameters parameters;
-  final Frame frame;
+  final ReferenceFrame frame;
   private @Nullable CloakedObjects previous;
 
   /** One epoch, as the trusted side and as storage have it. */
-  record Release(Frame frame, long epoch, Cloaked cloaked, List<Block> blocks) {
-    Summary summary(List<PlaceCount> places) {
-      return new Summary(epoch, false, cloaked.rest(), 1, 1, places);
+  record Release(ReferenceFrame frame, long epoch, Cloaked cloaked, List<Block> blocks) {
+    EpochSummary summary(List<PlaceCount> places) {
+      return new EpochSummary(epoch, false, cloaked.rest(), 1, 1, places);
     }
 
-    Snapshot snapshot() {
-      return new Snapshot(summary(List.of()), blocks, new DualSpaceIndex(frame, epoch, blocks));
+    EpochSnapshot snapshot() {
+      return new EpochSnapshot(
+          summary(List.of()), blocks, new DualSpaceIndex(frame, epoch, blocks));
     }
   }
 
   Pipeline(Design design, City city) {
     this.design = design;
     parameters = design.parameters(city);
-    frame = new Frame(parameters);
+    frame = new ReferenceFrame(parameters);
   }
 
   /** Brings some pipelines to the state that they would have just before an epoch. */
   static void warmUp(List<Pipeline> pipelines, Simulation simulation, long epoch) {
     LongStream.range(-WARM_UP_SLOTS, 0)
-        .mapToObj(slot -> new Census(simulation, epoch + slot * Population.EPOCHS.perSlot()))
+        .mapToObj(slot -> new TrueReports(simulation, epoch + slot * Population.EPOCHS.perSlot()))
         .forEachOrdered(census -> pipelines.parallelStream().forEach(each -> each.release(census)));
   }
 
   /** A question with no series about the epochs {@code [first, end)}. */
-  static Plan plan(Area area, long first, long end, long newest) {
-    return Plan.of(Population.EPOCHS, area, null, new Window(first, end, newest), 0);
+  static QuestionPlan plan(Area area, long first, long end, long newest) {
+    return QuestionPlan.of(Population.EPOCHS, area, null, new Window(first, end, newest), 0);
   }
 
-  Release release(Census census) {
+  Release release(TrueReports census) {
     int[] keys = new int[census.phones()];
     Arrays.setAll(keys, phone -> census.key(frame, phone));
     design.dropClasses(keys);

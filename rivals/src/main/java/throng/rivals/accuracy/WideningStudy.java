@@ -1,8 +1,8 @@
 package throng.rivals.accuracy;
 
 import static throng.rivals.accuracy.Design.SHIPPED;
-import static throng.rivals.accuracy.Table.percent;
-import static throng.rivals.accuracy.Table.spread;
+import static throng.rivals.accuracy.MarkdownTable.percent;
+import static throng.rivals.accuracy.MarkdownTable.spread;
 
 import com.google.common.collect.Maps;
 import java.util.List;
@@ -39,10 +39,11 @@ public final class WideningStudy {
 
   public static void main(String[] arguments) {
     for (Cohort cohort : Cohort.parse(arguments, FIRST_SEED, "400000/1", "4000000/1")) {
-      Map<Design, Samples<Measure>> samples = Maps.toMap(DESIGNS, design -> new Samples<>());
+      Map<Design, Samples<AccuracyMeasure>> samples =
+          Maps.toMap(DESIGNS, design -> new Samples<>());
       cohort.populations().forEach(each -> new PastTrial(each, WINDOW_MINUTES, samples).run());
-      Table table =
-          new Table(
+      MarkdownTable table =
+          new MarkdownTable(
               cohort.toString(),
               "Design",
               "Present",
@@ -57,14 +58,15 @@ public final class WideningStudy {
           (design, each) ->
               table.add(
                   design.name(),
-                  spread(each, Group.ALL, Measure.PRESENT),
-                  spread(each, Group.ofWidth(500), Measure.PRESENT),
-                  percent(each.median(Group.ALL, Measure.WIDTH)),
-                  spread(each, Group.ALL, Measure.VISITS),
-                  spread(each, Group.ALL, Measure.STRAIGHT_LINES),
-                  percent(each.median(Group.ALL, Measure.WITH_VECTOR)),
-                  percent(each.median(Group.ALL, Measure.REFUSED)),
-                  String.format(Locale.ROOT, "%,.0f", each.median(Group.ALL, Measure.OBJECTS))));
+                  spread(each, Group.ALL, AccuracyMeasure.PRESENT),
+                  spread(each, Group.ofWidth(500), AccuracyMeasure.PRESENT),
+                  percent(each.median(Group.ALL, AccuracyMeasure.WIDTH)),
+                  spread(each, Group.ALL, AccuracyMeasure.VISITS),
+                  spread(each, Group.ALL, AccuracyMeasure.STRAIGHT_LINES),
+                  percent(each.median(Group.ALL, AccuracyMeasure.WITH_VECTOR)),
+                  percent(each.median(Group.ALL, AccuracyMeasure.REFUSED)),
+                  String.format(
+                      Locale.ROOT, "%,.0f", each.median(Group.ALL, AccuracyMeasure.OBJECTS))));
       System.out.println(table);
     }
   }

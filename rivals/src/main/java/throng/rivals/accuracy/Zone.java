@@ -9,8 +9,9 @@ import org.locationtech.jts.geom.Polygon;
 import throng.city.Fix;
 import throng.city.Landmark;
 import throng.city.Simulation;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.city.TruthArea;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Wgs84;
 
 /**
@@ -20,7 +21,7 @@ import throng.model.Wgs84;
  * @param across its width in metres
  * @param envelope in degrees
  */
-record Zone(int across, Envelope envelope, throng.city.Area truth, Function<Frame, Area> asked) {
+record Zone(int across, Envelope envelope, TruthArea truth, Function<ReferenceFrame, Area> asked) {
   static Zone of(Landmark landmark) {
     Envelope envelope = landmark.outline().getEnvelopeInternal();
     int across = (int) (envelope.getHeight() * Wgs84.metresPerDegreeOfLatitude(envelope.getMinY()));
@@ -35,7 +36,7 @@ record Zone(int across, Envelope envelope, throng.city.Area truth, Function<Fram
     return new Zone(
         across,
         envelope,
-        throng.city.Area.circle(longitude, latitude, across / 2.0),
+        TruthArea.circle(longitude, latitude, across / 2.0),
         frame -> Area.circle(frame, longitude, latitude, across / 2.0, "area"));
   }
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Random;
 import org.locationtech.jts.geom.Envelope;
 import throng.city.Simulation;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Bounds;
 
 /** Many zones on a coarse raster, so that one pass over the phones finds the truth for all. */
@@ -57,7 +57,7 @@ final class Zones {
     return zones.get(zone);
   }
 
-  List<Area> asked(Frame frame) {
+  List<Area> asked(ReferenceFrame frame) {
     return zones.stream().map(zone -> zone.asked().apply(frame)).toList();
   }
 

@@ -8,13 +8,13 @@ import java.util.List;
 interface Contender {
   String name();
 
-  boolean answers(Kind kind);
+  boolean answers(QuestionKind kind);
 
   /** The processes whose CPU time, with that of their children, is its cost. */
   List<ProcessHandle> servers() throws IOException;
 
   /** The count in each epoch or, for a prediction, the weight of all that meets the area. */
-  double[] ask(Question question) throws IOException, SQLException;
+  double[] ask(PeerQuestion question) throws IOException, SQLException;
 
   /** Whether its answers include the rest object. */
   boolean countsRest();

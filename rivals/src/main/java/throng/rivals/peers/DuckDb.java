@@ -14,10 +14,10 @@ import throng.model.Grid;
 
 /** DuckDB, inside this process, so its CPU time includes its client's. */
 final class DuckDb implements AutoCloseable {
-  private final Rows rows;
+  private final CsvRows rows;
   private final List<Connection> connections = new ArrayList<>();
 
-  DuckDb(Rows rows) {
+  DuckDb(CsvRows rows) {
     this.rows = rows;
   }
 
@@ -32,8 +32,8 @@ final class DuckDb implements AutoCloseable {
         connection,
         "ATTACH '%s' AS hour0 (STORAGE_VERSION 'latest')".formatted(file(threads, 0)),
         "USE hour0",
-        "CREATE TABLE history (" + Rows.HISTORY_COLUMNS + ")",
-        "CREATE TABLE newest (" + Rows.NEWEST_COLUMNS + ")",
+        "CREATE TABLE history (" + CsvRows.HISTORY_COLUMNS + ")",
+        "CREATE TABLE newest (" + CsvRows.NEWEST_COLUMNS + ")",
         "COPY newest FROM '" + rows.newest() + "' (HEADER false)");
     for (int file = 0; file < rows.files(); file++) {
       Sql.run(connection, "COPY history FROM '" + rows.history(file) + "' (HEADER false)");
@@ -45,7 +45,7 @@ final class DuckDb implements AutoCloseable {
     }
     return new SqlContender(
         "DuckDB, threads: " + threads,
-        EnumSet.allOf(Kind.class),
+        EnumSet.allOf(QuestionKind.class),
         connection,
         ProcessHandle.current(),
         question ->

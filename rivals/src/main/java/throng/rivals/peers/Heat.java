@@ -33,24 +33,24 @@ final class Heat {
   private static final double TOLERANCE = 0.001;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
-  private record Answered(Question question, double[] numbers) {}
+  private record Answered(PeerQuestion question, double[] numbers) {}
 
   /** How one contender did; {@code compared} of its answers were also given by another. */
   private record Result(double perCpuSecond, double p99Millis, int asked, int compared) {}
 
   private final Workload workload;
-  private final Kind kind;
+  private final QuestionKind kind;
   private final long seed;
   private final List<Answered> agreed = new ArrayList<>();
 
-  Heat(Workload workload, Kind kind, long seed) {
+  Heat(Workload workload, QuestionKind kind, long seed) {
     this.workload = workload;
     this.kind = kind;
     this.seed = seed;
   }
 
   void warmUp(Contender contender) throws IOException, SQLException {
-    Iterator<Question> questions = workload.questions(kind, seed);
+    Iterator<PeerQuestion> questions = workload.questions(kind, seed);
     long began = System.nanoTime();
     while (System.nanoTime() - began < WARM_UP.toNanos()) {
       contender.ask(questions.next());
@@ -74,7 +74,7 @@ final class Heat {
   }
 
   private Result run(Contender contender) throws IOException, SQLException {
-    Iterator<Question> questions = workload.questions(kind, seed);
+    Iterator<PeerQuestion> questions = workload.questions(kind, seed);
     List<Answered> answers = new ArrayList<>();
     Histogram micros = Figures.histogram();
     List<ProcessHandle> servers = contender.servers();
@@ -82,7 +82,7 @@ final class Heat {
     long began = System.nanoTime();
     while (System.nanoTime() - began
         < (answers.size() < ENOUGH_QUESTIONS ? MOST : LEAST).toNanos()) {
-      Question question = questions.next();
+      PeerQuestion question = questions.next();
       long asked = System.nanoTime();
       answers.add(new Answered(question, contender.ask(question)));
       micros.recordValue((System.nanoTime() - asked) / 1000);

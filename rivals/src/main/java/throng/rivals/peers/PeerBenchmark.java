@@ -9,7 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import throng.cluster.Progress;
+import throng.cluster.admin.ProgressThrottle;
 
 /**
  * Loads one hour into Throng, PostgreSQL with PostGIS, and DuckDB, then times the same questions on
@@ -29,8 +29,9 @@ public final class PeerBenchmark {
     try (PostgresServer server = new PostgresServer(dir)) {
       say.accept("Simulating and cloaking one hour of %,d phones".formatted(phones));
       Workload workload = new Workload(phones, 1);
-      Rows rows = new Rows(workload, dir);
-      try (ThrongCluster throng = new ThrongCluster(workload, storage, Progress.throttled(say));
+      CsvRows rows = new CsvRows(workload, dir);
+      try (ThrongCluster throng =
+              new ThrongCluster(workload, storage, ProgressThrottle.throttled(say));
           DuckDb duckDb = new DuckDb(rows)) {
         say.accept("Loading %,d objects into each".formatted(workload.hour.objects()));
         List<Contender> contenders = new ArrayList<>();
@@ -54,7 +55,7 @@ public final class PeerBenchmark {
   private static void race(Workload workload, List<Contender> all)
       throws IOException, SQLException {
     System.out.println(Heat.HEADING);
-    for (Kind kind : Kind.values()) {
+    for (QuestionKind kind : QuestionKind.values()) {
       List<Contender> contenders = all.stream().filter(each -> each.answers(kind)).toList();
       for (Contender contender : contenders) {
         new Heat(workload, kind, 0).warmUp(contender);

@@ -13,7 +13,7 @@ import throng.model.Grid;
  * The hour in PostgreSQL, in partitions of ten minutes. It has two indexes, and each contender's
  * condition can use only one: PostGIS's GiST, or a B-tree that starts with the tile.
  */
-record Postgres(PostgresServer server, Rows rows) {
+record Postgres(PostgresServer server, CsvRows rows) {
   private static final String REGION = envelope(List.of("west", "south", "east", "north"));
   private static final String SWEPT = envelope(Sql.SWEPT);
 
@@ -22,15 +22,15 @@ record Postgres(PostgresServer server, Rows rows) {
       Sql.run(
           connection,
           "CREATE EXTENSION postgis",
-          "CREATE TABLE history (" + Rows.HISTORY_COLUMNS + ") PARTITION BY RANGE (epoch)",
-          "CREATE TABLE newest (" + Rows.NEWEST_COLUMNS + ")",
+          "CREATE TABLE history (" + CsvRows.HISTORY_COLUMNS + ") PARTITION BY RANGE (epoch)",
+          "CREATE TABLE newest (" + CsvRows.NEWEST_COLUMNS + ")",
           "COPY newest FROM '" + rows.newest() + "' (FORMAT csv)",
           "CREATE INDEX ON newest USING gist (" + SWEPT + ")");
       for (int file = 0; file < rows.files(); file++) {
         Sql.run(
             connection,
             "CREATE TABLE history_%s PARTITION OF history FOR VALUES FROM (%s) TO (%s)"
-                .formatted(file, file * Rows.EPOCHS_A_FILE, (file + 1) * Rows.EPOCHS_A_FILE));
+                .formatted(file, file * CsvRows.EPOCHS_A_FILE, (file + 1) * CsvRows.EPOCHS_A_FILE));
       }
       IntStream.range(0, rows.files()).parallel().forEach(this::loadPartition);
       Sql.run(
@@ -46,7 +46,7 @@ record Postgres(PostgresServer server, Rows rows) {
   Contender gist(int threads) throws IOException, SQLException {
     return new SqlContender(
         "PostGIS, threads: " + threads,
-        EnumSet.allOf(Kind.class),
+        EnumSet.allOf(QuestionKind.class),
         connect(threads),
         server.process(),
         question ->
@@ -59,7 +59,7 @@ record Postgres(PostgresServer server, Rows rows) {
     Grid grid = rows.workload().frame.grid();
     return new SqlContender(
         "PostgreSQL B-tree, threads: " + threads,
-        EnumSet.of(Kind.Q1, Kind.Q2),
+        EnumSet.of(QuestionKind.Q1, QuestionKind.Q2),
         connect(threads),
         server.process(),
         question -> Sql.history("history", question, Sql.tiles(grid, question.box())));

@@ -10,8 +10,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import throng.bench.servers.Tool;
-import throng.net.Ports;
+import throng.bench.servers.SystemCommand;
+import throng.net.ReservedPorts;
 
 /** A PostgreSQL server of its own, on loopback, from the installation that pg_config names. */
 final class PostgresServer implements AutoCloseable {
@@ -36,7 +36,7 @@ final class PostgresServer implements AutoCloseable {
       jit = off
       """;
 
-  private final String programs = Tool.run("pg_config", "--bindir");
+  private final String programs = SystemCommand.run("pg_config", "--bindir");
   private final String password = UUID.randomUUID().toString();
   private final int port;
   private final Path data;
@@ -47,10 +47,10 @@ final class PostgresServer implements AutoCloseable {
     data = dir.resolve("postgres");
     Path passwordFile = Files.writeString(dir.resolve("password"), password);
     if (AS_OTHER_USER) {
-      Tool.run("chown", "-R", USER, dir.toString());
+      SystemCommand.run("chown", "-R", USER, dir.toString());
     }
     run("initdb", "-U", USER, "-A", "scram-sha-256", "--pwfile=" + passwordFile);
-    try (Ports free = Ports.reserve(1)) {
+    try (ReservedPorts free = ReservedPorts.reserve(1)) {
       port = free.first();
       Files.writeString(
           data.resolve("postgresql.conf"), SETTINGS + "port = " + port, StandardOpenOption.APPEND);
@@ -91,6 +91,6 @@ final class PostgresServer implements AutoCloseable {
     }
     command.addAll(List.of(programs + "/" + program, "-D", data.toString()));
     command.addAll(List.of(arguments));
-    Tool.run(command.toArray(String[]::new));
+    SystemCommand.run(command.toArray(String[]::new));
   }
 }

@@ -15,7 +15,7 @@ final class Sql {
   /** A prediction runs from half an epoch after the newest epoch's reference time. */
   private static final double FROM = 0.5;
 
-  private static final double TO = FROM + Kind.Q3.epochs;
+  private static final double TO = FROM + QuestionKind.Q3.epochs;
 
   /** The sides of the box around all that an object passes in a prediction: W, S, E, N. */
   static final List<String> SWEPT =
@@ -36,7 +36,7 @@ final class Sql {
   }
 
   /** Each epoch's count. {@code nearby} is a condition that lets the database skip most rows. */
-  static String history(String table, Question question, String nearby) {
+  static String history(String table, PeerQuestion question, String nearby) {
     Box box = question.box();
     return """
         SELECT epoch, sum(weight::float8
@@ -59,7 +59,7 @@ final class Sql {
   }
 
   /** The weight of the objects that overlap the box along both axes at one time. */
-  static String prediction(Question question, String nearby) {
+  static String prediction(PeerQuestion question, String nearby) {
     Box box = question.box();
     Axis x = new Axis("step_east", box.west() + " - east", box.east() + " - west");
     Axis y = new Axis("step_north", box.south() + " - north", box.north() + " - south");

@@ -11,13 +11,13 @@ import java.util.function.Function;
 /** A database behind JDBC. Its {@code sql} gives rows of an epoch and a number. */
 record SqlContender(
     String name,
-    Set<Kind> kinds,
+    Set<QuestionKind> kinds,
     Connection connection,
     ProcessHandle server,
-    Function<Question, String> sql)
+    Function<PeerQuestion, String> sql)
     implements Contender {
   @Override
-  public boolean answers(Kind kind) {
+  public boolean answers(QuestionKind kind) {
     return kinds.contains(kind);
   }
 
@@ -32,7 +32,7 @@ record SqlContender(
   }
 
   @Override
-  public double[] ask(Question question) throws SQLException {
+  public double[] ask(PeerQuestion question) throws SQLException {
     double[] answer = new double[question.kind().predicted() ? 1 : question.kind().epochs];
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql.apply(question))) {

@@ -8,19 +8,19 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import throng.bench.history.ClusterWaiter;
 import throng.bench.history.Disks;
 import throng.bench.history.Loader;
-import throng.bench.history.Waiter;
 import throng.bench.servers.ScratchCluster;
-import throng.cluster.ClusterSpec;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
-import throng.cluster.Partner;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.partner.GatewayClient;
 import throng.model.Json;
 import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
-import throng.net.Endpoint;
+import throng.net.node.ClientEndpoint;
 
 /**
  * Storage servers and a gateway that hold the workload's hours compacted, and one more as the
@@ -32,7 +32,7 @@ final class ThrongCluster implements Closeable {
   private final Workload workload;
   private final ScratchCluster scratch;
   private final LocalCluster cluster;
-  private final Waiter waiter;
+  private final ClusterWaiter waiter;
 
   ThrongCluster(Workload workload, int storage, Consumer<String> progress) throws IOException {
     this.workload = workload;
@@ -40,13 +40,13 @@ final class ThrongCluster implements Closeable {
         new ScratchCluster(
             ClusterSpec.of(workload.parameters).withNodes(PROXIES, storage, 1), progress);
     cluster = scratch.cluster();
-    waiter = new Waiter(cluster, progress);
+    waiter = new ClusterWaiter(cluster, progress);
   }
 
   void load() throws IOException, InterruptedException {
     Disks disks = new Disks(cluster.nodes(Role.STORAGE));
     waiter.start(cluster.nodes(Role.STORAGE));
-    try (Endpoint proxy = Endpoint.open(cluster.nodes(Role.PROXY).get(0).folder())) {
+    try (ClientEndpoint proxy = ClientEndpoint.open(cluster.nodes(Role.PROXY).get(0).folder())) {
       Loader loader = new Loader(proxy, workload.hour);
       for (int hour = 0; hour <= workload.hours; hour++) {
         loader.publish(start(hour), start(hour + 1));
@@ -77,10 +77,10 @@ final class ThrongCluster implements Closeable {
 
   private final class AboutHours implements Contender {
     private final String name;
-    private final Partner gateway;
+    private final GatewayClient gateway;
     private final int firstHour;
 
-    AboutHours(String name, Partner gateway, int firstHour) {
+    AboutHours(String name, GatewayClient gateway, int firstHour) {
       this.name = name;
       this.gateway = gateway;
       this.firstHour = firstHour;
@@ -92,7 +92,7 @@ final class ThrongCluster implements Closeable {
     }
 
     @Override
-    public boolean answers(Kind kind) {
+    public boolean answers(QuestionKind kind) {
       return !kind.predicted() || firstHour > 0;
     }
 
@@ -107,7 +107,7 @@ final class ThrongCluster implements Closeable {
     }
 
     @Override
-    public double[] ask(Question question) throws IOException {
+    public double[] ask(PeerQuestion question) throws IOException {
       ObjectNode body =
           Json.MAPPER.createObjectNode().set("area", workload.geoJson(question.box()));
       if (question.kind().predicted()) {
@@ -124,7 +124,7 @@ final class ThrongCluster implements Closeable {
           .toArray();
     }
 
-    private String time(Question question, int epoch) {
+    private String time(PeerQuestion question, int epoch) {
       return Instant.ofEpochMilli(
               workload.frame.epochs().startMillis(start(firstHour + question.hour()) + epoch))
           .toString();

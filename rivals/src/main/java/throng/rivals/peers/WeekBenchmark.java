@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
-import throng.cluster.Progress;
+import throng.cluster.admin.ProgressThrottle;
 
 /**
  * Times Q1 spread evenly over many hours, on Throng and DuckDB. A week of PostgreSQL's tables would
@@ -23,9 +23,9 @@ public final class WeekBenchmark {
     int phones = args.length > 0 ? Integer.parseInt(args[0]) : 4_000_000;
     int storage = args.length > 1 ? Integer.parseInt(args[1]) : 40;
     int hours = args.length > 2 ? Integer.parseInt(args[2]) : 7 * 24;
-    Consumer<String> say = Progress.throttled(System.err::println);
+    Consumer<String> say = ProgressThrottle.throttled(System.err::println);
     Workload workload = new Workload(phones, hours);
-    Rows rows = new Rows(workload, Files.createTempDirectory("throng-peers-"));
+    CsvRows rows = new CsvRows(workload, Files.createTempDirectory("throng-peers-"));
     try (ThrongCluster throng = new ThrongCluster(workload, storage, say);
         DuckDb duckDb = new DuckDb(rows)) {
       throng.load();
@@ -33,7 +33,7 @@ public final class WeekBenchmark {
       List<Contender> contenders = List.of(throng.compacted(), duckDb.load(1));
       System.out.println(Heat.HEADING);
       for (int run = 1; run <= RUNS; run++) {
-        new Heat(workload, Kind.Q1, run).print(contenders);
+        new Heat(workload, QuestionKind.Q1, run).print(contenders);
       }
     } finally {
       MoreFiles.deleteRecursively(rows.dir(), RecursiveDeleteOption.ALLOW_INSECURE);

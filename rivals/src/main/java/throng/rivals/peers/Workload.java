@@ -9,14 +9,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import throng.bench.history.Hour;
+import throng.bench.history.SimulatedHour;
 import throng.bench.questions.Shapes;
 import throng.city.City;
 import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
-import throng.index.Area;
-import throng.index.Frame;
+import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Box;
 import throng.model.ClockSource;
 import throng.model.Grid;
@@ -30,24 +30,24 @@ final class Workload {
   private static final long START = Instant.parse("2027-01-05T17:00:00Z").toEpochMilli();
 
   final Parameters parameters = Parameters.defaults(City.HALVERN.bounds(), ClockSource.FEED);
-  final Frame frame = new Frame(parameters);
+  final ReferenceFrame frame = new ReferenceFrame(parameters);
   final long firstEpoch = frame.epochs().at(START);
   final int epochs = frame.epochsPerSpan();
-  final Hour hour;
+  final SimulatedHour hour;
   final int hours;
   private final Simulation city;
 
   Workload(int phones, int hours) {
     this.hours = hours;
     city = new Simulation(City.HALVERN, Scenario.RUSH, 1, phones, START);
-    hour = Hour.simulate(city, parameters, firstEpoch);
+    hour = SimulatedHour.simulate(city, parameters, firstEpoch);
   }
 
   /**
    * Questions without end, no two about one area. Each is centred on a random phone, so that busy
    * places are asked about most.
    */
-  Iterator<Question> questions(Kind kind, long seed) {
+  Iterator<PeerQuestion> questions(QuestionKind kind, long seed) {
     Random random = new Random(seed);
     Set<Box> asked = new HashSet<>();
     return Stream.generate(() -> draw(kind, random))
@@ -71,7 +71,7 @@ final class Workload {
   }
 
   /** What the rest object adds to each number of an answer. */
-  double[] rest(Question question) {
+  double[] rest(PeerQuestion question) {
     Area area = Area.read(frame, geoJson(question.box()), "area");
     if (question.kind().predicted()) {
       return new double[] {(double) area.rest(hour.at(epochs - 1L).rest()).max()};
@@ -81,7 +81,7 @@ final class Workload {
         .toArray();
   }
 
-  private Question draw(Kind kind, Random random) {
+  private PeerQuestion draw(QuestionKind kind, Random random) {
     Grid grid = frame.grid();
     Fix fix = new Fix();
     city.report(
@@ -91,7 +91,7 @@ final class Workload {
     int west = start(grid.x(fix.longitude()), width, grid.extent().east());
     int south = start(grid.y(fix.latitude()), height, grid.extent().north());
     int first = kind.predicted() ? epochs : random.nextInt(epochs - kind.epochs + 1);
-    return new Question(
+    return new PeerQuestion(
         kind, new Box(west, south, west + width, south + height), random.nextInt(hours), first);
   }
 

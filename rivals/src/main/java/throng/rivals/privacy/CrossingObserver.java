@@ -23,7 +23,8 @@ final class CrossingObserver implements Observer {
         int from = night.jitter[epoch - 1][phone];
         int to = night.jitter[epoch][phone];
         if (from >= 0 && to >= 0 && night.phones.region(from, 0) != night.phones.region(to, 0)) {
-          scores.add(Measure.CROSSINGS, shows(rise, from, to, -1) && shows(rise, to, from, 1));
+          scores.add(
+              PrivacyMeasure.CROSSINGS, shows(rise, from, to, -1) && shows(rise, to, from, 1));
         }
       }
     }

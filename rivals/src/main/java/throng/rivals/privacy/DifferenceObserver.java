@@ -33,8 +33,8 @@ final class DifferenceObserver implements Observer {
       Release arrived = scheme.release(List.of(crowd, night.phones.tally(from)), empty);
       Release moved = scheme.release(List.of(crowd, night.phones.tally(to)), arrived);
       int[] move = moved.since(arrived, night.grid);
-      scores.add(Measure.FOUND, pointsTo(arrived.since(empty, night.grid), 1, from));
-      scores.add(Measure.LINKED, pointsTo(move, -1, from) && pointsTo(move, 1, to));
+      scores.add(PrivacyMeasure.FOUND, pointsTo(arrived.since(empty, night.grid), 1, from));
+      scores.add(PrivacyMeasure.LINKED, pointsTo(move, -1, from) && pointsTo(move, 1, to));
     }
   }
 

@@ -35,19 +35,19 @@ final class DriverObserver implements Observer {
 
   /** What it knows of how many reports were sent in each epoch. */
   private enum Total {
-    NOTHING(0, Measure.DRIVER_BY_RESIDENTS),
+    NOTHING(0, PrivacyMeasure.DRIVER_BY_RESIDENTS),
     /** Nobody tells it, so it takes the residents of the epochs around. */
-    RESIDENTS_SUM(2, Measure.DRIVER_BY_RESIDENTS_AND_THEIR_SUM),
-    ROUGH(10, Measure.DRIVER_BY_RESIDENTS_AND_ROUGH_TOTAL),
-    EXACT(0, Measure.DRIVER_BY_RESIDENTS_AND_TOTAL);
+    RESIDENTS_SUM(2, PrivacyMeasure.DRIVER_BY_RESIDENTS_AND_THEIR_SUM),
+    ROUGH(10, PrivacyMeasure.DRIVER_BY_RESIDENTS_AND_ROUGH_TOTAL),
+    EXACT(0, PrivacyMeasure.DRIVER_BY_RESIDENTS_AND_TOTAL);
 
     /** It allows for its figure to be off by up to this many, either way. */
     private final int error;
 
     /** The row for knowing this and the residents. */
-    private final Measure measure;
+    private final PrivacyMeasure measure;
 
-    Total(int error, Measure measure) {
+    Total(int error, PrivacyMeasure measure) {
       this.error = error;
       this.measure = measure;
     }
@@ -92,21 +92,24 @@ final class DriverObserver implements Observer {
     double[][] everything = watch.evidence(Knowledge.EVERY_REPORT, Total.EXACT);
     score(
         scores,
-        Measure.DRIVER_ALONE,
+        PrivacyMeasure.DRIVER_ALONE,
         Arrays.stream(everything).mapToInt(RoadTracker::likeliest).toArray());
-    track(scores, Measure.DRIVER_BLIND, nothing);
+    track(scores, PrivacyMeasure.DRIVER_BLIND, nothing);
     for (Total sent : Total.values()) {
       track(scores, sent.measure, watch.evidence(Knowledge.RESIDENTS, sent));
     }
-    track(scores, Measure.DRIVER_BY_REPORTS, watch.evidence(Knowledge.EVERY_REPORT, Total.NOTHING));
-    track(scores, Measure.DRIVER_BY_REPORTS_AND_TOTAL, everything);
+    track(
+        scores,
+        PrivacyMeasure.DRIVER_BY_REPORTS,
+        watch.evidence(Knowledge.EVERY_REPORT, Total.NOTHING));
+    track(scores, PrivacyMeasure.DRIVER_BY_REPORTS_AND_TOTAL, everything);
   }
 
-  private void track(Scores scores, Measure measure, double[][] evidence) {
+  private void track(Scores scores, PrivacyMeasure measure, double[][] evidence) {
     score(scores, measure, tracker.follow(evidence));
   }
 
-  private void score(Scores scores, Measure measure, int[] named) {
+  private void score(Scores scores, PrivacyMeasure measure, int[] named) {
     for (int epoch = 0; epoch < night.epochs; epoch++) {
       scores.add(measure, named[epoch] == Tally.tile(night.grid, driver[epoch]));
     }

@@ -38,10 +38,12 @@ final class FailoverObserver implements Observer {
       Release first = releases.get(epoch);
       BitSet twice = fallen(first, scheme.release(survivors(epoch), releases.get(epoch - 1)));
       BitSet once = fallen(first, scheme.release(survivors(epoch + 1), first));
-      cells.stream().forEach(cell -> scores.add(Measure.LOST_IF_CLOAKED_TWICE, twice.get(cell)));
-      twice.stream().forEach(cell -> scores.add(Measure.RIGHT_IF_CLOAKED_TWICE, cells.get(cell)));
-      cells.stream().forEach(cell -> scores.add(Measure.LOST, once.get(cell)));
-      once.stream().forEach(cell -> scores.add(Measure.RIGHT, cells.get(cell)));
+      cells.stream()
+          .forEach(cell -> scores.add(PrivacyMeasure.LOST_IF_CLOAKED_TWICE, twice.get(cell)));
+      twice.stream()
+          .forEach(cell -> scores.add(PrivacyMeasure.RIGHT_IF_CLOAKED_TWICE, cells.get(cell)));
+      cells.stream().forEach(cell -> scores.add(PrivacyMeasure.LOST, once.get(cell)));
+      once.stream().forEach(cell -> scores.add(PrivacyMeasure.RIGHT, cells.get(cell)));
     }
   }
 

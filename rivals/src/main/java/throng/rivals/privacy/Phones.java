@@ -13,7 +13,7 @@ import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
-import throng.rivals.Keys;
+import throng.rivals.FixReducer;
 
 /** Halvern's phones, as a cluster with default settings over some service area receives them. */
 final class Phones {
@@ -45,7 +45,7 @@ final class Phones {
     Fix fix = new Fix();
     for (int i = 0; i < keys.length; i++) {
       simulation.report(phones[i], epochs, epoch, fix);
-      keys[i] = Keys.of(grid, motions, fix);
+      keys[i] = FixReducer.of(grid, motions, fix);
     }
     return keys;
   }

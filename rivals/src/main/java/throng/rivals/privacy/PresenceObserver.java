@@ -71,10 +71,10 @@ final class PresenceObserver implements Observer {
       boolean all = true;
       for (int spell = 0; spell < spells; spell++) {
         boolean hit = (odds[phone][spell] > 0) == home[phone][spell];
-        scores.add(Measure.SPELLS, hit);
+        scores.add(PrivacyMeasure.SPELLS, hit);
         all &= hit && Math.abs(odds[phone][spell]) > SURE;
       }
-      scores.add(Measure.TIMELINES, all);
+      scores.add(PrivacyMeasure.TIMELINES, all);
     }
   }
 

@@ -93,7 +93,7 @@ public final class PrivacyStudy {
             .mapToObj(night -> observe(new Night(FIRST_SEED + night, phones, EPOCHS)))
             .toList();
     printHead("Observers, %,d phones, %d nights".formatted(phones, nights));
-    for (Measure measure : Measure.values()) {
+    for (PrivacyMeasure measure : PrivacyMeasure.values()) {
       printRow(
           measure.label,
           scheme -> {
@@ -109,7 +109,9 @@ public final class PrivacyStudy {
                 all.stream()
                     .mapToDouble(
                         night ->
-                            night.get(scheme).percent(Measure.DRIVER_BY_RESIDENTS_AND_THEIR_SUM))
+                            night
+                                .get(scheme)
+                                .percent(PrivacyMeasure.DRIVER_BY_RESIDENTS_AND_THEIR_SUM))
                     .max()
                     .orElseThrow()));
   }

@@ -12,7 +12,7 @@ import throng.city.City;
 import throng.model.Bounds;
 import throng.model.Grid;
 import throng.model.Wgs84;
-import throng.rivals.Keys;
+import throng.rivals.FixReducer;
 
 /**
  * Finds a car's likeliest tile in each epoch from evidence about tiles, with hindsight. It is a
@@ -138,7 +138,9 @@ final class RoadTracker {
     List<Car> cars = new ArrayList<>();
     for (int x = -reach; x <= reach; x++) {
       for (int y = -reach; y <= reach; y++) {
-        int cell = grid.cellAt(Keys.units(longitude + x * east), Keys.units(latitude + y * north));
+        int cell =
+            grid.cellAt(
+                FixReducer.units(longitude + x * east), FixReducer.units(latitude + y * north));
         for (int pace = 0; cell >= 0 && pace < PACES.length; pace++) {
           Car car = new Car(x, y, 1, 0, pace);
           for (int turns = 0; turns < 4; turns++, car = car.turned(1)) {

@@ -5,10 +5,10 @@ import com.google.common.collect.Multiset;
 
 /** How often observers succeeded against one scheme, out of how many chances. For one thread. */
 final class Scores {
-  private final Multiset<Measure> hits = EnumMultiset.create(Measure.class);
-  private final Multiset<Measure> chances = EnumMultiset.create(Measure.class);
+  private final Multiset<PrivacyMeasure> hits = EnumMultiset.create(PrivacyMeasure.class);
+  private final Multiset<PrivacyMeasure> chances = EnumMultiset.create(PrivacyMeasure.class);
 
-  void add(Measure measure, boolean hit) {
+  void add(PrivacyMeasure measure, boolean hit) {
     hits.add(measure, hit ? 1 : 0);
     chances.add(measure);
   }
@@ -19,7 +19,7 @@ final class Scores {
   }
 
   /** Not a number if there was no chance. */
-  double percent(Measure measure) {
+  double percent(PrivacyMeasure measure) {
     return 100.0 * hits.count(measure) / chances.count(measure);
   }
 }

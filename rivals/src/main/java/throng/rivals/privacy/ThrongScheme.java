@@ -9,9 +9,9 @@ import throng.cloak.Cloaked;
 import throng.cloak.Tally;
 import throng.model.Parameters;
 import throng.model.Place;
-import throng.proxy.Arrivals;
-import throng.proxy.HeldRows;
-import throng.proxy.VisitLog;
+import throng.proxy.places.VisitLog;
+import throng.proxy.wire.Arrivals;
+import throng.proxy.wire.HeldRows;
 
 /** The cloak and the place counts that proxies run. */
 record ThrongScheme(Parameters parameters) implements Scheme {

@@ -66,8 +66,8 @@ final class VisitorObserver implements Observer {
         List<LongSet> visited = with(slots, slot, VISITOR);
         List<LongSet> returned = with(visited, slot - SLOTS_AWAY, VISITOR);
         List<LongSet> strangers = with(visited, slot - SLOTS_AWAY, STRANGER);
-        scores.add(Measure.VISITOR, differ(scheme, slots, visited, slot));
-        scores.add(Measure.RETURN, differ(scheme, returned, strangers, slot));
+        scores.add(PrivacyMeasure.VISITOR, differ(scheme, slots, visited, slot));
+        scores.add(PrivacyMeasure.RETURN, differ(scheme, returned, strangers, slot));
       }
     }
   }

@@ -29,7 +29,7 @@ class TrialsTest {
       entries.advanceTo(epoch);
     }
 
-    int[] present = new Census(simulation, START).present(zones);
+    int[] present = new TrueReports(simulation, START).present(zones);
 
     Truth truth = new Truth(simulation, Population.EPOCHS);
     for (int zone = 0; zone < zones.size(); zone++) {
@@ -57,12 +57,12 @@ class TrialsTest {
 
   @Test
   void answersAreNearTheTruthAndDistinctIsWithinItsBounds() {
-    Samples<Measure> samples = new Samples<>();
+    Samples<AccuracyMeasure> samples = new Samples<>();
 
     new PastTrial(population, 10, Map.of(Design.SHIPPED, samples)).run();
 
-    assertThat(samples.size(Group.ALL, Measure.PRESENT, 50)).isLessThan(5);
-    assertThat(samples.count(Group.ALL, Measure.DISTINCT_OUT_OF_BOUNDS)).isGreaterThan(100);
-    assertThat(samples.sum(Group.ALL, Measure.DISTINCT_OUT_OF_BOUNDS)).isZero();
+    assertThat(samples.size(Group.ALL, AccuracyMeasure.PRESENT, 50)).isLessThan(5);
+    assertThat(samples.count(Group.ALL, AccuracyMeasure.DISTINCT_OUT_OF_BOUNDS)).isGreaterThan(100);
+    assertThat(samples.sum(Group.ALL, AccuracyMeasure.DISTINCT_OUT_OF_BOUNDS)).isZero();
   }
 }

@@ -36,14 +36,15 @@ class ObserversTest {
     "VISITOR, 99, 10",
     "RETURN, 99, 1"
   })
-  void anObserverBeatsThePlainCloakAndNotThrongs(Measure measure, double plain, double throng) {
+  void anObserverBeatsThePlainCloakAndNotThrongs(
+      PrivacyMeasure measure, double plain, double throng) {
     assertThat(scores.get(0).percent(measure)).as("plain, seed %d", SEED).isGreaterThan(plain);
     assertThat(scores.get(1).percent(measure)).as("Throng, seed %d", SEED).isLessThan(throng);
   }
 
   @Test
   void cloakingAnEpochTwiceWouldShowOnlyTheLostPhones() {
-    assertThat(scores).allMatch(each -> each.percent(Measure.RIGHT_IF_CLOAKED_TWICE) == 100);
+    assertThat(scores).allMatch(each -> each.percent(PrivacyMeasure.RIGHT_IF_CLOAKED_TWICE) == 100);
   }
 
   @Test

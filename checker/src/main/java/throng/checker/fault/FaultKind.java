@@ -1,0 +1,81 @@
+package throng.checker.fault;
+
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+
+/** The kinds of fault. */
+public enum FaultKind {
+  KILL,
+  PAUSE,
+  /** An orderly stop and a start. */
+  RESTART,
+  /** Cut off from everyone, both ways. */
+  ISOLATE,
+  /** Hears everyone, and is heard by nobody. */
+  MUTE,
+  /** Is heard by everyone, and hears nobody. */
+  DEAFEN,
+  /** A proxy reaches no storage server, or a gateway only a minority of them. */
+  CUT_FROM_STORAGE,
+  /** Reaches everyone but the proxies. */
+  CUT_FROM_PROXIES,
+  /** Its connections break, again and again. */
+  FLAP,
+  /** The whole cluster falls into two sides, or two proxies lose the others. */
+  SPLIT,
+  EMPTY_DISK,
+  /** Comes back with its disk as it was at the start of the run. */
+  OLD_DISK,
+  FLIPPED_BIT,
+  TORN_WRITE,
+  FULL_DISK,
+  /** Runs with its clock off by 5 s, an hour or 40 days, either way. */
+  CLOCK,
+  /** A new node is added, and this one is drained and removed. */
+  REPLACE,
+  /** A storage server comes back with another cluster's files, under the names of its own. */
+  FOREIGN_FILES,
+  /** A storage server comes back with its disk of a history that a restore gave up. */
+  FORKED_DISK,
+  /** Can open no file or connection for a while. */
+  NO_DESCRIPTORS,
+  /** Its data folder is deleted while it runs. */
+  DELETED_FOLDER,
+  /** The clocks of most or all proxies jump 40 days ahead, and come back. */
+  CLOCK_JUMP,
+  /** Every copy of an old hour is deleted, and the operator declares it a gap. */
+  LOST_HOUR,
+  /** A proxy is killed and restarted, and as soon as all is well another is killed. */
+  KILLS_IN_TURN,
+  /** Three storage servers are killed and removed, each as soon as all is well. */
+  REMOVALS_IN_TURN;
+
+  /** Whether a run with it starts with some old hours in storage. */
+  public boolean needsOldHours() {
+    return EnumSet.range(FOREIGN_FILES, DELETED_FOLDER).contains(this)
+        || this == LOST_HOUR
+        || this == REMOVALS_IN_TURN;
+  }
+
+  /** Whether it is several faults in a row, which have their round to themselves. */
+  boolean inTurn() {
+    return this == KILLS_IN_TURN || this == REMOVALS_IN_TURN;
+  }
+
+  /** Whether it destroys what a node had stored. */
+  boolean losesData() {
+    return EnumSet.range(EMPTY_DISK, TORN_WRITE).contains(this)
+        || Set.of(FOREIGN_FILES, FORKED_DISK, DELETED_FOLDER).contains(this);
+  }
+
+  boolean cutsLinks() {
+    return EnumSet.range(ISOLATE, SPLIT).contains(this);
+  }
+
+  /** The name that users type. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

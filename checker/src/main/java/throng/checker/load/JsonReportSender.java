@@ -1,0 +1,115 @@
+package throng.checker.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import throng.checker.evidence.FeedSpec;
+import throng.checker.evidence.ReportSheet;
+import throng.client.Verdict;
+import throng.model.Epochs;
+import throng.model.Json;
+import throng.model.Node;
+import throng.net.tls.Credentials;
+
+/** Sends each epoch's reports as one {@code POST /v1/reports}, to the proxies in turn. */
+public final class JsonReportSender implements ReportSender {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int OK = 200;
+
+  private final HttpClient http;
+  private final List<Node> proxies;
+  private final Epochs epochs;
+  private final Listener listener;
+  private final List<CompletableFuture<?>> requests = new ArrayList<>();
+  private final ArrayNode rows = Json.MAPPER.createArrayNode();
+
+  public JsonReportSender(Path feedFolder, List<Node> proxies, Epochs epochs, Listener listener)
+      throws IOException {
+    this.proxies = proxies;
+    this.epochs = epochs;
+    this.listener = listener;
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(Credentials.load(feedFolder).sslContext())
+            .build();
+  }
+
+  @Override
+  public void send(ReportSheet sheet, long epoch, int phone) {
+    rows.addObject()
+        .put("phone", FeedSpec.PHONE_PREFIX + phone)
+        .put("time", epochs.start(epoch).toString())
+        .put("lat", sheet.latitude(phone))
+        .put("lon", sheet.longitude(phone))
+        .put("speed", sheet.speed(phone))
+        .put("heading", sheet.heading(phone));
+    if (rows.size() == sheet.lane().phones()) {
+      post(sheet.lane(), epoch);
+      rows.removeAll();
+    }
+  }
+
+  private void post(FeedSpec lane, long epoch) {
+    Node proxy = proxies.get(Math.floorMod(epoch, proxies.size()));
+    URI url = URI.create("https://%s:%d/v1/reports".formatted(proxy.host(), proxy.httpPort()));
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .timeout(TIMEOUT)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(Map.of("reports", rows))))
+            .build();
+    requests.add(
+        http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+            .handle(
+                (response, failure) -> {
+                  if (response != null && response.statusCode() == OK) {
+                    hearEach(lane, response.body());
+                  } else {
+                    // A request that was turned away must have added nothing.
+                    hearAll(lane, epoch, response == null ? Verdict.UNKNOWN : Verdict.UNAVAILABLE);
+                  }
+                  return null;
+                }));
+  }
+
+  private void hearAll(FeedSpec lane, long epoch, Verdict verdict) {
+    for (int phone = lane.firstPhone(); phone < lane.endPhone(); phone++) {
+      listener.hear(phone, epoch, verdict);
+    }
+  }
+
+  private void hearEach(FeedSpec lane, String body) {
+    try {
+      JsonNode verdicts = Json.MAPPER.readTree(body).required("verdicts");
+      for (int row = 0; row < lane.phones(); row++) {
+        JsonNode said = verdicts.required(row);
+        String reason = said.path("reason").asText();
+        String word = reason.isEmpty() ? said.path("verdict").asText() : reason;
+        listener.hear(
+            lane.firstPhone() + row,
+            epochs.at(Instant.parse(said.path("epoch").asText()).toEpochMilli()),
+            Verdict.valueOf(word.toUpperCase(Locale.ROOT)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    requests.forEach(CompletableFuture::join);
+  }
+}

@@ -1,0 +1,75 @@
+package throng.client;
+
+import java.util.Arrays;
+import throng.client.wire.Parcel;
+import throng.client.wire.Rows;
+
+/** A parcel from its first row to its verdicts. The outbox fills it, then hands it to the loop. */
+final class PendingParcel {
+  final long epoch;
+  final int shard;
+  final long sentMillis;
+
+  /** Set when the parcel leaves the outbox. */
+  int sequence;
+
+  /** When the loop last began to seek a receipt for it. */
+  long seekingSince;
+
+  /** Whether it still lacks a receipt, and its epoch may be open. */
+  boolean unreceipted = true;
+
+  /** Whether it waits for a proxy to be sent to. */
+  boolean queued;
+
+  /** Sends after which a proxy may hold it. While there are none, a refusal is final. */
+  int exposures;
+
+  /** Why it would be missing, should the ledger decide its epoch without it. */
+  Verdict ifMissing = Verdict.UNAVAILABLE;
+
+  /** Whether it is in the feed's {@link Docket}. */
+  boolean due;
+
+  boolean answered;
+
+  private Rows rows;
+  private long[] tags;
+  private int size;
+
+  PendingParcel(long epoch, int shard, long sentMillis, int capacity) {
+    this.epoch = epoch;
+    this.shard = shard;
+    this.sentMillis = sentMillis;
+    rows = new Rows(new byte[capacity * Rows.BYTES]);
+    tags = new long[capacity];
+  }
+
+  void add(long tag, long phone, int latitude, int longitude, int speed, int heading) {
+    if (size == tags.length) {
+      resize(Math.min(Parcel.MAX_ROWS, 2 * size));
+    }
+    rows.set(size, phone, latitude, longitude, speed, heading);
+    tags[size++] = tag;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long tag(int row) {
+    return tags[row];
+  }
+
+  Parcel parcel(long feed) {
+    if (size != tags.length) {
+      resize(size);
+    }
+    return new Parcel(feed, sequence, shard, rows.bytes());
+  }
+
+  private void resize(int capacity) {
+    rows = new Rows(Arrays.copyOf(rows.bytes(), capacity * Rows.BYTES));
+    tags = Arrays.copyOf(tags, capacity);
+  }
+}

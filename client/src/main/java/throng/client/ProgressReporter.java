@@ -1,0 +1,78 @@
+package throng.client;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Due;
+import throng.client.wire.FeedProtocol.Progress;
+import throng.model.Epochs;
+import throng.model.Node;
+import throng.model.Quorum;
+import throng.net.loop.Loop;
+
+/** Tells every proxy how far this feed has got, and how much it has sent. */
+final class ProgressReporter {
+  private static final long RENEW_MILLIS = 1000;
+
+  private final Loop loop;
+  private final ProxyMetadata proxies;
+  private final Set<String> informed = new HashSet<>();
+  private final CompletableFuture<Void> joined = new CompletableFuture<>();
+  private Progress progress;
+  private long toldAt = Long.MIN_VALUE / 2;
+  private int calls;
+
+  ProgressReporter(long feed, Loop loop, ProxyMetadata proxies) {
+    this.loop = loop;
+    this.proxies = proxies;
+    progress = new Progress(feed, Epochs.NONE, false, List.of());
+  }
+
+  /** Completes once so many proxies wait for this feed that time can't pass it. */
+  CompletableFuture<Void> joined() {
+    return joined;
+  }
+
+  /** Whether the end has been told to every proxy that answers. */
+  boolean finished() {
+    return progress.done()
+        && (calls == 0 || proxies.all().stream().allMatch(this::informedOrSilent));
+  }
+
+  void tell(long epoch, boolean done, List<Due> due) {
+    Progress next = new Progress(progress.feed(), epoch, done, due);
+    long renew = joined.isDone() ? RENEW_MILLIS : RENEW_MILLIS / 5;
+    if (!next.equals(progress)) {
+      informed.clear();
+    } else if (loop.elapsedMillis() - toldAt < renew) {
+      return;
+    }
+    progress = next;
+    toldAt = loop.elapsedMillis();
+    for (Node proxy : proxies.all()) {
+      calls++;
+      loop.when(
+          proxies.call(proxy, FeedProtocol.PROGRESS, next),
+          empty -> heard(proxy, next),
+          failure -> calls--);
+    }
+  }
+
+  private boolean informedOrSilent(Node proxy) {
+    return informed.contains(proxy.name()) || !proxies.answers(proxy);
+  }
+
+  private void heard(Node proxy, Progress told) {
+    calls--;
+    if (told.equals(progress)) {
+      informed.add(proxy.name());
+    }
+    List<Node> voters = proxies.all().stream().filter(Node::voter).toList();
+    if (Quorum.reached(
+        voters.stream().filter(each -> informed.contains(each.name())).count(), voters.size())) {
+      joined.complete(null);
+    }
+  }
+}

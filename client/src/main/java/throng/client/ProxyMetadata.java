@@ -1,0 +1,288 @@
+package throng.client;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.View;
+import throng.client.wire.FeedProtocol.Watch;
+import throng.client.wire.Shards;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.CallException;
+import throng.net.Settings;
+import throng.net.loop.Loop;
+import throng.net.rpc.Network;
+import throng.net.rpc.RpcMethod;
+
+/** What a feed knows of the proxies: who they are, who answers, their time and their progress. */
+final class ProxyMetadata {
+  private static final Logger LOG = LoggerFactory.getLogger(ProxyMetadata.class);
+
+  /** A proxy that owes an answer, and gives none of any kind for this long, is avoided. */
+  private static final long TIMEOUT_MILLIS = 300;
+
+  private static final long CALL_MILLIS = 5000;
+  private static final long REDIAL_MILLIS = 250;
+
+  private final Loop loop;
+  private final Network network;
+  private final boolean feedClock;
+  private final long timeoutMillis;
+  private final Runnable onPublished;
+  private final Consumer<String> onRestart;
+  private final Map<Address, Link> links = new HashMap<>();
+  private final CompletableFuture<Void> reached = new CompletableFuture<>();
+
+  private ProxyMembership membership;
+  private Shards shards;
+  private long published = Epochs.NONE;
+  private long publishedAt;
+  private long heardAt;
+  private volatile String lastFailure = "no answer";
+  private boolean warned;
+  private boolean closed;
+
+  /** The cluster's time; under the wall clock, less {@link Loop#elapsedMillis}. */
+  private volatile long time = View.NO_TIME;
+
+  /** A name alone is not enough: a false roll may give a proxy another address. */
+  private record Address(String name, String host, int port) {
+    Address(Node proxy) {
+      this(proxy.name(), proxy.host(), proxy.port());
+    }
+  }
+
+  private static final class Link {
+    /** Its last answer, while it answers. */
+    @Nullable View view;
+
+    boolean believed;
+    int owed;
+    long quietSince;
+    boolean failed;
+    boolean tried;
+    long avoidUntil = Long.MIN_VALUE;
+    long boot;
+  }
+
+  ProxyMetadata(
+      Settings settings,
+      Loop loop,
+      Network network,
+      Runnable onPublished,
+      Consumer<String> onRestart) {
+    this.loop = loop;
+    this.network = network;
+    this.onPublished = onPublished;
+    this.onRestart = onRestart;
+    feedClock = settings.parameters().clock() == ClockSource.FEED;
+    timeoutMillis = settings.parameters().clock().timeoutMillis(TIMEOUT_MILLIS);
+    heardAt = loop.elapsedMillis();
+    publishedAt = heardAt;
+    membership =
+        new ProxyMembership(settings.catalog().version(), settings.catalog().nodes(Role.PROXY));
+    shards = new Shards(membership.proxies());
+  }
+
+  void start() {
+    watchAll();
+  }
+
+  /**
+   * Completes once the proxies agree on a {@link ProxyMembership}. Until then, none is believed.
+   */
+  CompletableFuture<Void> reached() {
+    return reached;
+  }
+
+  String lastFailure() {
+    return lastFailure;
+  }
+
+  List<Node> all() {
+    return membership.proxies();
+  }
+
+  long published() {
+    return published;
+  }
+
+  /** When {@link #published} last moved. A cluster that still publishes is slow, not stuck. */
+  long publishedAt() {
+    return publishedAt;
+  }
+
+  long silentMillis() {
+    return loop.elapsedMillis() - heardAt;
+  }
+
+  /** The cluster's time, or {@link View#NO_TIME}. Any thread may ask. */
+  long nowMillis() {
+    long known = time;
+    return feedClock || known == View.NO_TIME ? known : known + loop.elapsedMillis();
+  }
+
+  /** The best proxy for a shard, of those that answer. */
+  Optional<Node> pick(int shard) {
+    return pick(shard, Set.of());
+  }
+
+  Optional<Node> pick(int shard, Set<Node> except) {
+    return reached.isDone()
+        ? shards.preference(shard).stream()
+            .filter(proxy -> answers(proxy) && !except.contains(proxy))
+            .findFirst()
+        : Optional.empty();
+  }
+
+  boolean answers(Node proxy) {
+    Link link = links.get(new Address(proxy));
+    return link != null
+        && !link.failed
+        && loop.elapsedMillis() >= link.avoidUntil
+        && (link.owed == 0 || loop.elapsedMillis() - link.quietSince < timeoutMillis);
+  }
+
+  /** Leaves a proxy alone for a moment. */
+  void avoid(Node proxy) {
+    link(proxy).avoidUntil = loop.elapsedMillis() + REDIAL_MILLIS;
+  }
+
+  /** Makes a call that should be answered promptly. */
+  <Q, R> CompletableFuture<R> call(Node proxy, RpcMethod<Q, R> method, Q request) {
+    Link link = link(proxy);
+    if (link.owed++ == 0) {
+      link.quietSince = loop.elapsedMillis();
+    }
+    return network
+        .call(proxy, method, request, CALL_MILLIS)
+        .whenComplete(
+            (response, failure) -> {
+              link.owed--;
+              link.quietSince = loop.elapsedMillis();
+              link.failed |= failure != null;
+            });
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private Link link(Node proxy) {
+    return links.getOrDefault(new Address(proxy), new Link());
+  }
+
+  /** Watches the proxies of the roll, and those in any newer roll that one of them gives. */
+  private void watchAll() {
+    List<Node> wanted = new ArrayList<>(membership.proxies());
+    for (Node proxy : membership.proxies()) {
+      Optional.ofNullable(link(proxy).view)
+          .flatMap(membership::newer)
+          .ifPresent(newer -> wanted.addAll(newer.proxies()));
+    }
+    links.keySet().retainAll(wanted.stream().map(Address::new).collect(Collectors.toSet()));
+    for (Node proxy : wanted) {
+      Link link = new Link();
+      link.failed = true;
+      if (links.putIfAbsent(new Address(proxy), link) == null) {
+        watch(proxy, link, Epochs.NONE, true);
+      }
+    }
+  }
+
+  private void watch(Node proxy, Link link, long seen, boolean immediately) {
+    if (closed || !link.equals(links.get(new Address(proxy)))) {
+      return;
+    }
+    loop.when(
+        network.call(proxy, FeedProtocol.WATCH, new Watch(seen, immediately), CALL_MILLIS),
+        view -> {
+          learn(link, view);
+          watch(proxy, link, view.published(), false);
+        },
+        failure -> redial(proxy, link, failure));
+  }
+
+  private void redial(Node proxy, Link link, CallException failure) {
+    link.failed = true;
+    link.view = null;
+    String name = proxy.name() + ": ";
+    lastFailure = name + String.valueOf(failure.getMessage()).replace(name, "");
+    review(link);
+    loop.schedule(REDIAL_MILLIS, () -> watch(proxy, link, Epochs.NONE, true));
+  }
+
+  private void learn(Link link, View view) {
+    link.failed = false;
+    link.view = view;
+    link.believed = false;
+    review(link);
+  }
+
+  private void believe(Node proxy, Link link, View view) {
+    heardAt = loop.elapsedMillis();
+    link.believed = true;
+    if (link.boot != 0 && link.boot != view.boot()) {
+      onRestart.accept(proxy.name());
+    }
+    link.boot = view.boot();
+    if (view.nowMillis() != View.NO_TIME) {
+      // An answer that was held up makes the time look earlier than it is, so the latest wins.
+      // Each answer also takes a millisecond off, lest this machine's drift add up.
+      long reported = view.nowMillis() - (feedClock ? 0 : loop.elapsedMillis());
+      time = Math.max(feedClock || time == View.NO_TIME ? time : time - 1, reported);
+    }
+    if (view.published() > published) {
+      published = view.published();
+      publishedAt = loop.elapsedMillis();
+      onPublished.run();
+    }
+  }
+
+  private void review(Link tried) {
+    tried.tried = true;
+    watchAll();
+    Map<String, View> views = new HashMap<>();
+    links.forEach(
+        (address, link) -> {
+          if (link.view != null) {
+            views.put(address.name(), link.view);
+          }
+        });
+    Optional<ProxyMembership> agreed =
+        membership.agreed(views.values(), links.values().stream().allMatch(link -> link.tried));
+    agreed.filter(next -> !next.equals(membership)).ifPresent(this::adopt);
+    if (agreed.isPresent() || reached.isDone()) {
+      for (Node proxy : membership.proxies()) {
+        Link link = link(proxy);
+        if (link.view != null && !link.believed) {
+          believe(proxy, link, link.view);
+        }
+      }
+      reached.complete(null);
+    }
+    boolean alone = views.isEmpty() && silentMillis() >= CALL_MILLIS;
+    if (alone && reached.isDone() && !warned && !closed) {
+      LOG.warn("no proxy answers this feed ({})", lastFailure);
+    }
+    warned = alone;
+  }
+
+  private void adopt(ProxyMembership next) {
+    membership = next;
+    shards = new Shards(next.proxies());
+    watchAll();
+  }
+}

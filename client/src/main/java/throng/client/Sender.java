@@ -1,0 +1,217 @@
+package throng.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import throng.client.VerdictTracker.Account;
+import throng.client.wire.Batch;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.Receipt;
+import throng.model.Epochs;
+import throng.model.Node;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+
+/** Sends each parcel, through one proxy after another, until it has a receipt or is too late. */
+final class Sender {
+  private static final int BATCH_ROWS = 32 * 1024;
+  private static final int BATCHES_PER_PROXY = 4;
+
+  /** How long to try while the epoch stays open and none is published, as under the feed clock. */
+  private static final long TIMEOUT_MILLIS = 90_000;
+
+  private final long feed;
+  private final Loop loop;
+  private final ProxyMetadata proxies;
+  private final ReportAccumulator accumulator;
+  private final VerdictTracker tracker;
+  private final Docket docket;
+  private final Runnable onReceipt;
+  private final List<Flight> flights = new ArrayList<>();
+  private Deque<PendingParcel> queue = new ArrayDeque<>();
+  private long closedThrough = Epochs.NONE;
+
+  /** A batch that is being filled, or is on its way. */
+  private static final class Flight {
+    final Node proxy;
+    final long epoch;
+    final List<PendingParcel> parcels = new ArrayList<>();
+    int rows;
+    boolean overtaken;
+
+    Flight(Node proxy, long epoch) {
+      this.proxy = proxy;
+      this.epoch = epoch;
+    }
+  }
+
+  Sender(
+      long feed,
+      Loop loop,
+      ProxyMetadata proxies,
+      ReportAccumulator accumulator,
+      VerdictTracker tracker,
+      Docket docket,
+      Runnable onReceipt) {
+    this.feed = feed;
+    this.loop = loop;
+    this.proxies = proxies;
+    this.accumulator = accumulator;
+    this.tracker = tracker;
+    this.docket = docket;
+    this.onReceipt = onReceipt;
+  }
+
+  /** Takes new parcels, and sends whatever waits. */
+  void send(List<PendingParcel> parcels, long closed) {
+    closedThrough = closed;
+    for (PendingParcel parcel : parcels) {
+      tracker.open(parcel);
+      parcel.seekingSince = loop.elapsedMillis();
+      if (parcel.epoch <= closedThrough) {
+        parcel.ifMissing = Verdict.LATE;
+      }
+      enqueue(parcel);
+    }
+    for (Flight flight : flights) {
+      if (!flight.overtaken && !proxies.answers(flight.proxy)) {
+        flight.overtaken = true;
+        flight.parcels.forEach(this::enqueue);
+      }
+    }
+    dispatch();
+  }
+
+  /** A receipt means two copies, so it takes two restarts to lose a parcel. */
+  void restarted(String proxy) {
+    for (Account account : tracker.all()) {
+      account.restarted.add(proxy);
+      if (account.restarted.size() >= 2 && account.epoch > closedThrough) {
+        account.waiting().forEach(this::seekAgain);
+      }
+    }
+  }
+
+  /** The oldest epoch with a parcel that lacks a receipt, or {@link Long#MAX_VALUE}. */
+  long oldestUnreceipted() {
+    long oldest = Long.MAX_VALUE;
+    for (PendingParcel parcel : queue) {
+      oldest = parcel.unreceipted ? Math.min(oldest, parcel.epoch) : oldest;
+    }
+    for (Flight flight : flights) {
+      oldest = flight.overtaken ? oldest : Math.min(oldest, flight.epoch);
+    }
+    return oldest;
+  }
+
+  private void seekAgain(PendingParcel parcel) {
+    accumulator.setUnreceipted(parcel, true);
+    parcel.seekingSince = loop.elapsedMillis();
+    enqueue(parcel);
+  }
+
+  private void enqueue(PendingParcel parcel) {
+    if (parcel.unreceipted && !parcel.queued) {
+      parcel.queued = true;
+      queue.add(parcel);
+    }
+  }
+
+  private void dispatch() {
+    Deque<PendingParcel> waiting = queue;
+    queue = new ArrayDeque<>();
+    Map<Node, Flight> filling = new HashMap<>();
+    int launched = flights.size();
+    long now = loop.elapsedMillis();
+    for (PendingParcel parcel : waiting) {
+      parcel.queued = false;
+      long waited = now - Math.max(parcel.seekingSince, proxies.publishedAt());
+      if (parcel.epoch <= closedThrough || waited > TIMEOUT_MILLIS) {
+        stopSeeking(parcel);
+      } else if (parcel.unreceipted && !board(parcel, filling)) {
+        enqueue(parcel);
+      }
+    }
+    flights.subList(launched, flights.size()).forEach(this::launch);
+  }
+
+  private boolean board(PendingParcel parcel, Map<Node, Flight> filling) {
+    Optional<Node> picked = proxies.pick(parcel.shard);
+    if (picked.isEmpty()) {
+      return false;
+    }
+    Node proxy = picked.get();
+    Flight flight = filling.get(proxy);
+    if (flight == null || flight.epoch != parcel.epoch || flight.rows >= BATCH_ROWS) {
+      if (flights.stream().filter(each -> each.proxy.equals(proxy)).count() >= BATCHES_PER_PROXY) {
+        return false;
+      }
+      flight = new Flight(proxy, parcel.epoch);
+      filling.put(proxy, flight);
+      flights.add(flight);
+    }
+    flight.parcels.add(parcel);
+    flight.rows += parcel.size();
+    parcel.exposures++;
+    return true;
+  }
+
+  private void launch(Flight flight) {
+    Batch batch =
+        new Batch(flight.epoch, flight.parcels.stream().map(each -> each.parcel(feed)).toList());
+    loop.when(
+        proxies.call(flight.proxy, FeedProtocol.SUBMIT, batch),
+        receipt -> land(flight, receipt, receipt == Receipt.HELD || receipt == Receipt.RETRY),
+        failure -> land(flight, Receipt.RETRY, failure.code() != CallException.Code.UNREACHABLE));
+  }
+
+  private void land(Flight flight, Receipt receipt, boolean exposed) {
+    flights.remove(flight);
+    boolean waitsForSlowerFeed =
+        receipt == Receipt.OVERLOADED
+            && FeedProtocol.beyondSlowestFeed(flight.epoch, closedThrough + 1);
+    for (PendingParcel parcel : flight.parcels) {
+      if (waitsForSlowerFeed) {
+        parcel.seekingSince = loop.elapsedMillis();
+      }
+      if (receipt == Receipt.HELD) {
+        docket.enter(parcel);
+      }
+      parcel.exposures -= exposed ? 0 : 1;
+      // A parcel that waited for room until its epoch closed was not sent late.
+      if (receipt != Receipt.LATE || parcel.ifMissing != Verdict.OVERLOADED) {
+        parcel.ifMissing = reason(receipt);
+      }
+      if (receipt != Receipt.RETRY && receipt != Receipt.OVERLOADED) {
+        stopSeeking(parcel);
+      } else if (!flight.overtaken) {
+        enqueue(parcel);
+      }
+    }
+    if (receipt == Receipt.RETRY || receipt == Receipt.OVERLOADED) {
+      proxies.avoid(flight.proxy);
+    }
+    dispatch();
+    onReceipt.run();
+  }
+
+  private void stopSeeking(PendingParcel parcel) {
+    accumulator.setUnreceipted(parcel, false);
+    if (parcel.exposures == 0) {
+      tracker.refuse(parcel);
+    }
+  }
+
+  private static Verdict reason(Receipt receipt) {
+    return switch (receipt) {
+      case HELD, RETRY -> Verdict.UNAVAILABLE;
+      case LATE -> Verdict.LATE;
+      case FUTURE -> Verdict.FUTURE;
+      case OVERLOADED -> Verdict.OVERLOADED;
+    };
+  }
+}

@@ -1,0 +1,114 @@
+package throng.client;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import throng.client.wire.Shards;
+import throng.model.Node;
+import throng.net.loop.Loop;
+
+/** Every parcel that waits for verdicts, by epoch and shard. Each gets them exactly once, here. */
+final class VerdictTracker {
+  private final Loop loop;
+  private final ReportAccumulator accumulator;
+  private final VerdictListener listener;
+  private final TreeMap<Long, Account> epochs = new TreeMap<>();
+
+  /** One epoch's parcels. */
+  static final class Account {
+    final long epoch;
+
+    /** For each shard, its parcels in sequence. */
+    final List<List<PendingParcel>> shards =
+        Stream.<List<PendingParcel>>generate(ArrayList::new).limit(Shards.COUNT).toList();
+
+    /** The shards about which a proxy is being asked. */
+    final Set<Integer> asking = new HashSet<>();
+
+    /**
+     * The proxies that lacked a ruling when last asked. Each gets its turn again after the rest.
+     */
+    final Set<Node> stumped = new HashSet<>();
+
+    /** The proxies that have restarted since the epoch's first parcel. */
+    final Set<String> restarted = new HashSet<>();
+
+    /** The last moment at which no verdict could be expected yet. */
+    long dueSince;
+
+    /** The last moment at which the epoch was not known to be published. */
+    long publishedSince;
+
+    int overdueRounds;
+    int unanswered;
+
+    private Account(long epoch, long now) {
+      this.epoch = epoch;
+      dueSince = now;
+      publishedSince = now;
+    }
+
+    Stream<PendingParcel> waiting() {
+      return shards.stream().flatMap(List::stream).filter(parcel -> !parcel.answered);
+    }
+  }
+
+  VerdictTracker(Loop loop, ReportAccumulator accumulator, VerdictListener listener) {
+    this.loop = loop;
+    this.accumulator = accumulator;
+    this.listener = listener;
+  }
+
+  /** Oldest first. */
+  Collection<Account> all() {
+    return epochs.values();
+  }
+
+  /** Gives a parcel its sequence number. */
+  void open(PendingParcel parcel) {
+    Account account =
+        epochs.computeIfAbsent(parcel.epoch, epoch -> new Account(epoch, loop.elapsedMillis()));
+    List<PendingParcel> shard = account.shards.get(parcel.shard);
+    parcel.sequence = shard.size();
+    shard.add(parcel);
+    account.unanswered++;
+  }
+
+  /** Forgets finished epochs up to one after which no parcel, and so no sequence, can be sent. */
+  void forgetThrough(long closed) {
+    epochs.headMap(closed, true).values().removeIf(account -> account.unanswered == 0);
+  }
+
+  void answer(PendingParcel parcel, IntFunction<Verdict> verdictOfRow) {
+    if (parcel.answered) {
+      return;
+    }
+    long now = loop.wallMillis();
+    synchronized (listener) {
+      for (int row = 0; row < parcel.size(); row++) {
+        listener.onVerdict(
+            parcel.tag(row), parcel.epoch, verdictOfRow.apply(row), parcel.sentMillis, now);
+      }
+    }
+    Account account = epochs.get(parcel.epoch);
+    if (account != null) {
+      account.unanswered--;
+    }
+    accumulator.answered(parcel);
+  }
+
+  /** Answers for a parcel that the ledger is known to have decided its epoch without. */
+  void refuse(PendingParcel parcel) {
+    answer(parcel, row -> parcel.ifMissing);
+  }
+
+  /** Answers for a parcel whose fate nobody can prove. */
+  void giveUp(PendingParcel parcel) {
+    answer(parcel, row -> parcel.exposures == 0 ? parcel.ifMissing : Verdict.UNKNOWN);
+  }
+}

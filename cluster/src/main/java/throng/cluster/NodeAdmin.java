@@ -1,0 +1,247 @@
+package throng.cluster;
+
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.CatalogDraft;
+import throng.cluster.admin.ClusterStatus;
+import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.admin.Polling;
+import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.admin.RepairWaiter;
+import throng.cluster.folder.Addresses;
+import throng.cluster.folder.ClusterFolder;
+import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.LocalPorts;
+import throng.cluster.folder.TopologyRules;
+import throng.model.Catalog;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.tls.CertificateAuthority;
+
+/** Adds nodes to a running cluster, moves their work away, and removes them. */
+public final class NodeAdmin {
+  /** A storage server may have months of history to hand over. */
+  private static final Duration TIME_TO_DRAIN = Duration.ofDays(1);
+
+  private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(30);
+
+  /** Proxies are not ready during an election. */
+  private static final Duration TIME_TO_BE_READY = Duration.ofSeconds(5);
+
+  /**
+   * A node to be added.
+   *
+   * @param name null for the role and the next number
+   * @param port null for free ports on this machine
+   * @param listen the address that it binds, or empty for its host
+   */
+  public record Newcomer(
+      Role role,
+      @Nullable String name,
+      String host,
+      @Nullable Integer port,
+      String rack,
+      String listen) {}
+
+  private final AdminClient admin;
+
+  public NodeAdmin(AdminClient admin) {
+    this.admin = admin;
+  }
+
+  /** Enters a node in the catalog and writes its folder. The caller starts it. */
+  public Node add(ClusterFolder folder, Newcomer newcomer) throws IOException {
+    CertificateAuthority authority = folder.authority();
+    Catalog before = admin.catalog();
+    Node node = describe(newcomer, before);
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              if (current.catalog().node(node.name()).isPresent()
+                  || draft.revoked().contains(node.name())
+                  || FolderResolver.hasSettings(folder.client(node.name()))) {
+                throw TopologyRules.nameTaken(node.name());
+              }
+              TopologyRules.refuse(TopologyRules.problems(node, draft.nodes()));
+              draft.nodes().add(node);
+              draft.chooseVoters();
+              return draft;
+            });
+    folder.writeNode(authority, node, newcomer.listen(), admin.parameters(), catalog);
+    return find(catalog, node.name());
+  }
+
+  private static Node describe(Newcomer newcomer, Catalog catalog) throws IOException {
+    Role role = newcomer.role();
+    if (!TopologyRules.NODE_ROLES.contains(role)) {
+      throw new IllegalArgumentException("a node's role is proxy, storage or gateway, not " + role);
+    }
+    String name = newcomer.name() == null ? nextName(role, catalog) : newcomer.name();
+    boolean local = Addresses.loopback(newcomer.host());
+    int port;
+    if (newcomer.port() != null) {
+      port = newcomer.port();
+    } else if (local) {
+      port = LocalPorts.claim(Node.PORTS, catalog.nodes());
+    } else {
+      port = TopologyRules.defaultPort(role);
+    }
+    String rack = TopologyRules.rack(newcomer.rack(), newcomer.host());
+    Node node = new Node(name, role, newcomer.host(), port, rack, false, false);
+    TopologyRules.refuse(TopologyRules.problems(node, catalog.nodes()));
+    if (local) {
+      NodeStarter.checkPorts(List.of(node));
+    }
+    return node;
+  }
+
+  private static String nextName(Role role, Catalog catalog) {
+    String prefix = role + "-";
+    int last =
+        Stream.concat(catalog.nodes().stream().map(Node::name), catalog.revoked().stream())
+            .filter(name -> name.startsWith(prefix))
+            .mapToInt(
+                name ->
+                    Objects.requireNonNullElse(Ints.tryParse(name.substring(prefix.length())), 0))
+            .max()
+            .orElse(0);
+    return prefix + (last + 1);
+  }
+
+  /** Moves a node's work to others, and returns when it is safe to stop. */
+  public void drain(String name, Consumer<String> progress) throws IOException {
+    Catalog before = admin.catalog();
+    Node node = find(before, name);
+    if (admin.ask(node).answer() == null) {
+      throw new IOException(name + " does not answer, so it can't drain; start it or remove it");
+    }
+    Set<String> ready = readyBeside(node, before.nodes(node.role()));
+    Catalog catalog =
+        admin.change(
+            current -> {
+              TopologyRules.refuse(TopologyRules.whyNeeded(node, current.catalog().nodes(), ready));
+              return withDraining(current.catalog(), name, true);
+            });
+    admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+    Node draining = find(catalog, name);
+    Consumer<String> news = ProgressThrottle.throttled(progress);
+    boolean drained =
+        Polling.until(
+            TIME_TO_DRAIN,
+            () -> {
+              if (!Polling.until(TIME_TO_ANSWER, () -> admin.ask(draining).answer() != null)) {
+                throw new IOException(name + " stopped answering before it had drained");
+              }
+              Member member = admin.ask(draining);
+              news.accept(member.describe());
+              return member.state() == ClusterStatus.State.DRAINED;
+            });
+    if (!drained) {
+      throw new IOException("still not drained: " + admin.ask(draining).describe());
+    }
+  }
+
+  /** The names of the peers that are ready. If they are too few, it asks again for a while. */
+  private Set<String> readyBeside(Node leaving, List<Node> peers) throws IOException {
+    Set<String> ready = new HashSet<>();
+    Polling.until(
+        TIME_TO_BE_READY,
+        () -> {
+          ready.clear();
+          admin.ask(peers).stream().filter(Member::ready).forEach(m -> ready.add(m.name()));
+          return TopologyRules.whyNeeded(leaving, peers, ready).isEmpty();
+        });
+    return ready;
+  }
+
+  /** Gives work to a drained node again. */
+  public void resume(String name) throws IOException {
+    Catalog catalog = admin.change(current -> withDraining(current.catalog(), name, false));
+    admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+  }
+
+  private static CatalogDraft withDraining(Catalog catalog, String name, boolean draining) {
+    Node node = find(catalog, name);
+    CatalogDraft draft = CatalogDraft.after(catalog);
+    draft
+        .nodes()
+        .set(draft.nodes().indexOf(node), TopologyRules.with(node, node.voter(), draining));
+    draft.chooseVoters();
+    return draft;
+  }
+
+  /**
+   * Drains a node if it answers, takes it out of the catalog and revokes its certificate. The
+   * caller stops it.
+   *
+   * @param force remove a dead node even while others of its role are silent too, and a storage
+   *     server even while others lack what it may hold
+   */
+  public void remove(String name, boolean force, Consumer<String> progress) throws IOException {
+    Catalog before = admin.catalog();
+    Node node = find(before, name);
+    checkSize(before, node);
+    if (admin.ask(node).answer() != null) {
+      drain(name, progress);
+    } else if (!force) {
+      for (Member other : admin.ask(before.nodes(node.role()))) {
+        if (other.answer() == null && !other.name().equals(name) && node.role() != Role.GATEWAY) {
+          throw new IllegalArgumentException(
+              "%s does not answer either, so %s may hold what no other node has. Start one of them,"
+                      .formatted(other.name(), name)
+                  + " or use --force if this one is gone for good");
+        }
+      }
+    }
+    if (node.role() == Role.STORAGE && !force) {
+      requireOthersWhole(name, progress);
+    }
+    Catalog catalog =
+        admin.change(
+            current -> {
+              Node leaving = find(current.catalog(), name);
+              checkSize(current.catalog(), leaving);
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              draft.nodes().remove(leaving);
+              draft.revoked().add(name);
+              draft.chooseVoters();
+              return draft;
+            });
+    admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+  }
+
+  private void requireOthersWhole(String leaving, Consumer<String> progress) throws IOException {
+    for (Member other : RepairWaiter.await(admin, admin.catalog(), progress)) {
+      if (!other.name().equals(leaving)) {
+        throw new IllegalArgumentException(
+            "%s may hold what no other node has, since %s\nUse --force if it is gone for good"
+                .formatted(leaving, other.describe()));
+      }
+    }
+  }
+
+  /** Returns once the storage servers that answer hold their shares, or have stopped getting on. */
+  public void awaitCopies(Consumer<String> progress) throws IOException {
+    RepairWaiter.await(admin, admin.catalog(), progress);
+  }
+
+  private static void checkSize(Catalog catalog, Node leaving) {
+    TopologyRules.refuse(
+        TopologyRules.sizeProblem(leaving.role(), catalog.nodes(leaving.role()).size() - 1)
+            .map(problem -> problem + ", so add one before removing " + leaving.name()));
+  }
+
+  private static Node find(Catalog catalog, String name) {
+    return catalog.node(name).orElseThrow(() -> AdminClient.noSuchNode(name, catalog.nodes()));
+  }
+}

@@ -1,0 +1,256 @@
+package throng.cluster.admin;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.folder.ClusterFolder;
+import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.SignedCatalogFile;
+import throng.model.Catalog;
+import throng.model.Node;
+import throng.model.Parameters;
+import throng.model.Role;
+import throng.net.CallException;
+import throng.net.node.ClientEndpoint;
+import throng.net.rpc.RpcMethod;
+import throng.protocol.AdminProtocol;
+import throng.protocol.AdminProtocol.Closed;
+import throng.protocol.AdminProtocol.Current;
+
+/** An operator's client of a running cluster. Its methods block, and any thread may call them. */
+public final class AdminClient implements Closeable {
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  /** Enough for the ledger to elect a leader, and for a change to reach every gateway. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path dir;
+  private final ClientEndpoint endpoint;
+  private final SignedCatalogFile signedCatalog;
+  private final StatusCollector statusCollector;
+  private final AtomicReference<Catalog> known;
+
+  private AdminClient(Path dir, Path folder, ClientEndpoint endpoint) {
+    this.signedCatalog = new SignedCatalogFile(folder);
+    this.dir = dir;
+    this.endpoint = endpoint;
+    this.statusCollector = new StatusCollector(endpoint.network());
+    this.known = new AtomicReference<>(endpoint.settings().catalog());
+  }
+
+  /** Opens an operator's folder, or the first operator of a cluster's folder. */
+  public static AdminClient open(Path dir) throws IOException {
+    return open(dir, FolderResolver.operator(dir));
+  }
+
+  /** Acts as the operator in {@code folder}, and keeps the settings in {@code dir} up to date. */
+  static AdminClient open(Path dir, Path folder) throws IOException {
+    ClientEndpoint endpoint = ClientEndpoint.open(folder);
+    Role role = endpoint.credentials().role();
+    if (role != Role.OPERATOR) {
+      endpoint.close();
+      throw new IllegalArgumentException(
+          dir + " is the folder of a " + role + ", and this needs an operator's");
+    }
+    return new AdminClient(dir, folder, endpoint);
+  }
+
+  public Parameters parameters() {
+    return endpoint.settings().parameters();
+  }
+
+  public String name() {
+    return endpoint.credentials().name();
+  }
+
+  public ClientEndpoint endpoint() {
+    return endpoint;
+  }
+
+  public SignedCatalogFile signedCatalog() {
+    return signedCatalog;
+  }
+
+  /** The newest catalog that this operator has seen. It asks nobody. */
+  public Catalog knownCatalog() {
+    return Objects.requireNonNull(known.get());
+  }
+
+  /** The catalog as the proxies have it now. */
+  public Catalog catalog() throws IOException {
+    return current().catalog();
+  }
+
+  Current current() throws IOException {
+    return learn(CatalogReader.of(this, ask(knownCatalog().nodes(Role.PROXY))));
+  }
+
+  static long version(Member member) {
+    return member.answer() == null ? -1 : member.answer().catalog();
+  }
+
+  private Current learn(Current current) throws IOException {
+    Catalog catalog = current.catalog();
+    Catalog before = known.getAndUpdate(old -> old.version() < catalog.version() ? catalog : old);
+    if (before.version() < catalog.version()) {
+      ClusterFolder.remember(dir, catalog);
+    }
+    return current;
+  }
+
+  /** Asks every node, those that were added since this operator last looked too. */
+  public ClusterStatus status() throws IOException {
+    List<Member> members = ask(knownCatalog().nodes());
+    List<Member> proxies = new ClusterStatus(members).nodes(Role.PROXY);
+    if (proxies.stream().anyMatch(proxy -> version(proxy) > knownCatalog().version())) {
+      try {
+        members = ask(learn(CatalogReader.of(this, proxies)).catalog().nodes());
+      } catch (IOException ledgerNotUp) {
+        // A proxy gives the catalog only once its ledger is up. Its status says what it waits for.
+      }
+    }
+    if (new ClusterStatus(members).nodes(Role.STORAGE).stream().anyMatch(Member::ready)) {
+      signedCatalog.refresh(this);
+    }
+    return new ClusterStatus(StorageLag.noted(this, members));
+  }
+
+  public Member ask(Node node) {
+    return ask(List.of(node)).get(0);
+  }
+
+  public List<Member> ask(List<Node> nodes) {
+    return statusCollector.ask(nodes);
+  }
+
+  /**
+   * Changes the catalog, and returns once the ledger has decided so. The edit is applied afresh if
+   * another operator's change came first. A proposal whose answer was lost is sent again as it was,
+   * so an edit is never applied to its own result.
+   */
+  public Catalog change(Function<Current, CatalogDraft> edit) throws IOException {
+    Current current = current();
+    while (true) {
+      Catalog proposal = edit.apply(current).build();
+      current = propose(proposal);
+      if (current.catalog().equals(proposal)) {
+        return proposal;
+      }
+    }
+  }
+
+  private Current propose(Catalog proposal) throws IOException {
+    return learn(insist(Member::ready, AdminProtocol.PROPOSE, proposal));
+  }
+
+  /**
+   * Lets a restored cluster take reports again, after the last epoch that it may have been fed.
+   *
+   * @return the last epoch that is closed, which may be a later one
+   */
+  public long reopen(long fed) throws IOException {
+    return insist(Member::leader, AdminProtocol.REOPEN, new Closed(fed)).epoch();
+  }
+
+  /** Calls the proxies that are fit for it, in turn, until one has carried out the request. */
+  private <Q, R> R insist(Predicate<Member> fit, RpcMethod<Q, R> method, Q request)
+      throws IOException {
+    List<R> decided = new ArrayList<>();
+    AtomicReference<String> failure = new AtomicReference<>("no proxy is ready");
+    Polling.until(
+        TIMEOUT,
+        () -> {
+          for (Member proxy : ask(knownCatalog().nodes(Role.PROXY))) {
+            if (fit.test(proxy) && decided.isEmpty()) {
+              try {
+                decided.add(attempt(proxy.node(), method, request));
+              } catch (CallException e) {
+                if (e.code() == CallException.Code.INVALID) {
+                  throw new IllegalArgumentException(e.getMessage(), e);
+                }
+                failure.set(proxy.name() + ": " + e.getMessage());
+              }
+            }
+          }
+          return !decided.isEmpty();
+        });
+    if (decided.isEmpty()) {
+      throw new IOException("the ledger has not confirmed the change: " + failure.get());
+    }
+    return decided.get(0);
+  }
+
+  /**
+   * Waits until every node of these roles that answers has this catalog or a newer one.
+   *
+   * @return the nodes that do not answer, which learn of it when they are back
+   */
+  public List<String> awaitSpread(Catalog catalog, List<Role> roles) throws IOException {
+    List<Node> nodes = catalog.nodes().stream().filter(n -> roles.contains(n.role())).toList();
+    List<Member> behind = new ArrayList<>();
+    boolean spread =
+        Polling.until(
+            TIMEOUT,
+            () -> {
+              behind.clear();
+              behind.addAll(ask(nodes));
+              behind.removeIf(member -> version(member) >= catalog.version());
+              return behind.stream().allMatch(member -> member.answer() == null);
+            });
+    if (!spread) {
+      throw new IOException(
+          "the change is decided, but has not reached every node:\n"
+              + behind.stream().map(Member::describe).collect(Collectors.joining("\n")));
+    }
+    signedCatalog.refresh(this);
+    return behind.stream().map(Member::name).toList();
+  }
+
+  /** Calls one node. */
+  public <Q, R> R call(Node to, RpcMethod<Q, R> method, Q request) throws IOException {
+    try {
+      return attempt(to, method, request);
+    } catch (CallException e) {
+      throw new IOException(method.name() + " at " + to.name() + " failed: " + e.getMessage(), e);
+    }
+  }
+
+  private <Q, R> R attempt(Node to, RpcMethod<Q, R> method, Q request)
+      throws InterruptedIOException {
+    return await(endpoint.network().call(to, method, request, TIMEOUT_MILLIS));
+  }
+
+  public static <R> R await(CompletableFuture<R> future) throws InterruptedIOException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw CallException.of(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for a node");
+    }
+  }
+
+  public static IllegalArgumentException noSuchNode(String name, List<Node> nodes) {
+    return new IllegalArgumentException(
+        "there is no node '%s'; the nodes are %s"
+            .formatted(name, nodes.stream().map(Node::name).collect(Collectors.joining(", "))));
+  }
+
+  @Override
+  public void close() {
+    endpoint.close();
+  }
+}

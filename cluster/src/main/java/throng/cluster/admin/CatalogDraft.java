@@ -1,0 +1,48 @@
+package throng.cluster.admin;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import throng.cluster.folder.TopologyRules;
+import throng.model.Catalog;
+import throng.model.Gap;
+import throng.model.Node;
+import throng.model.PartnerKey;
+import throng.model.Place;
+
+/** The next version of a catalog, with lists that can be changed. */
+public record CatalogDraft(
+    long version,
+    List<Node> nodes,
+    List<Place> places,
+    List<PartnerKey> keys,
+    List<String> revoked,
+    List<Gap> gaps) {
+  public static CatalogDraft after(Catalog catalog) {
+    return new CatalogDraft(
+        catalog.version() + 1,
+        new ArrayList<>(catalog.nodes()),
+        new ArrayList<>(catalog.places()),
+        new ArrayList<>(catalog.keys()),
+        new ArrayList<>(catalog.revoked()),
+        new ArrayList<>(catalog.gaps()));
+  }
+
+  public void chooseVoters() {
+    Collections.copy(nodes, TopologyRules.withVoters(nodes));
+  }
+
+  void revokeKeys(Predicate<PartnerKey> which) {
+    keys.replaceAll(key -> which.test(key) ? revoked(key) : key);
+  }
+
+  private static PartnerKey revoked(PartnerKey key) {
+    return new PartnerKey(
+        key.name(), key.hash(), key.requestsPerSecond(), key.costPerSecond(), true);
+  }
+
+  Catalog build() {
+    return new Catalog(version, nodes, places, keys, revoked, gaps);
+  }
+}

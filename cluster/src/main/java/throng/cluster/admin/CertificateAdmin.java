@@ -1,0 +1,145 @@
+package throng.cluster.admin;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import throng.cluster.folder.ClusterDefinition;
+import throng.cluster.folder.ClusterFolder;
+import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.TopologyRules;
+import throng.model.Catalog;
+import throng.model.PartnerKey;
+import throng.model.Role;
+import throng.net.DurableFiles;
+import throng.net.Settings;
+import throng.net.tls.CertificateAuthority;
+import throng.net.tls.Credentials;
+
+/** Issues, renews and revokes the certificates of a cluster's folder, while the cluster runs. */
+public final class CertificateAdmin {
+  /** A certificate, and the folder that holds it. */
+  public record Issued(String name, Role role, Instant expiry, boolean revoked, Path folder) {}
+
+  /**
+   * What went with a certificate.
+   *
+   * @param keys the names of the partner keys that its holder had
+   * @param unreached the nodes that did not answer
+   */
+  public record Revoked(List<String> keys, List<String> unreached) {}
+
+  private final ClusterFolder folder;
+
+  public CertificateAdmin(ClusterFolder folder) {
+    this.folder = folder;
+  }
+
+  /** The certificates whose folders are here. */
+  public List<Issued> list() throws IOException {
+    List<Issued> issued = new ArrayList<>();
+    for (Path member : folder.members()) {
+      Credentials held = Credentials.load(member);
+      boolean revoked = FolderResolver.revoked(Settings.read(member));
+      issued.add(new Issued(held.name(), held.role(), held.expiry(), revoked, member));
+    }
+    return issued;
+  }
+
+  /** Writes the folder of a new feed or operator. Nodes accept it at once. */
+  public Path addClient(AdminClient admin, String name, Role role) throws IOException {
+    if (role != Role.FEED && role != Role.OPERATOR) {
+      throw new IllegalArgumentException("a client is a feed or an operator; use 'node add'");
+    }
+    TopologyRules.refuse(TopologyRules.nameProblem(name));
+    Catalog catalog = admin.catalog();
+    if (catalog.node(name).isPresent()
+        || catalog.revoked().contains(name)
+        || ClusterDefinition.RESERVED_NAMES.contains(name)
+        || Files.exists(folder.client(name))) {
+      throw TopologyRules.nameTaken(name);
+    }
+    CertificateAuthority authority = folder.authority();
+    if (role == Role.OPERATOR) {
+      String secret = KeyAdmin.newSecret();
+      new KeyAdmin(admin).add(KeyAdmin.own(KeyAdmin.ofOperator(name), secret));
+      FolderResolver.writePartnerKey(DurableFiles.createFolders(folder.client(name)), secret);
+    }
+    folder.writeClient(authority, name, role, admin.parameters(), admin.knownCatalog());
+    return folder.client(name);
+  }
+
+  /**
+   * Gives new keys and certificates to the named folders, or to all if none is named. A process
+   * that runs from a folder uses them for its next connection.
+   */
+  public List<Issued> renew(List<String> names) throws IOException {
+    CertificateAuthority authority = folder.authority();
+    List<Issued> live = list().stream().filter(issued -> !issued.revoked()).toList();
+    for (String name : names) {
+      if (live.stream().noneMatch(issued -> issued.name().equals(name))) {
+        throw new IllegalArgumentException(
+            folder.path() + " holds no certificate in use that is named '" + name + "'");
+      }
+    }
+    List<Issued> renewed = new ArrayList<>();
+    for (Issued old : live) {
+      if (names.isEmpty() || names.contains(old.name())) {
+        authority.renew(old.folder());
+        Instant expiry = Credentials.load(old.folder()).expiry();
+        renewed.add(new Issued(old.name(), old.role(), expiry, false, old.folder()));
+      }
+    }
+    return renewed;
+  }
+
+  /** Cuts a feed or an operator off for good, with the partner key that its folder holds. */
+  public static Revoked revoke(Path dir, String name) throws IOException {
+    TopologyRules.refuse(TopologyRules.nameProblem(name));
+    Predicate<PartnerKey> held = keysHeld(dir, name);
+    Path other =
+        FolderResolver.operator(dir, settings -> !settings.name().equals(name))
+            .orElse(FolderResolver.operator(dir));
+    try (AdminClient admin = AdminClient.open(dir, other)) {
+      if (admin.name().equals(name)) {
+        throw new IllegalArgumentException(name + " can't revoke itself; add another operator");
+      }
+      Catalog catalog =
+          admin.change(
+              current -> {
+                if (current.catalog().node(name).isPresent()) {
+                  throw new IllegalArgumentException(name + " is a node; use 'node remove'");
+                }
+                if (ClusterFolder.exists(dir) && !FolderResolver.hasSettings(dir.resolve(name))) {
+                  // A slip of the pen must not look like a revocation.
+                  throw new IllegalArgumentException(
+                      "%s holds no folder named %s. If it was moved away, give an operator's"
+                              .formatted(dir, name)
+                          + " folder as --dir");
+                }
+                CatalogDraft draft = CatalogDraft.after(current.catalog());
+                if (!draft.revoked().contains(name)) {
+                  draft.revoked().add(name);
+                }
+                draft.revokeKeys(held);
+                return draft;
+              });
+      return new Revoked(
+          catalog.keys().stream().filter(held).map(PartnerKey::name).toList(),
+          admin.awaitSpread(catalog, TopologyRules.NODE_ROLES));
+    }
+  }
+
+  /** The key named after an operator, and the one in its folder, which may be another. */
+  private static Predicate<PartnerKey> keysHeld(Path dir, String name) throws IOException {
+    Path client = dir.resolve(name);
+    String hash =
+        Files.exists(client.resolve(FolderResolver.PARTNER_KEY))
+            ? PartnerKey.hashOf(FolderResolver.partnerKey(client))
+            : "";
+    return key -> key.name().equals(KeyAdmin.ofOperator(name)) || key.hash().equals(hash);
+  }
+}

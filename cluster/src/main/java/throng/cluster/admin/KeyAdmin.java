@@ -1,0 +1,108 @@
+package throng.cluster.admin;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import throng.model.Catalog;
+import throng.model.PartnerKey;
+import throng.model.Role;
+
+/** Partners' API keys. The cluster keeps only their hashes. */
+public final class KeyAdmin {
+  public static final double DEFAULT_REQUESTS_PER_SECOND = 100;
+  public static final double DEFAULT_COST_PER_SECOND = 2_000;
+
+  public static final String FIRST = "first";
+
+  /** The limits of the first key and of operators' keys leave room for a benchmark. */
+  private static final double OWN_KEY_LIMIT = 1e6;
+
+  private static final String OPERATOR_PREFIX = "operator/";
+
+  private static final int SECRET_BYTES = 24;
+
+  /**
+   * A key that gateways now accept.
+   *
+   * @param secret what the partner sends; it can't be recovered later
+   * @param unreached the gateways that did not answer
+   */
+  public record Created(String secret, List<String> unreached) {}
+
+  private final AdminClient admin;
+
+  public KeyAdmin(AdminClient admin) {
+    this.admin = admin;
+  }
+
+  public static String newSecret() {
+    byte[] bytes = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    return "throng_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  /** Each operator asks with a key of its own, which is revoked with its certificate. */
+  public static String ofOperator(String operator) {
+    return OPERATOR_PREFIX + operator;
+  }
+
+  public static PartnerKey own(String name, String secret) {
+    return new PartnerKey(name, PartnerKey.hashOf(secret), OWN_KEY_LIMIT, OWN_KEY_LIMIT, false);
+  }
+
+  /** Returns once every gateway that answers accepts the key. */
+  public Created create(String name, double requestsPerSecond, double costPerSecond)
+      throws IOException {
+    if (!(requestsPerSecond > 0 && costPerSecond > 0)
+        || Double.isInfinite(requestsPerSecond + costPerSecond)) {
+      throw new IllegalArgumentException("a key's limits must be numbers above 0");
+    }
+    if (name.isBlank() || name.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException("a key's name must be one line of text");
+    }
+    if (name.startsWith(OPERATOR_PREFIX)) {
+      throw new IllegalArgumentException("only 'cert add' makes keys named " + OPERATOR_PREFIX);
+    }
+    String secret = newSecret();
+    PartnerKey key =
+        new PartnerKey(name, PartnerKey.hashOf(secret), requestsPerSecond, costPerSecond, false);
+    return new Created(secret, add(key));
+  }
+
+  /** Returns the gateways that did not answer, once all others accept the key. */
+  List<String> add(PartnerKey key) throws IOException {
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              if (draft.keys().stream().anyMatch(other -> other.name().equals(key.name()))) {
+                throw new IllegalArgumentException(
+                    "there is already a key named '%s'; even a revoked key keeps its name"
+                        .formatted(key.name()));
+              }
+              draft.keys().add(key);
+              return draft;
+            });
+    return admin.awaitSpread(catalog, List.of(Role.GATEWAY));
+  }
+
+  /**
+   * Returns once every gateway that answers refuses the key.
+   *
+   * @return the gateways that did not answer
+   */
+  public List<String> revoke(String name) throws IOException {
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              if (draft.keys().stream().noneMatch(key -> key.name().equals(name))) {
+                throw new IllegalArgumentException("there is no key named '" + name + "'");
+              }
+              draft.revokeKeys(key -> key.name().equals(name));
+              return draft;
+            });
+    return admin.awaitSpread(catalog, List.of(Role.GATEWAY));
+  }
+}

@@ -1,0 +1,233 @@
+package throng.cluster.backup;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.admin.Polling;
+import throng.cluster.admin.ProgressThrottle;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.ManifestId;
+import throng.model.Node;
+import throng.model.Placement;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.rpc.Empty;
+import throng.protocol.BackupProtocol;
+import throng.storage.backup.BackupFolder;
+import throng.storage.backup.BackupSpan;
+
+/**
+ * Gives storage what it lacks of a {@link BackupFolder}. It only adds, and only to the history that
+ * the backup is of, so no closed answer changes. The proxies then go on from storage's newest
+ * manifest, as they do whenever their ledger is behind it.
+ */
+public final class Restore implements Closeable {
+  /** For a proxy that is starting. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** How the backup holds one partition of one span. */
+  enum Copy {
+    SEGMENT,
+    LOG,
+    DAMAGED
+  }
+
+  /**
+   * How it went.
+   *
+   * @param hours those of which storage lacked something
+   * @param leftOut the servers that did not take part
+   * @param ahead whether the backup reached further than storage did
+   */
+  public record Result(long newest, int hours, List<String> leftOut, boolean ahead) {}
+
+  /** A span that has been read, by its newest manifest. */
+  private record Hour(ManifestId last, List<Copy> copies) {}
+
+  private final AdminClient admin;
+  private final Epochs epochs;
+  private final Path path;
+  private final BackupFolder folder;
+  private final Consumer<String> progress;
+  private final Signed signed;
+  private final Manifest head;
+  private final Catalog saved;
+  private final Placement spans;
+  private final PartitionTasks partitions = new PartitionTasks();
+  private final List<Hour> hours = new ArrayList<>();
+
+  /** Opens a backup of the operator's cluster. */
+  public Restore(AdminClient admin, Path path, Consumer<String> progress) throws IOException {
+    this.admin = admin;
+    this.path = path;
+    this.progress = ProgressThrottle.throttled(progress);
+    epochs = admin.parameters().epochs();
+    folder =
+        BackupFolder.forReading(
+            path, admin.endpoint().credentials().publisherKey(), admin.parameters());
+    Signed newest = folder.index().manifest();
+    if (newest == null) {
+      folder.close();
+      throw new IOException("no backup into " + path + " has ever been completed");
+    }
+    signed = newest;
+    head = StorageHeads.manifestIn(newest);
+    Signed catalog = folder.index().catalog();
+    saved = catalog == null ? admin.knownCatalog() : StorageHeads.catalogIn(catalog);
+    spans = new Placement(saved, epochs);
+  }
+
+  /**
+   * Reads all of the backup, and checks it against the signed manifest. It asks no node.
+   *
+   * @return what is damaged, in words
+   */
+  public List<String> check() throws IOException {
+    List<String> damage = new ArrayList<>();
+    long firstKeptSpan = spans.span(SpanChain.firstKept(head));
+    ManifestId next = head.id();
+    while (next.epoch() != Epochs.NONE && spans.span(next.epoch()) >= firstKeptSpan) {
+      progress.accept("checking the hour of " + hourOf(next) + ", and going back");
+      BackupSpan files = filesOf(next);
+      SpanChain chain = chainOf(next);
+      if (chain.before().epoch() >= spans.firstEpoch(files.number())) {
+        damage.add("the manifests of " + hourOf(next) + ", which vouch for all before them");
+        break;
+      }
+      List<Copy> copies = partitions.each(partition -> copyIn(files, chain, partition));
+      if (copies.contains(Copy.DAMAGED)) {
+        damage.add("blocks of " + hourOf(next));
+      }
+      if (!chain.manifests().isEmpty()) {
+        hours.add(new Hour(next, copies));
+      }
+      next = chain.before();
+    }
+    return damage;
+  }
+
+  private Copy copyIn(BackupSpan files, SpanChain chain, int partition) throws IOException {
+    if (files.number() < spans.span(head.epoch())
+        && files.hasSegment(partition, chain.manifests())) {
+      return Copy.SEGMENT;
+    }
+    return files.log(partition).digests().containsAll(chain.blocks(partition))
+        ? Copy.LOG
+        : Copy.DAMAGED;
+  }
+
+  /** Restores what {@link #check} found sound. Any refusal comes before the first change. */
+  public Result run() throws IOException {
+    Catalog known = admin.knownCatalog();
+    StorageHeads tips =
+        StorageHeads.ask(admin, saved.version() > known.version() ? saved : known)
+            .requireMajority();
+    RestoreTarget target = new RestoreTarget(admin, tips, partitions);
+    Optional<Manifest> theirs = tips.signedManifest().map(StorageHeads::manifestIn);
+    boolean ahead = theirs.isEmpty() || theirs.get().epoch() < head.epoch();
+    long firstKeptSpan =
+        theirs.map(each -> spans.span(SpanChain.firstKept(each))).orElse(Long.MIN_VALUE);
+    if (spans.span(head.epoch()) < firstKeptSpan) {
+      throw new IOException("all that " + path + " holds has expired in the cluster");
+    }
+    if (!target.contradicting(head.id()).isEmpty()
+        || (ahead && theirs.isPresent() && !holds(theirs.get().id()))) {
+      throw anotherHistory();
+    }
+    Optional<Signed> catalog =
+        CatalogChoice.newest(
+            Stream.of(
+                    Optional.ofNullable(folder.index().catalog()),
+                    tips.signedCatalog(),
+                    admin.signedCatalog().read())
+                .flatMap(Optional::stream)
+                .toList(),
+            known,
+            tips);
+    List<Node> proxies = running(tips.catalog().nodes(Role.PROXY));
+    if (ahead && admin.parameters().clock() == ClockSource.WALL && !proxies.isEmpty()) {
+      throw new IOException(
+          "the proxies could begin another history at any moment; stop them, and restore again");
+    }
+
+    target.begin(new BackupProtocol.Head(signed, catalog.orElse(null)));
+    for (Node proxy : proxies) {
+      if (!Polling.until(TIMEOUT, () -> reconciles(proxy))) {
+        throw new IOException(
+            proxy.name() + " can't be told of the restore; stop it, and restore again");
+      }
+    }
+    int filled = 0;
+    for (Hour hour : hours) {
+      if (spans.span(hour.last.epoch()) >= firstKeptSpan) {
+        progress.accept("restoring the hour of " + hourOf(hour.last) + ", and going back");
+        filled += target.fill(filesOf(hour.last), chainOf(hour.last), hour.copies) ? 1 : 0;
+      }
+    }
+    return new Result(head.epoch(), filled, target.leftOut(), ahead);
+  }
+
+  /** A proxy that has stopped asks storage when it starts, or is elected. */
+  private boolean reconciles(Node proxy) {
+    try {
+      admin.call(proxy, BackupProtocol.RECONCILE, Empty.VALUE);
+      return true;
+    } catch (IOException e) {
+      return admin.ask(proxy).answer() == null;
+    }
+  }
+
+  private boolean holds(ManifestId manifest) throws IOException {
+    for (Hour hour : hours) {
+      if (spans.span(hour.last.epoch()) == spans.span(manifest.epoch())) {
+        return chainOf(hour.last).contains(manifest);
+      }
+    }
+    return false;
+  }
+
+  private List<Node> running(List<Node> nodes) {
+    return admin.ask(nodes).stream()
+        .filter(member -> member.answer() != null)
+        .map(Member::node)
+        .toList();
+  }
+
+  private IOException anotherHistory() {
+    return new IOException(
+        ("storage holds a history that %s is no part of, as when proxies have run on empty disks."
+                + " To give that history up, stop every node, empty each one's data/, start only"
+                + " the storage servers, and restore again")
+            .formatted(path));
+  }
+
+  private BackupSpan filesOf(ManifestId last) {
+    return folder.span(spans.span(last.epoch()));
+  }
+
+  private SpanChain chainOf(ManifestId last) throws IOException {
+    BackupSpan files = filesOf(last);
+    return SpanChain.follow(last, spans.firstEpoch(files.number()), files.manifests(), saved);
+  }
+
+  private String hourOf(ManifestId manifest) {
+    return epochs.start(spans.firstEpoch(spans.span(manifest.epoch()))).toString();
+  }
+
+  @Override
+  public void close() throws IOException {
+    partitions.close();
+    folder.close();
+  }
+}

@@ -1,0 +1,201 @@
+package throng.cluster.export;
+
+import com.google.common.collect.Range;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import throng.cluster.admin.AdminClient;
+import throng.model.Catalog;
+import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.ManifestId;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.CallException;
+import throng.net.node.ClientEndpoint;
+import throng.net.rpc.RpcMethod;
+import throng.protocol.AnchoredRead;
+import throng.protocol.BlockReader;
+import throng.protocol.BlockReader.StoredEpoch;
+import throng.protocol.EpochSummary;
+import throng.protocol.ReadProtocol;
+import throng.protocol.ReplicaReader;
+
+/** Reads what storage holds. It skips declared gaps, and needs no proxy and no gateway. */
+public final class StoredEpochs {
+  /** Bounds the blocks in memory. */
+  private static final int EPOCHS_AT_ONCE = 30;
+
+  private static final long WATCH_TIMEOUT_MILLIS = ReadProtocol.WATCH_MILLIS + 2_000;
+  private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(1_000, 20_000);
+
+  /**
+   * The epochs that can be read. All are {@link Epochs#NONE} until one is published.
+   *
+   * @param expiredBefore epochs before this one have expired
+   */
+  public record Extent(long oldest, long newest, long expiredBefore) {}
+
+  /** Takes what was read, in order of time. */
+  public interface Sink<T> {
+    void accept(T value) throws IOException;
+  }
+
+  private final ClientEndpoint endpoint;
+  private final Catalog catalog;
+  private final Extent extent;
+  private final ManifestId anchor;
+  private final ReplicaReader replicas;
+
+  /** Asks storage how far its history reaches now; later epochs are not read. */
+  public StoredEpochs(AdminClient admin) throws IOException {
+    endpoint = admin.endpoint();
+    Catalog catalog = admin.knownCatalog();
+    long oldest = Long.MAX_VALUE;
+    Manifest newest = null;
+    for (ReadProtocol.News news : askAll(catalog)) {
+      if (news.catalog() != null) {
+        Catalog other = Catalog.decode(verified(news.catalog()));
+        catalog = other.version() > catalog.version() ? other : catalog;
+      }
+      if (news.manifest() != null) {
+        Manifest manifest = Manifest.decode(verified(news.manifest()));
+        newest = newest == null || manifest.epoch() > newest.epoch() ? manifest : newest;
+        oldest = Math.min(oldest, news.oldest() == Epochs.NONE ? manifest.epoch() : news.oldest());
+      }
+    }
+    extent =
+        newest == null
+            ? new Extent(Epochs.NONE, Epochs.NONE, Epochs.NONE)
+            : new Extent(
+                Math.max(oldest, newest.expiredBefore()), newest.epoch(), newest.expiredBefore());
+    anchor = newest == null ? ManifestId.NONE : newest.id();
+    this.catalog = catalog;
+    replicas = new ReplicaReader(endpoint.loop(), catalog, admin.parameters().epochs());
+  }
+
+  private List<ReadProtocol.News> askAll(Catalog catalog) throws IOException {
+    ReadProtocol.Seen seen = new ReadProtocol.Seen(Epochs.NONE, catalog.version());
+    List<CompletableFuture<ReadProtocol.News>> calls =
+        catalog.nodes(Role.STORAGE).stream()
+            .map(
+                server ->
+                    endpoint.network().call(server, ReadProtocol.WATCH, seen, WATCH_TIMEOUT_MILLIS))
+            .toList();
+    List<ReadProtocol.News> answers = new ArrayList<>();
+    String failure = "";
+    for (CompletableFuture<ReadProtocol.News> call : calls) {
+      try {
+        answers.add(AdminClient.await(call));
+      } catch (CallException e) {
+        failure = e.getMessage();
+      }
+    }
+    if (2 * answers.size() <= calls.size()) {
+      throw new IOException(
+          "only %d of %d storage servers answer, and it takes a majority (%s)"
+              .formatted(answers.size(), calls.size(), failure));
+    }
+    return answers;
+  }
+
+  private byte[] verified(Signed signed) throws IOException {
+    if (!signed.verify(endpoint.credentials().publisherKey())) {
+      throw new IOException("a storage server sent something that the proxies did not sign");
+    }
+    return signed.content();
+  }
+
+  /** The newest catalog that storage or the operator has. */
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** The newest manifest. Only what it vouches for is read. */
+  public ManifestId anchor() {
+    return anchor;
+  }
+
+  public Extent extent() {
+    return extent;
+  }
+
+  /** Reads the epochs from {@code first} to {@code last}, both included, that have a manifest. */
+  public void read(long first, long last, Sink<StoredEpoch> sink) throws IOException {
+    BlockReader reader = new BlockReader(endpoint.network(), replicas, anchor);
+    long[] unread = {first};
+    summaries(
+        ReadProtocol.SUMMARIES,
+        ReadProtocol.MAX_SUMMARIES,
+        first,
+        last,
+        summary -> {
+          if (summary.epoch() >= unread[0]) {
+            long end =
+                1 + Math.min(summary.epoch() + EPOCHS_AT_ONCE, Math.min(last, extent.newest));
+            long to = catalog.outsideGaps(summary.epoch(), end).get(0).upperEndpoint();
+            for (StoredEpoch epoch : onLoop(() -> reader.read(summary.epoch(), to))) {
+              sink.accept(epoch);
+            }
+            unread[0] = to;
+          }
+        });
+  }
+
+  /** As {@link #read}, without the blocks. */
+  public void summaries(long first, long last, Sink<EpochSummary> sink) throws IOException {
+    summaries(ReadProtocol.FULL_SUMMARIES, replicas.placement().firstEpoch(1), first, last, sink);
+  }
+
+  private void summaries(
+      RpcMethod<AnchoredRead<ReadProtocol.Range>, List<EpochSummary>> method,
+      long page,
+      long first,
+      long last,
+      Sink<EpochSummary> sink)
+      throws IOException {
+    if (extent.newest == Epochs.NONE) {
+      return;
+    }
+    long end = Math.min(last, extent.newest) + 1;
+    for (Range<Long> run :
+        catalog.outsideGaps(Math.min(end, Math.max(first, extent.oldest)), end)) {
+      summaries(method, page, run, sink);
+    }
+  }
+
+  private void summaries(
+      RpcMethod<AnchoredRead<ReadProtocol.Range>, List<EpochSummary>> method,
+      long page,
+      Range<Long> run,
+      Sink<EpochSummary> sink)
+      throws IOException {
+    long end = run.upperEndpoint();
+    for (long from = run.lowerEndpoint(); from < end; from += page) {
+      AnchoredRead<ReadProtocol.Range> range =
+          new AnchoredRead<>(anchor, new ReadProtocol.Range(from, Math.min(end, from + page)));
+      for (EpochSummary summary :
+          onLoop(
+              () ->
+                  replicas.any(
+                      TIMEOUTS,
+                      server ->
+                          endpoint
+                              .network()
+                              .call(server, method, range, TIMEOUTS.deadlineMillis())))) {
+        sink.accept(summary);
+      }
+    }
+  }
+
+  private <T> T onLoop(Supplier<CompletableFuture<T>> work) throws IOException {
+    try {
+      return AdminClient.await(
+          CompletableFuture.supplyAsync(work, endpoint.loop()).thenCompose(future -> future));
+    } catch (CallException e) {
+      throw new IOException("can't read from storage: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package throng.cluster.folder;
+
+import java.util.List;
+import java.util.Map;
+import throng.model.Node;
+import throng.model.Parameters;
+import throng.model.Role;
+
+/**
+ * All that a new cluster's folder is written from.
+ *
+ * @param listen the address that a node binds, by its name, where that is not its host
+ * @param clients the role of each feed and operator, by its name
+ * @param places the shape of each named place, as well-known text
+ */
+public record ClusterDefinition(
+    Parameters parameters,
+    List<Node> nodes,
+    Map<String, String> listen,
+    Map<String, Role> clients,
+    Map<String, String> places) {
+  /** The clients that every cluster has, which commands use when given the cluster's folder. */
+  public static final Map<String, Role> FIRST_CLIENTS =
+      Map.of(FolderResolver.OPERATOR, Role.OPERATOR, FolderResolver.FEED, Role.FEED);
+
+  /** The names in every cluster's folder, which no other client or node can have. */
+  public static final List<String> RESERVED_NAMES =
+      List.of(
+          FolderResolver.OPERATOR,
+          FolderResolver.FEED,
+          ClusterFolder.AUTHORITY,
+          ClusterFolder.NODES,
+          ClusterFolder.REMOVED);
+
+  List<String> operators() {
+    return clients.keySet().stream().filter(name -> clients.get(name) == Role.OPERATOR).toList();
+  }
+
+  public static ClusterDefinition local(
+      Parameters parameters, List<Node> nodes, Map<String, String> places) {
+    return new ClusterDefinition(parameters, nodes, Map.of(), FIRST_CLIENTS, places);
+  }
+}

@@ -1,0 +1,137 @@
+package throng.cluster.folder;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import throng.model.Catalog;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.DurableFiles;
+import throng.net.Settings;
+import throng.net.tls.Credentials;
+
+/** Finds what a command needs from its {@code --dir}: a cluster's folder, or one client's. */
+public final class FolderResolver {
+  static final String OPERATOR = "operator";
+  static final String FEED = "feed";
+  public static final String PARTNER_KEY = "partner.key";
+
+  private FolderResolver() {}
+
+  /** The operator that a command acts as. In a cluster's folder, one that is not revoked. */
+  public static Path operator(Path dir) throws IOException {
+    Optional<Path> usable = operator(dir, folder -> true);
+    return usable.isPresent() ? usable.get() : client(dir, OPERATOR);
+  }
+
+  /** The first of the operators in {@code dir} that is not revoked, and is acceptable. */
+  public static Optional<Path> operator(Path dir, Predicate<Settings> acceptable)
+      throws IOException {
+    List<Path> folders = new ArrayList<>(List.of(hasSettings(dir) ? dir : dir.resolve(OPERATOR)));
+    if (ClusterFolder.exists(dir)) {
+      MoreFiles.listFiles(dir).stream().sorted().forEach(folders::add);
+    }
+    for (Path folder : folders) {
+      if (hasSettings(folder)) {
+        Settings settings = Settings.read(folder);
+        if (!revoked(settings)
+            && acceptable.test(settings)
+            && (folder.equals(folders.get(0))
+                || Credentials.load(folder).role() == Role.OPERATOR)) {
+          return Optional.of(folder);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  public static boolean revoked(Settings settings) {
+    return settings.catalog().revoked().contains(settings.name());
+  }
+
+  public static Path feed(Path dir) {
+    return client(dir, FEED);
+  }
+
+  private static Path client(Path dir, String name) {
+    if (hasSettings(dir)) {
+      return dir;
+    }
+    if (hasSettings(dir.resolve(name))) {
+      return dir.resolve(name);
+    }
+    throw noCluster(dir);
+  }
+
+  static IllegalArgumentException noCluster(Path dir) {
+    return new IllegalArgumentException(
+        dir + " holds no cluster; create one with 'throng up' or 'throng init'");
+  }
+
+  /** The partner key that is kept in a cluster's or an operator's folder. */
+  public static String partnerKey(Path dir) throws IOException {
+    Path file = dir.resolve(PARTNER_KEY);
+    if (!Files.exists(file)) {
+      throw new IllegalArgumentException(dir + " holds no " + PARTNER_KEY + "; give --key");
+    }
+    return Files.readString(file).strip();
+  }
+
+  public static void writePartnerKey(Path dir, String secret) throws IOException {
+    DurableFiles.writeSecret(dir.resolve(PARTNER_KEY), (secret + "\n").getBytes(UTF_8));
+  }
+
+  public static boolean hasSettings(Path folder) {
+    return Files.isRegularFile(folder.resolve(Settings.FILE));
+  }
+
+  /** The folder of a node, given that or its cluster's. */
+  public static Path node(Path dir, String name) throws IOException {
+    Path folder = ClusterFolder.exists(dir) ? ClusterFolder.open(dir).node(name) : dir;
+    if (!node(folder).name().equals(name)) {
+      throw new IllegalArgumentException(folder + " is not " + name + "'s folder");
+    }
+    return folder;
+  }
+
+  /** The node that a folder is for. */
+  public static Node node(Path folder) throws IOException {
+    if (!hasSettings(folder)) {
+      throw new IllegalArgumentException(
+          folder + " is not a node's folder; those lie under nodes/ in the cluster's");
+    }
+    Settings settings = Settings.read(folder);
+    return settings
+        .catalog()
+        .node(settings.name())
+        .orElseThrow(() -> new IllegalArgumentException(settings.name() + " is not a node"));
+  }
+
+  public static synchronized void editSettings(Path folder, UnaryOperator<Settings> edit)
+      throws IOException {
+    edit.apply(Settings.read(folder)).write(folder);
+  }
+
+  /** Brings a folder's list of nodes up to date, so that it can find the cluster as it is now. */
+  public static synchronized void remember(Path folder, Catalog catalog) throws IOException {
+    Settings old = Settings.read(folder);
+    if (old.catalog().version() < catalog.version()) {
+      new Settings(
+              old.name(),
+              old.parameters(),
+              catalog,
+              old.listen(),
+              old.routes(),
+              old.clockOffsetMillis())
+          .write(folder);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package throng.cluster.partner;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import throng.model.Json;
+
+/** Asks a gateway, as a partner does. */
+public final class GatewayClient {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final int OK = 200;
+  private static final int TOO_MANY_REQUESTS = 429;
+
+  /** A response with any status. */
+  public record Reply(int status, String body) {
+    public JsonNode json() throws IOException {
+      return Json.MAPPER.readTree(body);
+    }
+  }
+
+  /** The gateway answered with a problem instead. */
+  public static final class Refusal extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+    private final String body;
+
+    private Refusal(int status, String detail, String body) {
+      super(detail + " (HTTP " + status + ")");
+      this.status = status;
+      this.body = body;
+    }
+
+    public int status() {
+      return status;
+    }
+
+    /** Whether the question or the key is at fault, so that asking again won't help. */
+    public boolean mistake() {
+      return status / 100 == 4 && status != TOO_MANY_REQUESTS;
+    }
+
+    /** The problem details, as JSON. */
+    public String body() {
+      return body;
+    }
+  }
+
+  private final HttpClient http;
+  private final URI url;
+  private final String key;
+
+  /** A partner that trusts this JVM's usual certificate authorities. */
+  public GatewayClient(URI url, String key) {
+    this(url, key, HttpClient.newBuilder());
+  }
+
+  public GatewayClient(URI url, String key, SSLContext tls) {
+    this(url, key, HttpClient.newBuilder().sslContext(tls));
+  }
+
+  private GatewayClient(URI url, String key, HttpClient.Builder http) {
+    if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
+      throw new IllegalArgumentException(
+          "'" + url + "' is not a gateway's address, such as https://counts.example.com:7401");
+    }
+    if (key.isEmpty() || !CharMatcher.inRange('!', '~').matchesAllOf(key)) {
+      throw new IllegalArgumentException("a key is one word of ASCII letters, digits and signs");
+    }
+    this.url = url;
+    this.key = key;
+    this.http = http.version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT).build();
+  }
+
+  public URI url() {
+    return url;
+  }
+
+  /** Whether the gateway says, without delay, that it is ready. */
+  boolean ready() {
+    HttpRequest probe = request("/readyz").timeout(PROBE_TIMEOUT).build();
+    return http.sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null && response.statusCode() == OK)
+        .join();
+  }
+
+  /** The answer to {@code POST /v1/count}. */
+  public JsonNode count(JsonNode question) throws IOException {
+    return answer(posting("/v1/count", question));
+  }
+
+  public CompletableFuture<Reply> post(String path, JsonNode body) {
+    return http.sendAsync(posting(path, body), HttpResponse.BodyHandlers.ofString())
+        .thenApply(response -> new Reply(response.statusCode(), response.body()));
+  }
+
+  private HttpRequest posting(String path, JsonNode body) {
+    return request(path)
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(body)))
+        .build();
+  }
+
+  private HttpRequest.Builder request(String path) {
+    return HttpRequest.newBuilder(URI.create(CharMatcher.is('/').trimTrailingFrom(url + "") + path))
+        .timeout(TIMEOUT)
+        .header("Authorization", "Bearer " + key);
+  }
+
+  private JsonNode answer(HttpRequest request) throws IOException {
+    HttpResponse<String> response;
+    try {
+      response = http.send(request, HttpResponse.BodyHandlers.ofString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while asking " + url);
+    } catch (SSLHandshakeException e) {
+      throw new IOException(
+          "can't verify %s (%s). Give its address as --url, and its authority's ca.pem as --ca"
+              .formatted(url, Throwables.getRootCause(e).getMessage()),
+          e);
+    } catch (IOException e) {
+      String cause = e.getMessage() == null ? "can't connect" : e.getMessage();
+      throw new IOException("no answer from the gateway at " + url + ": " + cause, e);
+    }
+    if (!response.headers().firstValue("Content-Type").orElse("").contains("json")) {
+      throw new IOException(
+          "%s did not answer as a gateway does (HTTP %d)".formatted(url, response.statusCode()));
+    }
+    JsonNode json = Json.MAPPER.readTree(response.body());
+    if (response.statusCode() != OK) {
+      throw new Refusal(response.statusCode(), json.path("detail").asText(), response.body());
+    }
+    return json;
+  }
+}

@@ -1,0 +1,32 @@
+package throng.cluster.partner;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import throng.cluster.folder.Addresses;
+import throng.cluster.folder.FolderResolver;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.Settings;
+import throng.net.tls.Credentials;
+
+/** Picks a gateway from a folder's settings. */
+public final class GatewaySelector {
+  private GatewaySelector() {}
+
+  /** A client of a gateway of the cluster that {@code dir} belongs to: a ready one, if one is. */
+  public static GatewayClient partner(Path dir, String key) throws IOException {
+    Path folder = FolderResolver.operator(dir);
+    SSLContext tls = Credentials.load(folder).sslContext();
+    List<GatewayClient> partners =
+        Settings.read(folder).catalog().nodes(Role.GATEWAY).stream()
+            .sorted(Comparator.comparing(Node::draining))
+            .map(gateway -> new GatewayClient(Addresses.url(gateway), key, tls))
+            .toList();
+    return partners.size() == 1
+        ? partners.get(0)
+        : partners.stream().filter(GatewayClient::ready).findFirst().orElse(partners.get(0));
+  }
+}

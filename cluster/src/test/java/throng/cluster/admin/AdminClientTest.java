@@ -1,0 +1,261 @@
+package throng.cluster.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import throng.cluster.LocalCluster;
+import throng.cluster.NodeAdmin;
+import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.admin.ClusterStatus.State;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.FolderResolver;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.model.PartnerKey;
+import throng.model.Role;
+import throng.net.CallException;
+import throng.net.Settings;
+import throng.net.node.NodeServer;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
+import throng.protocol.AdminProtocol;
+import throng.protocol.AdminProtocol.Current;
+
+/** An operator's commands, against nodes that only keep a catalog and say how they are. */
+class AdminClientTest {
+  private static final String NO_LEDGER = "the ledger is starting";
+
+  @TempDir Path dir;
+  private final List<NodeServer> servers = new ArrayList<>();
+  private LocalCluster cluster;
+  private volatile Catalog catalog;
+  private volatile boolean ledgerUp = true;
+
+  @BeforeEach
+  void create() throws IOException {
+    Parameters parameters = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
+    cluster = LocalCluster.create(dir, ClusterSpec.of(parameters).withNodes(3, 4, 2));
+    catalog = cluster.admin().knownCatalog();
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+    servers.forEach(NodeServer::close);
+  }
+
+  @Test
+  void statusSaysWhatProxiesWaitForThoughTheyWithholdTheirNewerCatalog() throws IOException {
+    catalog = CatalogDraft.after(catalog).build();
+    ledgerUp = false;
+    run("proxy-1");
+
+    assertThat(cluster.admin().status().nodes())
+        .map(Member::describe)
+        .contains("proxy-1 is waiting: " + NO_LEDGER);
+  }
+
+  @Test
+  void aStorageServerWithAnOldCatalogIsNotTakenAtItsWord() throws IOException {
+    Catalog old = catalog;
+    catalog = CatalogDraft.after(old).build();
+    run("proxy-1", "storage-1");
+    run("storage-2", () -> old);
+
+    assertThat(cluster.admin().status().troubles())
+        .anyMatch(trouble -> trouble.startsWith("storage-2 is ready: it has yet to get the newest"))
+        .noneMatch(trouble -> trouble.startsWith("storage-1"));
+  }
+
+  @Test
+  void statusNamesACertificateThatIsAboutToExpire() throws IOException {
+    long ahead = Duration.ofDays(2 * 365 - 29).toMillis();
+    cluster
+        .node("proxy-2")
+        .editSettings(s -> new Settings(s.name(), s.parameters(), catalog, "", Map.of(), ahead));
+    run("proxy-1", "proxy-2");
+
+    List<Member> proxies = cluster.status().nodes(Role.PROXY);
+
+    assertThat(proxies.get(0).describe()).isEqualTo("proxy-1 is ready");
+    assertThat(proxies.get(1).describe()).contains("ready: its certificate must be renewed by 2");
+  }
+
+  @Test
+  void aRevokedOperatorIsToldWhyNobodyAnswers() throws IOException {
+    FolderResolver.remember(
+        cluster.folder().node("proxy-1"),
+        new Catalog(2, catalog.nodes(), List.of(), List.of(), List.of("operator")));
+    run("proxy-1");
+
+    assertThat(cluster.status().nodes(Role.PROXY).get(0).describe())
+        .contains("it refuses this folder's certificate, which is revoked");
+  }
+
+  @Test
+  void theLastGatewayThatRunsIsNotDrained() throws IOException {
+    run("proxy-1", "proxy-2", "gateway-1");
+    NodeAdmin nodeAdmin = new NodeAdmin(cluster.admin());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> nodeAdmin.drain("gateway-1", line -> {}))
+        .withMessageEndingWith("first start, resume or replace gateway-2");
+    assertThat(catalog.nodes()).noneMatch(node -> node.draining());
+
+    run("gateway-2");
+    nodeAdmin.drain("gateway-1", line -> {});
+    assertThat(catalog.node("gateway-1").orElseThrow().draining()).isTrue();
+  }
+
+  @Test
+  void aNodeThatRunsFromElsewhereIsNotCalledStoppedOrDown() throws IOException {
+    run("proxy-1");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> cluster.stop(cluster.nodes()))
+        .withMessageStartingWith("still running: proxy-1.");
+
+    int port = cluster.node("proxy-2").node().port();
+    try (ServerSocket paused = new ServerSocket(port, 50, InetAddress.getLoopbackAddress())) {
+      assertThat(paused.isBound()).isTrue();
+      assertThat(cluster.status().nodes(Role.PROXY))
+          .map(Member::state)
+          .containsExactly(State.READY, State.SILENT, State.DOWN);
+    }
+  }
+
+  @Test
+  void aRevokedOperatorLosesItsPartnerKeyAndNobodyElseDoes() throws IOException {
+    run("proxy-1", "proxy-2");
+    Path onCall = addOperator("on-call");
+    assertThat(accepted(onCall)).isTrue();
+
+    CertificateAdmin.revoke(dir.resolve("operator"), "on-call");
+
+    assertThat(accepted(onCall)).isFalse();
+    assertThat(accepted(dir.resolve("operator"))).isTrue();
+    assertThat(accepted(dir)).isTrue();
+  }
+
+  @Test
+  void aKeyThatARevokedOperatorSharedIsRevokedToo() throws IOException {
+    run("proxy-1", "proxy-2");
+    FolderResolver.writePartnerKey(addOperator("on-call"), cluster.partnerKey());
+
+    assertThat(CertificateAdmin.revoke(dir, "on-call").keys()).contains("first");
+    assertThat(accepted(dir)).isFalse();
+  }
+
+  @Test
+  void theClustersFolderOutlivesItsFirstOperator() throws IOException {
+    run("proxy-1", "proxy-2");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> CertificateAdmin.revoke(dir, "operator"))
+        .withMessageContaining("add another operator");
+    addOperator("on-call");
+
+    CertificateAdmin.revoke(dir, "operator");
+
+    assertThat(accepted(dir.resolve("operator"))).isFalse();
+    try (AdminClient admin = AdminClient.open(dir)) {
+      assertThat(admin.name()).isEqualTo("on-call");
+      assertThat(admin.catalog().revoked()).containsExactly("operator");
+    }
+  }
+
+  @Test
+  void aRevocationFromTheOperatorsOwnFolderReachesTheFoldersThatARestoreUses() throws IOException {
+    run("proxy-1", "proxy-2");
+    CertificateAdmin.revoke(dir.resolve("operator"), "feed");
+    Files.writeString(cluster.folder().node("gateway-1").resolve(Settings.FILE), "{damaged");
+
+    try (LocalCluster later = LocalCluster.open(dir)) {
+      assertThat(later.status().nodes()).hasSize(9);
+    }
+
+    assertThat(Settings.read(cluster.folder().node("proxy-2")).catalog().revoked())
+        .containsExactly("feed");
+  }
+
+  @Test
+  void aCatalogThatOneProxyAloneGivesReachesNoFeedsSettings() throws IOException {
+    catalog = CatalogDraft.after(catalog).build();
+    Catalog forged = new Catalog(1000, catalog.nodes(), List.of(), List.of(), List.of("proxy-2"));
+    run("proxy-1", () -> forged);
+    run("proxy-2", "proxy-3");
+
+    assertThat(cluster.admin().catalog()).isEqualTo(catalog);
+    assertThat(Settings.read(dir.resolve("feed")).catalog().version()).isEqualTo(catalog.version());
+  }
+
+  private Path addOperator(String name) throws IOException {
+    return new CertificateAdmin(cluster.folder()).addClient(cluster.admin(), name, Role.OPERATOR);
+  }
+
+  private boolean accepted(Path folder) throws IOException {
+    String hash = PartnerKey.hashOf(FolderResolver.partnerKey(folder));
+    return catalog.keys().stream().anyMatch(key -> key.hash().equals(hash) && !key.revoked());
+  }
+
+  private void run(String... names) throws IOException {
+    for (String name : names) {
+      run(name, () -> catalog);
+    }
+  }
+
+  private void run(String name, Supplier<Catalog> shown) throws IOException {
+    servers.add(
+        NodeServer.start(
+            cluster.folder().node(name),
+            (context, credentials, http) -> {
+              context.router().answer(AdminProtocol.READ, request -> give(shown.get()));
+              context.router().answer(AdminProtocol.PROPOSE, this::decide);
+              return new Stub(shown);
+            }));
+  }
+
+  private Current decide(Catalog proposal) {
+    Current decided = give(proposal);
+    catalog = proposal;
+    return decided;
+  }
+
+  private Current give(Catalog shown) {
+    if (!ledgerUp) {
+      throw new CallException(CallException.Code.UNAVAILABLE, NO_LEDGER);
+    }
+    return new Current(shown, 0);
+  }
+
+  private final class Stub implements Service {
+    private final Supplier<Catalog> shown;
+
+    Stub(Supplier<Catalog> shown) {
+      this.shown = shown;
+    }
+
+    @Override
+    public NodeStatus status() {
+      List<String> problems = ledgerUp ? List.of() : List.of(NO_LEDGER);
+      return new NodeStatus(ledgerUp, false, Epochs.NONE, shown.get().version(), true, problems);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,64 @@
+package throng.gateway;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Footprint;
+import throng.gateway.question.Question;
+import throng.gateway.question.QuestionPlan;
+import throng.net.MemoryBudget;
+import throng.net.http.Response;
+
+/**
+ * Remembers the counts that partners ask again and again. A repeat skips reading its area and
+ * cutting the quadtree, and if its window has not moved, it skips counting too.
+ */
+final class AnswerCache {
+  private static final long MAX_BYTES = MemoryBudget.partOfMemory(16);
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+  private static final int BYTES_PER_ENTRY = 2000;
+  private static final int SIGHTINGS = 1 << 16;
+
+  /**
+   * With the partner's key in it, how fast an answer comes says nothing of what others ask.
+   *
+   * @param history the gateway's when it was asked, so that no answer outlives a restore
+   */
+  record Asking(int history, String keyHash, boolean csv, ByteBuffer body) {}
+
+  /** A question, with its last plan and the answer to that. */
+  record Last(Question question, QuestionPlan plan, Response response) {}
+
+  private final Cache<Asking, Last> cache =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_BYTES)
+          .weigher(AnswerCache::weigh)
+          .build();
+
+  /** Hashes of questions. Keeping those asked only once would fill the old generation. */
+  private final int[] sightings = new int[SIGHTINGS];
+
+  @Nullable Last find(Asking asking) {
+    return cache.getIfPresent(asking);
+  }
+
+  /** Keeps an answer, from the second time that its question is asked. */
+  void offer(Asking asking, Last last) {
+    int hash = asking.hashCode();
+    int slot = Math.floorMod(hash, SIGHTINGS);
+    if (sightings[slot] == hash && weigh(asking, last) <= MAX_ENTRY_BYTES) {
+      cache.put(asking, last);
+    }
+    sightings[slot] = hash;
+  }
+
+  private static int weigh(Asking asking, Last last) {
+    return BYTES_PER_ENTRY
+        + Footprint.ofAreas(last.plan)
+        + 10 * asking.body.capacity()
+        + last.response.body().length;
+  }
+}

@@ -1,0 +1,90 @@
+package throng.gateway;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import com.google.common.base.Ascii;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Limits;
+import throng.gateway.read.StorageReaders;
+import throng.gateway.read.StoredRange;
+import throng.index.area.Area;
+import throng.model.Bounds;
+import throng.model.Durations;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.model.PartnerKey;
+import throng.net.http.Request;
+
+/**
+ * The answer to {@code GET /v1/info}.
+ *
+ * @param serviceArea west, south, east and north
+ * @param oldest the start of the oldest stored epoch
+ * @param newest the start of the newest
+ * @param now its end, from which relative times count
+ * @param current whether this gateway knows that there is no newer epoch
+ */
+@JsonNaming(SnakeCaseStrategy.class)
+record InfoAnswer(
+    List<Double> serviceArea,
+    int k,
+    int margin,
+    int minCell,
+    int maxCell,
+    List<Double> speeds,
+    String epoch,
+    String retention,
+    String clock,
+    @Nullable Instant oldest,
+    @Nullable Instant newest,
+    @Nullable Instant now,
+    boolean current,
+    StatedLimits limits) {
+
+  @JsonNaming(SnakeCaseStrategy.class)
+  record StatedLimits(
+      int bodyBytes,
+      int vertices,
+      int outlineCells,
+      String window,
+      String horizon,
+      int seriesPoints,
+      int gridCells,
+      int gridRegions,
+      double requestsPerSecond,
+      double costPerSecond) {}
+
+  static InfoAnswer of(Parameters parameters, StorageReaders readers, PartnerKey key) {
+    Bounds bounds = parameters.bounds();
+    Epochs epochs = parameters.epochs();
+    StoredRange range = readers.follower().range();
+    long newest = readers.resolver().newest();
+    return new InfoAnswer(
+        List.of(bounds.west(), bounds.south(), bounds.east(), bounds.north()),
+        parameters.k(),
+        parameters.margin(),
+        parameters.minCell(),
+        parameters.maxCell(),
+        parameters.speeds(),
+        Durations.text(parameters.epochMillis()),
+        Durations.text(parameters.retentionMillis()),
+        Ascii.toLowerCase(parameters.clock().name()),
+        range.isEmpty() ? null : epochs.start(range.oldest()),
+        range.isEmpty() ? null : epochs.start(newest),
+        range.isEmpty() ? null : Instant.ofEpochMilli(epochs.endMillis(newest)),
+        readers.follower().majority().current(),
+        new StatedLimits(
+            Request.MAX_BODY_BYTES,
+            Area.MAX_VERTICES,
+            Area.MAX_OUTLINE_CELLS,
+            Durations.text(Limits.MAX_WINDOW_MILLIS),
+            Durations.text(Limits.HORIZON_MILLIS),
+            Limits.MAX_SERIES_POINTS,
+            Limits.MAX_GRID_CELLS,
+            Limits.MAX_GRID_REGIONS,
+            key.requestsPerSecond(),
+            key.costPerSecond()));
+  }
+}

@@ -1,0 +1,138 @@
+package throng.gateway;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Equivalence;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.answer.AnswerJson;
+import throng.gateway.question.Fields;
+import throng.gateway.question.Problem;
+import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.Window;
+import throng.gateway.read.ManifestFollower;
+import throng.index.area.Area;
+import throng.index.area.GeoJson;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.Catalog;
+import throng.model.Epochs;
+import throng.model.Place;
+import throng.net.MemoryBudget;
+import throng.net.http.Response;
+
+/** The catalog's named places, and their areas. */
+final class NamedPlaces {
+  private static final int MAX_NAMES_IN_A_PROBLEM = 10;
+  private static final long MAX_CACHED_BYTES = MemoryBudget.partOfMemory(16);
+
+  /** The answer to {@code GET /v1/places}, in GeoJSON. */
+  record FeatureCollection(String type, List<Feature> features) {}
+
+  record Feature(String type, Properties properties, JsonNode geometry) {}
+
+  /** Its different visitors are counted from one time until the other; null is for ever. */
+  record Properties(
+      String name,
+      @JsonProperty("distinct_from") @Nullable Instant from,
+      @JsonProperty("distinct_until") @Nullable Instant until) {}
+
+  private final ReferenceFrame frame;
+  private final ManifestFollower follower;
+
+  /** By shape, since a restore can give an id to another place. */
+  private final Cache<String, Area> areas =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher((String shape, Area area) -> area.heapBytes())
+          .build();
+
+  /** Megabytes with many places, so it is written once for each catalog. */
+  private @Nullable Response list;
+
+  private @Nullable Catalog listed;
+
+  NamedPlaces(ReferenceFrame frame, ManifestFollower follower) {
+    this.frame = frame;
+    this.follower = follower;
+  }
+
+  /**
+   * Cuts a window where a name passed from one place to another. A stored epoch belongs to the
+   * place that had the name then or, before any had it, to the first that did. A name is given
+   * again only from a future slot, so that never changes. Predicted epochs belong to the newest
+   * place.
+   */
+  List<QuestionPlan.Part> parts(String name, Window window) {
+    List<Place> all = follower.catalog().places();
+    String spelled = Place.spelling(name, all);
+    List<Place> named = all.stream().filter(place -> place.name().equals(spelled)).toList();
+    if (named.isEmpty()) {
+      throw unknown(name);
+    }
+    List<QuestionPlan.Part> parts = new ArrayList<>();
+    long first = window.first();
+    for (int i = 0; i < named.size(); i++) {
+      long end =
+          i + 1 == named.size()
+              ? window.end()
+              : Math.min(window.split(), named.get(i + 1).fromSlot() * frame.epochs().perSlot());
+      if (first < end) {
+        parts.add(new QuestionPlan.Part(first, end, area(named.get(i)), named.get(i)));
+        first = end;
+      }
+    }
+    return parts;
+  }
+
+  private Area area(Place place) {
+    return areas.asMap().computeIfAbsent(place.shape(), shape -> Area.of(frame, place));
+  }
+
+  Response list() {
+    if (list == null || !Equivalence.identity().equivalent(listed, follower.catalog())) {
+      listed = follower.catalog();
+      List<Feature> features = follower.catalog().places().stream().map(this::feature).toList();
+      list = AnswerJson.response(new FeatureCollection("FeatureCollection", features));
+    }
+    return list;
+  }
+
+  private Feature feature(Place place) {
+    Properties properties =
+        new Properties(
+            place.name(),
+            place.fromSlot() == Place.ALWAYS ? null : start(place.fromSlot()),
+            place.untilSlot() == Place.FOREVER ? null : start(place.untilSlot()));
+    return new Feature("Feature", properties, GeoJson.write(area(place).geometry()));
+  }
+
+  private static Instant start(long slot) {
+    return Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS);
+  }
+
+  private Problem unknown(String name) {
+    if (!follower.majority().current()) {
+      return Problem.unavailable(
+          "this gateway knows no place called %s, and can't reach most storage servers to ask"
+              .formatted(Fields.quote(name)));
+    }
+    String names =
+        follower.catalog().places().stream()
+            .map(place -> Fields.quote(place.name()))
+            .distinct()
+            .limit(MAX_NAMES_IN_A_PROBLEM)
+            .collect(Collectors.joining(", "));
+    return Problem.invalid(
+        "place",
+        "no place is called %s; %s"
+            .formatted(
+                Fields.quote(name),
+                names.isEmpty() ? "the operator has named none" : "/v1/places has " + names));
+  }
+}

@@ -1,0 +1,226 @@
+package throng.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.gateway.answer.Decimals;
+import throng.gateway.partner.AuditLog;
+import throng.gateway.partner.Caller;
+import throng.gateway.partner.Partners;
+import throng.gateway.question.AnswerFormat;
+import throng.gateway.question.Fields;
+import throng.gateway.question.Problem;
+import throng.gateway.read.ManifestFollower;
+import throng.model.Json;
+import throng.model.PartnerKey;
+import throng.net.http.Request;
+import throng.net.http.Response;
+import throng.net.http.Routes;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+
+/** What every partner's request passes through: its key, its limits, the audit log and metrics. */
+public final class RequestPipeline {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestPipeline.class);
+
+  /** Answers a known partner's request. It may throw, or fail with, a {@link Problem}. */
+  public interface Handler {
+    CompletableFuture<Response> handle(Caller caller, Request request);
+
+    /** The forms that it can answer in, its default first. */
+    default List<AnswerFormat> formats() {
+      return List.of(AnswerFormat.JSON);
+    }
+
+    /** Refuses what {@link #handle} would ignore: parameters, and the body of a GET. */
+    default void check(Request request) {
+      AnswerFormat.of(request, formats());
+      if (!request.method().equals("POST") && request.body().length > 0) {
+        Fields.read(request.body(), List.of());
+      }
+    }
+
+    /** What the audit log may keep of a request's body. */
+    default byte[] audited(Request request) {
+      return request.body();
+    }
+  }
+
+  /** RFC 9457 problem details, with the field at fault if there is one. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Details(String type, String title, int status, String detail, @Nullable String field) {}
+
+  private final Loop loop;
+  private final Routes routes;
+  private final ManifestFollower follower;
+  private final Partners partners;
+  private final AuditLog audit;
+  private final Counter requests;
+  private final Counter cost;
+  private final Histogram latency;
+
+  RequestPipeline(
+      NodeContext context,
+      Routes routes,
+      ManifestFollower follower,
+      Partners partners,
+      AuditLog audit) {
+    this.follower = follower;
+    this.routes = routes;
+    this.partners = partners;
+    this.audit = audit;
+    loop = context.loop();
+    requests =
+        Counter.builder()
+            .name("throng_gateway_requests_total")
+            .help("Partners' requests, by path and HTTP status.")
+            .labelNames("path", "status")
+            .withoutExemplars()
+            .register(context.metrics());
+    cost =
+        Counter.builder()
+            .name("throng_gateway_cost_total")
+            .help("Units of cost charged, by the name of the key.")
+            .labelNames("key")
+            .withoutExemplars()
+            .register(context.metrics());
+    latency =
+        Histogram.builder()
+            .name("throng_gateway_request_seconds")
+            .help("The time from reading a request to having its response.")
+            .labelNames("path")
+            .classicOnly()
+            .classicUpperBounds(0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5)
+            .withoutExemplars()
+            .register(context.metrics());
+  }
+
+  /** Adds a route that needs an API key, and whose errors are problem details. */
+  public void on(String method, String path, Handler handler) {
+    on(
+        method,
+        path,
+        request -> partners.authenticate(request.header("Authorization")),
+        handler,
+        (request, problem) -> details(problem));
+  }
+
+  /** Adds a route that has its own way of finding the key, and its own form of errors. */
+  public void on(
+      String method,
+      String path,
+      Function<Request, PartnerKey> authenticate,
+      Handler handler,
+      BiFunction<Request, Problem, Response> refuse) {
+    routes.admit(path, new KeyAdmission(authenticate, refuse));
+    routes.on(
+        method,
+        path,
+        request -> {
+          Visit visit = new Visit(path, request, handler);
+          return completedFuture(request)
+              .thenApply(authenticate)
+              .thenCompose(visit::serve)
+              .exceptionally(failure -> refuse.apply(request, problem(failure)))
+              .thenApply(visit::record);
+        });
+  }
+
+  /** Adds a JSON document that needs no key. */
+  void onPublic(String path, Response document) {
+    routes.on(
+        "GET",
+        path,
+        request ->
+            completedFuture(request)
+                .thenApply(asked -> AnswerFormat.of(asked, List.of(AnswerFormat.JSON)))
+                .handle(
+                    (format, failure) -> failure == null ? document : details(problem(failure))));
+  }
+
+  private static Problem problem(Throwable failure) {
+    Problem problem = Problem.of(failure);
+    if (problem.kind() == Problem.Kind.INTERNAL) {
+      LOG.error("a partner's request failed", failure);
+    }
+    return problem;
+  }
+
+  private static Response details(Problem problem) {
+    Problem.Kind kind = problem.kind();
+    Details details =
+        new Details(
+            "about:blank",
+            kind.title(),
+            kind.status(),
+            String.valueOf(problem.getMessage()),
+            problem.field());
+    Response response = Response.of(kind.status(), "application/problem+json", Json.write(details));
+    if (kind == Problem.Kind.UNAUTHORIZED) {
+      return response.withHeader("WWW-Authenticate", "Bearer");
+    }
+    return withRetryAfter(response, problem);
+  }
+
+  /** Adds when to try again, if waiting can help. */
+  public static Response withRetryAfter(Response response, Problem problem) {
+    return problem.retryAfterSeconds() == 0
+        ? response
+        : response.withHeader("Retry-After", Long.toString(problem.retryAfterSeconds()));
+  }
+
+  /** One request, from its arrival to its line in the log. */
+  private final class Visit {
+    private final long startMillis = loop.elapsedMillis();
+    private final String path;
+    private final Request request;
+    private final Handler handler;
+    private @Nullable Caller caller;
+
+    Visit(String path, Request request, Handler handler) {
+      this.path = path;
+      this.request = request;
+      this.handler = handler;
+    }
+
+    CompletableFuture<Response> serve(PartnerKey key) {
+      return partners.admit(
+          key,
+          admitted -> {
+            caller = admitted;
+            handler.check(request);
+            return follower.inOneHistory(() -> handler.handle(admitted, request));
+          });
+    }
+
+    /** Only admitted requests are logged, so nobody can flush the log faster than their limit. */
+    Response record(Response response) {
+      long millis = loop.elapsedMillis() - startMillis;
+      requests.labelValues(path, Integer.toString(response.status())).inc();
+      latency.labelValues(path).observe(millis / 1000.0);
+      if (caller != null) {
+        cost.labelValues(caller.key().name()).inc(caller.cost());
+        audit.add(
+            new AuditLog.Entry(
+                Instant.ofEpochMilli(loop.wallMillis() - millis),
+                caller.key().name(),
+                path,
+                response.status(),
+                Decimals.of(caller.cost()),
+                millis,
+                AuditLog.Entry.excerpt(handler.audited(request))));
+      }
+      return response;
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package throng.gateway;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import throng.gateway.partner.Partners;
+import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.StorageReaders;
+import throng.gateway.read.StoredRange;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.PartnerKey;
+import throng.net.http.Request;
+import throng.net.http.Response;
+import throng.net.loop.Loop;
+
+/**
+ * Has a gateway that has just started answer made-up questions before it says that it is ready.
+ * They get its code compiled and the last hour fetched; until then a count costs several times as
+ * much, and full load would put it seconds behind. Partners are answered meanwhile, and their
+ * questions take the place of the short made-up ones. The long ones fetch the last week's
+ * summaries, and warm every storage server. {@code journal/cold-gateway.md} has the measurements.
+ */
+final class WarmUp {
+  static final long MAX_MILLIS = 30_000;
+  private static final int MAX_QUESTIONS = 5000;
+
+  /** A small city's counts are cheap even when cold, and its gateway should start at once. */
+  private static final int OBJECTS_PER_QUESTION = 20;
+
+  private static final int LONG_QUESTIONS = 32;
+  private static final int LONG_HOURS = 8 * 24;
+
+  private static final long WAIT_MILLIS = 20;
+
+  /** No secret has this hash. */
+  private static final PartnerKey KEY = new PartnerKey("rehearsal", "", 1e9, 1e9, false);
+
+  private final Loop loop;
+  private final ReferenceFrame frame;
+  private final StorageReaders readers;
+  private final Partners partners;
+  private final CountRoute route;
+  private long admittedBefore;
+  private long untilMillis = Long.MAX_VALUE;
+  private boolean over;
+
+  WarmUp(
+      Loop loop,
+      ReferenceFrame frame,
+      StorageReaders readers,
+      Partners partners,
+      CountRoute route) {
+    this.loop = loop;
+    this.frame = frame;
+    this.readers = readers;
+    this.partners = partners;
+    this.route = route;
+  }
+
+  /**
+   * Starts once storage is heard. With no recent data, or when a short question fails, it is over.
+   */
+  void start() {
+    if (!readers.follower().majority().everHeard()) {
+      loop.schedule(WAIT_MILLIS, this::start);
+    } else if (readers.follower().range().isEmpty()) {
+      end();
+    } else {
+      untilMillis = loop.elapsedMillis() + MAX_MILLIS;
+      loop.when(
+          readers.snapshots().read(readers.follower().range().newest()),
+          this::begin,
+          failure -> end());
+    }
+  }
+
+  boolean isOver() {
+    return over || loop.elapsedMillis() > untilMillis;
+  }
+
+  void end() {
+    over = true;
+  }
+
+  private void begin(Optional<EpochSnapshot> newest) {
+    WarmUpQuestions questions =
+        new WarmUpQuestions(frame, newest.map(EpochSnapshot::blocks).orElse(List.of()));
+    nextLong(questions, questions.objects() > 0 ? LONG_QUESTIONS : 0);
+  }
+
+  /** These get half the time at most. A history of a day or less has none. */
+  private void nextLong(WarmUpQuestions questions, int left) {
+    StoredRange range = readers.follower().range();
+    int hour = frame.epochsPerSpan();
+    long to = Math.floorDiv(range.newest(), hour) * hour;
+    long from =
+        Math.max(to - (long) LONG_HOURS * hour, (Math.floorDiv(range.oldest(), hour) + 1) * hour);
+    if (left == 0
+        || over
+        || loop.elapsedMillis() > untilMillis - MAX_MILLIS / 2
+        || (to - from) * frame.epochs().lengthMillis() <= Duration.ofDays(1).toMillis()) {
+      next(questions, Math.min(MAX_QUESTIONS, questions.objects() / OBJECTS_PER_QUESTION));
+    } else {
+      loop.when(
+          ask(questions.hourly(from, to)),
+          response -> nextLong(questions, left - 1),
+          failure -> nextLong(questions, 0));
+    }
+  }
+
+  private void next(WarmUpQuestions questions, int enough) {
+    boolean partnersAsk = partners.admitted() > admittedBefore;
+    admittedBefore = partners.admitted();
+    if (isOver() || partners.admitted() >= enough) {
+      end();
+    } else if (partnersAsk || partners.inFlight() > 0) {
+      loop.schedule(WAIT_MILLIS, () -> next(questions, enough));
+    } else {
+      loop.when(
+          ask(questions.next()),
+          // Unlike a plain task, a timer lets the loop read its sockets first.
+          response -> loop.schedule(0, () -> next(questions, enough)),
+          failure -> end());
+    }
+  }
+
+  private CompletableFuture<Response> ask(byte[] body) {
+    admittedBefore++;
+    Request request = Request.of("POST", "/v1/count", Map.of(), body);
+    return CompletableFuture.completedFuture(KEY)
+        .thenCompose(key -> partners.admit(key, caller -> route.handle(caller, request)));
+  }
+}

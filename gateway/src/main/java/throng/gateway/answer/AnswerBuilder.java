@@ -1,0 +1,200 @@
+package throng.gateway.answer;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.Window;
+import throng.gateway.read.SpanCounts;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.counts.Total;
+import throng.index.counts.Visits;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.Durations;
+import throng.protocol.EpochSummary;
+
+/**
+ * Takes a window's epochs in order of time, and makes the {@link Answer}. Epochs that it is never
+ * given are gaps. It keeps one {@link PartialSum} for each point of the series, and nothing by
+ * epoch.
+ */
+public final class AnswerBuilder {
+  private final QuestionPlan plan;
+  private final Window window;
+  private final ReferenceFrame frame;
+  private final PartialSum[] steps;
+  private final List<Answer.Gap> gaps = new ArrayList<>();
+  private long next;
+  private @Nullable Total firstEpoch;
+  private Total lastStoredEpoch = Total.ZERO;
+  private Counts predicted = new Counts(0, 0);
+
+  /** The sum of the stored epochs, if predicted ones have followed them. */
+  private @Nullable Total stored;
+
+  /** Those who meet the area in the predicted part; in a mixed window, from the newest epoch on. */
+  private @Nullable Total passing;
+
+  public AnswerBuilder(QuestionPlan plan, ReferenceFrame frame) {
+    this.plan = plan;
+    this.frame = frame;
+    window = plan.window();
+    next = window.first();
+    steps = new PartialSum[(int) Math.max(1, plan.points())];
+    Arrays.setAll(steps, point -> new PartialSum());
+  }
+
+  /** Adds stored epochs, which lie in one of the plan's parts. */
+  public void add(SpanCounts spanCounts) {
+    Counts counts = spanCounts.counts().get();
+    Area area = plan.areaAt(counts.first());
+    for (EpochSummary summary : spanCounts.present()) {
+      lastStoredEpoch = addEpoch(summary.epoch(), counts, area, summary);
+    }
+  }
+
+  /** Adds the epochs after the {@code newest}, from all its objects but the rest object. */
+  public AnswerBuilder add(EpochSummary newest, Prediction prediction) {
+    stored = whole().total();
+    predicted = prediction.counts();
+    for (long epoch = window.split(); epoch < window.end(); epoch++) {
+      addEpoch(epoch, predicted, plan.area(), newest);
+    }
+    passing = prediction.passing().plus(plan.area().rest(newest.rest()));
+    return this;
+  }
+
+  /** The predicted epochs that were added, without the rest object. */
+  public Counts predicted() {
+    return predicted;
+  }
+
+  /** Ends the timeline. */
+  public Answer answer(Optional<Answer.People> distinct) {
+    skipTo(window.end());
+    PartialSum whole = whole();
+    return new Answer(
+        time(window.first()),
+        time(window.end()),
+        window.closed(),
+        window.closed() ? null : time(window.newest()),
+        people(whole, distinct),
+        peak(whole),
+        whole.mean(),
+        plan.step() == 0 ? null : series(),
+        null,
+        List.copyOf(gaps),
+        whole.coverage(),
+        whole.withheldAtMost(frame.k()),
+        whole.dataShare(window.length()),
+        plan.clipped());
+  }
+
+  private Total addEpoch(long epoch, Counts counts, Area area, EpochSummary source) {
+    skipTo(epoch);
+    next = epoch + 1;
+    Total total = counts.total(epoch).plus(area.rest(source.rest()));
+    if (firstEpoch == null) {
+      firstEpoch = total;
+    }
+    steps[(int) plan.pointOf(epoch)].add(epoch, total, source.coverage(), counts.blankTiles(epoch));
+    return total;
+  }
+
+  private void skipTo(long epoch) {
+    if (epoch > next) {
+      gaps.add(new Answer.Gap(time(next), time(epoch)));
+    }
+  }
+
+  private PartialSum whole() {
+    PartialSum whole = new PartialSum();
+    for (PartialSum step : steps) {
+      whole.add(step);
+    }
+    return whole;
+  }
+
+  private Answer.People people(PartialSum whole, Optional<Answer.People> distinct) {
+    Answer.Method method;
+    if (window.first() > window.newest()) {
+      method = Answer.Method.PREDICTED;
+    } else if (window.length() == 1) {
+      method = Answer.Method.SNAPSHOT;
+    } else {
+      method = distinct.isPresent() ? Answer.Method.DISTINCT : Answer.Method.VISITS;
+    }
+    if (whole.isEmpty()) {
+      return new Answer.People(null, null, null, method);
+    }
+    return switch (method) {
+      case SNAPSHOT -> people(whole.total(), method);
+      case PREDICTED -> people(requireNonNull(passing), method);
+      case DISTINCT -> distinct.orElseThrow();
+      case VISITS -> visits(whole);
+    };
+  }
+
+  private static Answer.People people(Total total, Answer.Method method) {
+    return Answer.People.of(total.count(), total.min(), total.max(), method);
+  }
+
+  private Answer.People visits(PartialSum whole) {
+    double count =
+        Visits.estimate(
+            requireNonNull(firstEpoch), lastStoredEpoch, stored == null ? whole.total() : stored);
+    if (passing != null) {
+      count += Math.max(0, passing.count() - lastStoredEpoch.count());
+    }
+    // Vectors miss those who arrive without one, but all who were there at once had come.
+    count = Math.max(count, whole.peak());
+    long max = whole.total().max();
+    return Answer.People.of(
+        Math.min((double) max, count), whole.peakMin(), max, Answer.Method.VISITS);
+  }
+
+  private Answer.Peak peak(PartialSum whole) {
+    String over = Durations.text(plan.epochs().lengthMillis());
+    return whole.isEmpty()
+        ? new Answer.Peak(null, over, null, null, null)
+        : new Answer.Peak(
+            time(whole.peakEpoch()),
+            over,
+            Decimals.of(whole.peak()),
+            Decimals.of((double) whole.peakMin()),
+            Decimals.of((double) whole.peakMax()));
+  }
+
+  private List<Answer.Point> series() {
+    List<Answer.Point> series = new ArrayList<>(steps.length);
+    long first = window.first();
+    for (PartialSum step : steps) {
+      long end = Math.min(window.end(), first + plan.step());
+      Answer.Mean mean = step.mean();
+      series.add(
+          new Answer.Point(
+              time(first),
+              mean.count(),
+              mean.min(),
+              mean.max(),
+              step.isEmpty() ? null : Decimals.of(step.peak()),
+              end > window.newest() + 1,
+              null,
+              step.coverage(),
+              step.withheldAtMost(frame.k()),
+              step.dataShare(end - first)));
+      first = end;
+    }
+    return series;
+  }
+
+  private Instant time(long epoch) {
+    return plan.epochs().start(epoch);
+  }
+}

@@ -1,0 +1,97 @@
+package throng.gateway.answer;
+
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+import throng.index.counts.Total;
+
+/**
+ * The sums and extremes of some epochs, which are added in order of time. A step of a series and a
+ * whole window both get their numbers from here, so a step has those of the same window alone.
+ */
+final class PartialSum {
+  private Total total = Total.ZERO;
+  private long present;
+  private double peak = -1;
+  private long peakEpoch;
+  private long peakMin;
+  private long peakMax;
+  private double coverage = 1;
+  private int blankTiles;
+
+  /** Adds an epoch that is not a gap. */
+  void add(long epoch, Total numbers, double itsCoverage, int itsBlankTiles) {
+    total = total.plus(numbers);
+    present++;
+    addExtremes(numbers.count(), epoch, numbers.min(), numbers.max(), itsCoverage, itsBlankTiles);
+  }
+
+  void add(PartialSum later) {
+    total = total.plus(later.total);
+    present += later.present;
+    addExtremes(
+        later.peak,
+        later.peakEpoch,
+        later.peakMin,
+        later.peakMax,
+        later.coverage,
+        later.blankTiles);
+  }
+
+  private void addExtremes(double count, long at, long min, long max, double covered, int blank) {
+    if (count > peak) {
+      peak = count;
+      peakEpoch = at;
+    }
+    peakMin = Math.max(peakMin, min);
+    peakMax = Math.max(peakMax, max);
+    coverage = Math.min(coverage, covered);
+    blankTiles = Math.max(blankTiles, blank);
+  }
+
+  boolean isEmpty() {
+    return present == 0;
+  }
+
+  Total total() {
+    return total;
+  }
+
+  double peak() {
+    return peak;
+  }
+
+  /** The earliest epoch with the highest count. */
+  long peakEpoch() {
+    return peakEpoch;
+  }
+
+  long peakMin() {
+    return peakMin;
+  }
+
+  long peakMax() {
+    return peakMax;
+  }
+
+  Answer.Mean mean() {
+    return isEmpty()
+        ? new Answer.Mean(null, null, null)
+        : new Answer.Mean(
+            Decimals.of(total.count() / present),
+            Decimals.of((double) total.min() / present),
+            Decimals.of((double) total.max() / present));
+  }
+
+  @Nullable Double coverage() {
+    return isEmpty() ? null : coverage;
+  }
+
+  @Nullable Long withheldAtMost(int k) {
+    return isEmpty() ? null : (k - 1L) * blankTiles;
+  }
+
+  /** The share of so many epochs that these are. */
+  BigDecimal dataShare(long epochs) {
+    return Decimals.share(present, epochs);
+  }
+}

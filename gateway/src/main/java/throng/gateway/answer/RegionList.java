@@ -1,0 +1,88 @@
+package throng.gateway.answer;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import throng.gateway.question.Limits;
+import throng.gateway.question.Problem;
+import throng.gateway.read.EpochSnapshot;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.Raster;
+import throng.model.Block;
+import throng.model.Box;
+import throng.model.CloakedObjects;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.Rest;
+
+/** Lists the cloaked objects in a view. */
+public final class RegionList {
+  /** One object, in the columns of {@code throng dump}. */
+  public record Region(
+      BigDecimal west,
+      BigDecimal south,
+      BigDecimal east,
+      BigDecimal north,
+      @JsonProperty("east_mps") BigDecimal eastMps,
+      @JsonProperty("north_mps") BigDecimal northMps,
+      int weight,
+      String kind) {}
+
+  private final ReferenceFrame frame;
+  private final Raster view;
+  private final long steps;
+  private final List<Region> found = new ArrayList<>();
+
+  private RegionList(ReferenceFrame frame, Raster view, long steps) {
+    this.frame = frame;
+    this.view = view;
+    this.steps = steps;
+  }
+
+  /** Those that overlap a raster once they are moved to {@code epoch}. */
+  static List<Region> of(ReferenceFrame frame, Raster view, EpochSnapshot snapshot, long epoch) {
+    RegionList regionList = new RegionList(frame, view, epoch - snapshot.summary().epoch());
+    for (Block block : snapshot.blocks()) {
+      CloakedObjects objects = block.objects();
+      for (int i = 0; i < objects.size(); i++) {
+        regionList.add(
+            frame.grid().box(objects.region(i)), objects.motion(i), objects.weight(i), "cell");
+      }
+    }
+    Rest rest = snapshot.summary().rest();
+    if (rest != null) {
+      regionList.add(rest.box(), Motions.STILL, rest.weight(), "rest");
+    }
+    return regionList.found;
+  }
+
+  private void add(Box box, int motion, int weight, String kind) {
+    Grid grid = frame.grid();
+    double west = grid.longitude(box.west() + frame.stepEast(motion) * steps);
+    double east = grid.longitude(box.east() + frame.stepEast(motion) * steps);
+    double south = grid.latitude(box.south() + frame.stepNorth(motion) * steps);
+    double north = grid.latitude(box.north() + frame.stepNorth(motion) * steps);
+    if (east <= view.longitude(0)
+        || west >= view.longitude(view.columns())
+        || north <= view.latitude(0)
+        || south >= view.latitude(view.rows())) {
+      return;
+    }
+    if (found.size() == Limits.MAX_GRID_REGIONS) {
+      throw Problem.invalid(
+          "regions",
+          "the view holds more than " + Limits.MAX_GRID_REGIONS + " of them; use a smaller bbox");
+    }
+    found.add(
+        new Region(
+            Decimals.degrees(west),
+            Decimals.degrees(south),
+            Decimals.degrees(east),
+            Decimals.degrees(north),
+            Decimals.of(frame.motions().east(motion)),
+            Decimals.of(frame.motions().north(motion)),
+            weight,
+            kind));
+  }
+}

@@ -1,0 +1,71 @@
+package throng.gateway.partner;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import throng.gateway.question.Problem;
+import throng.gateway.question.QuestionWorker;
+import throng.net.MemoryBudget;
+import throng.net.loop.Loop;
+
+/**
+ * Shares a gateway among keys. A light question is worked out on the loop, where that costs less
+ * than handing it over would, but for what it gives to {@link QuestionWorker#offLoop}. Any other
+ * does its arithmetic on a few threads that the keys take in turn, and holds none while it waits
+ * for storage. A heavy one also waits for its turn to start, which bounds what one key can ask of
+ * storage. Any question waits while those under way fill the memory for them.
+ */
+final class QuestionScheduler {
+  static final double MAX_LIGHT_COST = 16;
+  static final double MIN_HEAVY_COST = 200;
+  static final int MAX_HEAVY_WAITING_PER_KEY = 64;
+
+  /** For all questions that are being worked out. One key may use half. */
+  private static final long MAX_WORKING_BYTES = MemoryBudget.partOfMemory(4);
+
+  private record Inline(QuestionWorker offLoop) implements QuestionWorker {
+    @Override
+    public <T> CompletableFuture<T> compute(Supplier<T> work) {
+      return CompletableFuture.completedFuture(work).thenApply(Supplier::get);
+    }
+  }
+
+  private final Loop loop;
+
+  /** Fewer than the loop has, so that fetching a new epoch never waits for a question. */
+  private final FairQueue threads = new FairQueue(6, 4);
+
+  private final FairQueue heavy = new FairQueue(4, 2);
+  private final FairQueue memory = new FairQueue(MAX_WORKING_BYTES, MAX_WORKING_BYTES / 2);
+
+  QuestionScheduler(Loop loop) {
+    this.loop = loop;
+  }
+
+  <T> CompletableFuture<T> run(
+      String key, double cost, long bytes, Function<QuestionWorker, CompletableFuture<T>> work) {
+    QuestionWorker offloaded =
+        new QuestionWorker() {
+          @Override
+          public <R> CompletableFuture<R> compute(Supplier<R> step) {
+            return threads.run(key, () -> loop.offload(step::get));
+          }
+        };
+    if (cost <= MAX_LIGHT_COST) {
+      return memory.run(key, bytes, () -> work.apply(new Inline(offloaded)));
+    }
+    if (cost < MIN_HEAVY_COST) {
+      return memory.run(key, bytes, () -> work.apply(offloaded));
+    }
+    if (heavy.waiting(key) >= MAX_HEAVY_WAITING_PER_KEY) {
+      throw Problem.overLimit(
+          "this key already has " + MAX_HEAVY_WAITING_PER_KEY + " heavy questions waiting", 1);
+    }
+    return heavy.run(key, () -> memory.run(key, bytes, () -> work.apply(offloaded)));
+  }
+
+  /** The heavy questions that have yet to start. */
+  int waiting() {
+    return heavy.waiting();
+  }
+}

@@ -1,0 +1,206 @@
+package throng.gateway.read;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import throng.gateway.question.QuestionWorker;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.history.Segment;
+import throng.model.FormatException;
+import throng.model.Placement;
+import throng.net.rpc.Network;
+import throng.protocol.CountProtocol;
+import throng.protocol.EpochSummary;
+import throng.protocol.ReplicaReader;
+import throng.protocol.Slice;
+
+/**
+ * Counts stored epochs: here if they are {@link RecentCache} or in {@link SegmentCache}, and
+ * otherwise on the servers that hold them. It gives a whole sum or none.
+ */
+public final class HistoryReader {
+  /** Storage servers share a question that needs more spans than this. */
+  private static final int MAX_SPANS_HERE = 8;
+
+  private record Copied(Slice slice, Segment segment) {}
+
+  private final Network network;
+  private final ManifestFollower follower;
+  private final SummaryCache summaries;
+  private final NewestEpoch newestEpoch;
+  private final RecentCache recent;
+  private final SegmentCache segments;
+
+  HistoryReader(
+      Network network,
+      ManifestFollower follower,
+      SummaryCache summaries,
+      NewestEpoch newestEpoch,
+      RecentCache recent,
+      SegmentCache segments) {
+    this.newestEpoch = newestEpoch;
+    this.segments = segments;
+    this.network = network;
+    this.follower = follower;
+    this.summaries = summaries;
+    this.recent = recent;
+  }
+
+  /**
+   * The stretches of the published epochs {@code [from, to)} that have data, in order.
+   *
+   * @param worker counts in this gateway's copies of segments
+   */
+  public CompletableFuture<List<SpanCounts>> read(
+      Area area, long from, long to, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    Supplier<CompletableFuture<List<SpanCounts>>> read =
+        () ->
+            summaries
+                .read(from, to)
+                .thenCompose(found -> new Read(area, from, to, timeouts, worker).start(found));
+    return newestEpoch
+        .settled(to)
+        .thenCompose(settled -> follower.propagation().read(to - 1, read));
+  }
+
+  /** How many objects this gateway holds in memory. */
+  public long heldObjects() {
+    return recent.objects();
+  }
+
+  /** How many segments this gateway has copies of. */
+  public int heldSegments() {
+    return segments.size();
+  }
+
+  /** Which of {@code length} epochs are not gaps, counted from {@code first}. */
+  static BitSet present(List<EpochSummary> found, long first, int length) {
+    BitSet offsets = new BitSet(length);
+    for (EpochSummary summary : SummaryCache.within(found, first, first + length)) {
+      offsets.set((int) (summary.epoch() - first), !summary.gap());
+    }
+    return offsets;
+  }
+
+  private final class Read {
+    private final ReplicaReader replicas = follower.replicas();
+    private final Placement spans = replicas.placement();
+    private final int perSpan = (int) spans.firstEpoch(1);
+    private final List<Slice> slices = new ArrayList<>();
+    private final Map<Long, Counts> counts = new HashMap<>();
+    private final Area area;
+    private final long from;
+    private final long to;
+    private final ReplicaReader.Timeouts timeouts;
+    private final QuestionWorker worker;
+
+    Read(Area area, long from, long to, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+      this.area = area;
+      this.from = from;
+      this.to = to;
+      this.timeouts = timeouts;
+      this.worker = worker;
+    }
+
+    CompletableFuture<List<SpanCounts>> start(List<EpochSummary> found) {
+      List<SpanCounts> spanCountses = new ArrayList<>();
+      for (long span = spans.span(from); span <= spans.span(to - 1); span++) {
+        List<EpochSummary> present =
+            new ArrayList<>(SummaryCache.within(found, first(span), end(span)));
+        present.removeIf(EpochSummary::gap);
+        if (!present.isEmpty()) {
+          spanCountses.add(stretch(span, present));
+        }
+      }
+      return countHere().thenCompose(this::gather).thenApply(done -> spanCountses);
+    }
+
+    private SpanCounts stretch(long span, List<EpochSummary> present) {
+      BitSet epochs = present(present, spans.firstEpoch(span), perSpan);
+      Optional<Supplier<Counts>> here = recent.counter(area, first(span), end(span), epochs);
+      if (here.isPresent()) {
+        return new SpanCounts(present, here.get());
+      }
+      Counts gathered = new Counts(first(span), (int) (end(span) - first(span)));
+      counts.put(span, gathered);
+      area.partitions().forEach(partition -> slices.add(new Slice(partition, span, epochs)));
+      return new SpanCounts(present, () -> gathered);
+    }
+
+    /** Counts the slices that have a good copy here, and gives the others. */
+    private CompletableFuture<List<Slice>> countHere() {
+      if (counts.size() > MAX_SPANS_HERE) {
+        return CompletableFuture.completedFuture(slices);
+      }
+      List<Slice> others = new ArrayList<>();
+      List<Copied> copies = new ArrayList<>();
+      for (Slice slice : slices) {
+        Segment segment = segments.find(slice);
+        if (segment == null) {
+          others.add(slice);
+        } else {
+          copies.add(new Copied(slice, segment));
+        }
+      }
+      if (copies.isEmpty()) {
+        return CompletableFuture.completedFuture(others);
+      }
+      boolean inMemory = copies.stream().allMatch(copy -> copy.segment.isInMemory(area));
+      return (inMemory ? worker : worker.offLoop())
+          .compute(() -> countIn(copies))
+          .thenApply(
+              unreadable -> {
+                unreadable.forEach(segments::drop);
+                others.addAll(unreadable);
+                return others;
+              });
+    }
+
+    /** Gives the slices whose copies could not be read. Those have added nothing. */
+    private List<Slice> countIn(List<Copied> copies) {
+      List<Slice> unreadable = new ArrayList<>();
+      for (Copied copy : copies) {
+        try {
+          copy.segment.count(area, requireNonNull(counts.get(copy.slice.span())));
+        } catch (UncheckedIOException | FormatException e) {
+          unreadable.add(copy.slice);
+        }
+      }
+      return unreadable;
+    }
+
+    private long first(long span) {
+      return Math.max(from, spans.firstEpoch(span));
+    }
+
+    private long end(long span) {
+      return Math.min(to, spans.firstEpoch(span + 1));
+    }
+
+    private CompletableFuture<Void> gather(List<Slice> wanted) {
+      if (wanted.isEmpty()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      byte[] encoded = area.encode();
+      return replicas.<Counts>gather(
+          wanted,
+          timeouts,
+          (server, some) ->
+              network.call(
+                  server,
+                  CountProtocol.COUNTS,
+                  follower.anchored(some, new CountProtocol.Question(encoded, some)),
+                  timeouts.deadlineMillis()),
+          held -> requireNonNull(counts.get(held.slice().span())).add(held.value()));
+    }
+  }
+}

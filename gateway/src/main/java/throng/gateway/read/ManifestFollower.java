@@ -1,0 +1,262 @@
+package throng.gateway.read;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.RangeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.gateway.question.Problem;
+import throng.model.Catalog;
+import throng.model.Epochs;
+import throng.model.FormatException;
+import throng.model.Manifest;
+import throng.model.ManifestId;
+import throng.model.Node;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.node.NodeContext;
+import throng.protocol.Ancestry;
+import throng.protocol.AnchoredRead;
+import throng.protocol.EpochSummary;
+import throng.protocol.ReadProtocol;
+import throng.protocol.ReplicaReader;
+import throng.protocol.Slice;
+
+/**
+ * Keeps the newest manifest and catalog. What the proxies signed is final wherever it is seen, so
+ * the first server to show it is believed; it takes the {@link MajorityWatcher} to know that there
+ * is nothing newer.
+ *
+ * <p>It follows one history: a manifest is taken only if it descends from the last. If storage
+ * leaves that history, as in a restore, the gateway forgets all that it has read and starts anew. A
+ * declared gap changes what the history says, so it too empties every cache.
+ */
+public final class ManifestFollower {
+  private static final long RELAY_AFTER_MILLIS = 150;
+  private static final Logger LOG = LoggerFactory.getLogger(ManifestFollower.class);
+
+  private final NodeContext context;
+  private final MajorityWatcher majority;
+  private final ManifestPropagation propagation;
+  private final List<Consumer<Manifest>> listeners = new ArrayList<>();
+  private final List<Runnable> caches = new ArrayList<>();
+  private Lineage lineage;
+  private int history;
+
+  /** The catalog's version, or -1 until a new history's own catalog has come. */
+  private long catalogSeen;
+
+  private Catalog catalog;
+  private RangeSet<Long> declared;
+  private ReplicaReader replicas;
+  private StoredRange range = StoredRange.EMPTY;
+
+  ManifestFollower(NodeContext context) {
+    this.context = context;
+    catalog = context.settings().catalog();
+    catalogSeen = catalog.version();
+    declared = catalog.gapEpochs();
+    replicas = replicasOf(catalog);
+    lineage = new Lineage(replicas.placement());
+    propagation = new ManifestPropagation(context.loop());
+    majority = new MajorityWatcher(context, this::seenFrom, this::take);
+    majority.follow(catalog.nodes(Role.STORAGE));
+  }
+
+  /** Tells a listener of each newer manifest. It may skip some. */
+  void onManifest(Consumer<Manifest> listener) {
+    listeners.add(listener);
+  }
+
+  /** Has a cache emptied whenever the history changes. */
+  void onNewHistory(Runnable clear) {
+    caches.add(clear);
+  }
+
+  /** A number that changes whenever the history does. */
+  public int history() {
+    return history;
+  }
+
+  /** Starts work that reads storage, and fails it if the history changes before it is done. */
+  public <T> CompletableFuture<T> inOneHistory(Supplier<CompletableFuture<T>> work) {
+    int began = history;
+    return work.get()
+        .thenApply(
+            result -> {
+              if (history != began) {
+                throw Problem.unavailable(
+                    "storage was restored, or a gap declared, while this was being answered");
+              }
+              return result;
+            });
+  }
+
+  /** Ties a read of epochs before {@code end} to this history. */
+  <Q> AnchoredRead<Q> anchored(long end, Q request) {
+    ManifestId anchor = lineage.anchorFor(end - 1);
+    // The manifests of a declared gap may be on no server.
+    while (isDeclaredGap(anchor.epoch()) && !anchor.equals(lineage.newest())) {
+      anchor = lineage.anchorFor(anchor.epoch() + 1);
+    }
+    return new AnchoredRead<>(anchor, request);
+  }
+
+  boolean isDeclaredGap(long epoch) {
+    return declared.contains(epoch);
+  }
+
+  /** The summaries of {@code [from, to)}, by one read for each run between declared gaps. */
+  CompletableFuture<List<EpochSummary>> outsideGaps(
+      long from,
+      long to,
+      Function<ReadProtocol.Range, CompletableFuture<List<EpochSummary>>> read) {
+    return catalog.outsideGaps(from, to).stream()
+        .map(run -> read.apply(new ReadProtocol.Range(run.lowerEndpoint(), run.upperEndpoint())))
+        .reduce(
+            (earlier, later) ->
+                earlier.thenCombine(
+                    later, (some, more) -> ImmutableList.copyOf(Iterables.concat(some, more))))
+        .orElseGet(() -> CompletableFuture.completedFuture(List.of()));
+  }
+
+  /** Ties a read of some slices to this history. */
+  <Q> AnchoredRead<Q> anchored(List<Slice> slices, Q request) {
+    return anchored(Slice.end(replicas.placement(), slices), request);
+  }
+
+  public StoredRange range() {
+    return range;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public MajorityWatcher majority() {
+    return majority;
+  }
+
+  ReplicaReader replicas() {
+    return replicas;
+  }
+
+  ManifestPropagation propagation() {
+    return propagation;
+  }
+
+  private ReadProtocol.Seen seenFrom(Node server) {
+    return new ReadProtocol.Seen(propagation.shownBy(server), catalogSeen, lineage.newest());
+  }
+
+  /**
+   * As {@link MajorityWatcher.Sink}. It throws if the news is forged, damaged or of another
+   * history.
+   */
+  private boolean take(Node server, ReadProtocol.Seen asked, ReadProtocol.News news) {
+    boolean conflicts = news.ancestry() == Ancestry.CONFLICTING;
+    boolean disowns = conflicts || news.head().epoch() < asked.epoch();
+    lineage.note(server, disowns);
+    if (disowns
+        && lineage.isAbandoned(
+            catalog.nodes(Role.STORAGE), each -> propagation.shownBy(each) >= range.newest())) {
+      startAnew();
+      return false;
+    }
+    if (conflicts) {
+      throw new IllegalStateException(server.name() + " holds another history");
+    }
+    if (news.catalog() != null) {
+      takeCatalog(news.catalog());
+    }
+    if (news.oldest() != Epochs.NONE
+        && (range.first() == Epochs.NONE || news.oldest() < range.first())) {
+      range = new StoredRange(range.newest(), news.oldest(), range.expiredBefore());
+    }
+    if (news.manifest() != null) {
+      takeManifest(server, news.manifest(), asked, news);
+    }
+    if (news.head().epoch() > range.newest() && asked.head().equals(lineage.newest())) {
+      throw new IllegalStateException(server.name() + " can't yet tell which history it holds");
+    }
+    return news.head().epoch() <= range.newest();
+  }
+
+  private void startAnew() {
+    LOG.warn("storage no longer holds the history that this gateway followed; following the new");
+    lineage = new Lineage(replicas.placement());
+    range = StoredRange.EMPTY;
+    catalogSeen = -1;
+    propagation.clear();
+    majority.forget();
+    forgetReads();
+  }
+
+  private void forgetReads() {
+    history++;
+    caches.forEach(Runnable::run);
+  }
+
+  private void takeCatalog(Signed signed) {
+    Catalog newer = Catalog.decode(signed.content());
+    if (newer.version() > catalogSeen) {
+      verify(signed);
+      if (!newer.nodes().equals(catalog.nodes())) {
+        replicas = replicasOf(newer);
+      }
+      catalog = newer;
+      catalogSeen = newer.version();
+      if (!declared.equals(newer.gapEpochs())) {
+        declared = newer.gapEpochs();
+        forgetReads();
+      }
+      context.onCatalog().accept(newer);
+      majority.follow(newer.nodes(Role.STORAGE));
+    }
+  }
+
+  private void takeManifest(
+      Node server, Signed signed, ReadProtocol.Seen asked, ReadProtocol.News news) {
+    Manifest manifest = Manifest.decode(signed.content());
+    if (manifest.epoch() > range.newest()) {
+      if (!news.continues(manifest, asked, lineage.newest())) {
+        return;
+      }
+      verify(signed);
+      lineage.add(manifest);
+      range = new StoredRange(manifest.epoch(), range.first(), manifest.expiredBefore());
+      propagation.expect(manifest.epoch(), replicas.placement());
+      context.loop().schedule(RELAY_AFTER_MILLIS, () -> relay(manifest.id(), signed));
+      listeners.forEach(listener -> listener.accept(manifest));
+    }
+    propagation.show(server, manifest.epoch());
+  }
+
+  /** Finishes the job of a proxy that failed with a manifest half sent. */
+  private void relay(ManifestId id, Signed manifest) {
+    if (id.equals(lineage.newest())) {
+      for (Node server : catalog.nodes(Role.STORAGE)) {
+        if (propagation.shownBy(server) < id.epoch()) {
+          ReadProtocol.Relay relay = new ReadProtocol.Relay(manifest, lineage.latest());
+          context.network().call(server, ReadProtocol.RELAY, relay, ReadProtocol.WATCH_MILLIS);
+        }
+      }
+    }
+  }
+
+  private void verify(Signed signed) {
+    if (!signed.verify(context.publisherKey())) {
+      throw FormatException.corrupt("the proxies did not sign this");
+    }
+  }
+
+  private ReplicaReader replicasOf(Catalog nodes) {
+    return new ReplicaReader(context.loop(), nodes, context.settings().parameters().epochs());
+  }
+}

@@ -1,0 +1,14 @@
+package throng.gateway.read;
+
+import java.util.List;
+import java.util.function.Supplier;
+import throng.index.counts.Counts;
+import throng.protocol.EpochSummary;
+
+/**
+ * What storage holds in an area during some epochs of one span, all but the rest objects.
+ *
+ * @param present the summary of each epoch that is not a gap
+ * @param counts getting them may be the work of making them, on any thread
+ */
+public record SpanCounts(List<EpochSummary> present, Supplier<Counts> counts) {}

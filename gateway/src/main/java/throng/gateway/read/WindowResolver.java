@@ -1,0 +1,146 @@
+package throng.gateway.read;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import throng.gateway.question.Limits;
+import throng.gateway.question.Problem;
+import throng.gateway.question.When;
+import throng.gateway.question.Window;
+import throng.model.ClockSource;
+import throng.model.Durations;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.protocol.PublishProtocol;
+
+/** Turns the times of a question into epochs, and refuses those that can't be answered now. */
+public final class WindowResolver {
+  private static final long DEFAULT_STALENESS_MILLIS = 60_000;
+  private static final long CATCH_UP_MILLIS = 2000;
+  private static final long RENEWAL_MILLIS = 250;
+
+  private final Parameters parameters;
+  private final Epochs epochs;
+  private final ManifestFollower follower;
+  private final MajorityWatcher majority;
+  private final NewestEpoch newestEpoch;
+  private final LongConsumer onAsked;
+
+  /** Tells {@code onAsked} the end of each window that it resolves. */
+  WindowResolver(
+      Parameters parameters,
+      ManifestFollower follower,
+      NewestEpoch newestEpoch,
+      LongConsumer onAsked) {
+    this.newestEpoch = newestEpoch;
+    this.onAsked = onAsked;
+    this.parameters = parameters;
+    this.follower = follower;
+    majority = follower.majority();
+    epochs = parameters.epochs();
+  }
+
+  /** A minute, or longer where a healthy cluster takes longer to publish two epochs. */
+  private long defaultStalenessMillis() {
+    return Math.max(
+        DEFAULT_STALENESS_MILLIS, 2 * parameters.epochMillis() + parameters.graceMillis());
+  }
+
+  /**
+   * The epoch whose end is {@code now}. On the wall clock, a busy gateway moves on to a new epoch
+   * once it has fetched it: otherwise every question would wait for that, once an epoch.
+   */
+  public long newest() {
+    return parameters.clock() == ClockSource.WALL
+        ? newestEpoch.atHand()
+        : follower.range().newest();
+  }
+
+  /** The window of {@code when}. Problems call its two times by the given names. */
+  public CompletableFuture<Window> window(When when, String fromField, String toField) {
+    if (!dependsOnNewest(when, follower.range()) || (majority.current() && !mayBeBehind(when))) {
+      return CompletableFuture.completedFuture(when)
+          .thenApply(asked -> resolve(asked, fromField, toField));
+    }
+    // With the lease run out, it may be this gateway that stood still: one round of calls tells.
+    return majority
+        .hear(majority.current() ? CATCH_UP_MILLIS : RENEWAL_MILLIS)
+        .thenApply(
+            heard -> {
+              if (!heard && dependsOnNewest(when, follower.range())) {
+                throw noMajority();
+              }
+              return resolve(when, fromField, toField);
+            });
+  }
+
+  private static Problem noMajority() {
+    return Problem.unavailable(
+        "this gateway can't reach most storage servers, so it can't tell which epoch is the"
+            + " newest; it still answers closed windows that are given as absolute times");
+  }
+
+  /**
+   * Whether the question names an epoch that may have been acknowledged a moment ago. The long
+   * polls nearly always bring it first, but a slow link must not turn it into a prediction.
+   */
+  private boolean mayBeBehind(When when) {
+    StoredRange range = follower.range();
+    if (when.relative()) {
+      return false;
+    }
+    if (parameters.clock() == ClockSource.FEED) {
+      return !majority.heardWithin(PublishProtocol.SETTLE_MILLIS);
+    }
+    return range.isEmpty()
+        || majority.wallMillis() >= epochs.endMillis(range.newest() + 1) + parameters.graceMillis();
+  }
+
+  private Window resolve(When when, String fromField, String toField) {
+    StoredRange range = follower.range();
+    if (range.isEmpty()) {
+      throw Problem.unavailable("no epoch has been published yet");
+    }
+    if (dependsOnNewest(when, range)) {
+      requireFresh(when, range);
+    }
+    boolean namesNewest = when.namesTimeFrom(epochs.startMillis(range.newest()));
+    Window window =
+        when.window(epochs, namesNewest ? range.newest() : newest(), fromField, toField);
+    if (window.first() < range.expiredBefore()) {
+      throw Problem.of(
+          Problem.Kind.EXPIRED,
+          fromField,
+          "data before %s has expired; it is kept for %s"
+              .formatted(
+                  epochs.start(range.expiredBefore()),
+                  Durations.text(parameters.retentionMillis())));
+    }
+    if (window.length() > Limits.MAX_WINDOW_MILLIS / epochs.lengthMillis()) {
+      throw Problem.invalid(
+          fromField, "a window can be at most " + Durations.text(Limits.MAX_WINDOW_MILLIS));
+    }
+    onAsked.accept(window.end());
+    return window;
+  }
+
+  private boolean dependsOnNewest(When when, StoredRange range) {
+    return when.relative()
+        || range.isEmpty()
+        || when.namesTimeFrom(epochs.endMillis(range.newest()));
+  }
+
+  private void requireFresh(When when, StoredRange range) {
+    if (!majority.current()) {
+      throw noMajority();
+    }
+    long age = majority.wallMillis() - epochs.endMillis(range.newest());
+    long allowed =
+        when.maxStalenessMillis() == 0 ? defaultStalenessMillis() : when.maxStalenessMillis();
+    if (parameters.clock() == ClockSource.WALL && age > allowed) {
+      throw Problem.stale(
+          "max_staleness",
+          "the newest epoch ended %s ago, and the limit is %s"
+              .formatted(Durations.text(age), Durations.text(allowed)));
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package throng.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import throng.model.Block;
+import throng.model.Box;
+import throng.model.Catalog;
+import throng.model.CloakedObjects;
+import throng.model.ClockSource;
+import throng.model.Digest;
+import throng.model.Epochs;
+import throng.model.Gap;
+import throng.model.Grid;
+import throng.model.Manifest;
+import throng.model.ManifestId;
+import throng.model.Node;
+import throng.model.Parameters;
+import throng.model.Partitions;
+import throng.model.PartnerKey;
+import throng.model.Place;
+import throng.model.PlaceCount;
+import throng.model.Placement;
+import throng.model.Rest;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.rpc.Empty;
+import throng.net.rpc.Network;
+import throng.net.rpc.RpcMethod;
+import throng.protocol.PublishProtocol;
+import throng.testkit.World;
+
+/**
+ * Stands in for the proxies: publishes random epochs, and remembers them for a {@link
+ * PublishedScan}.
+ */
+public final class FakePublisher {
+  public static final int SHARDS = 8;
+
+  private static final int OBJECTS = 300;
+  private static final long CALL_MILLIS = 300;
+
+  /** What was published for an epoch that is not a gap. */
+  public record Release(CloakedObjects objects, Manifest manifest) {}
+
+  private final World world;
+  private final Parameters parameters;
+  private final Grid grid;
+  private final Network network;
+  private final NavigableMap<Long, Release> releases = new TreeMap<>();
+  private Catalog catalog;
+  private long newest = Epochs.NONE;
+  private Digest newestDigest = Digest.NONE;
+
+  /** These go into each manifest from when they are set. */
+  public int wholeShards = SHARDS;
+
+  public long expiredBefore = GatewayCluster.START - 1_000_000;
+  public List<PlaceCount> places = List.of();
+
+  /** Runs when an epoch's blocks are stored and its manifest is not. */
+  Runnable beforeManifest = () -> {};
+
+  private byte[] newestManifest = {};
+  private Node onlyTo;
+
+  FakePublisher(World world) {
+    this.world = world;
+    parameters = world.parameters();
+    grid = parameters.grid();
+    catalog = world.catalog();
+    network = world.client("proxy", Role.PROXY).network();
+  }
+
+  public NavigableMap<Long, Release> releases() {
+    return releases;
+  }
+
+  public long newest() {
+    return newest;
+  }
+
+  ManifestId head() {
+    return new ManifestId(newest, newestDigest);
+  }
+
+  /** Goes on from an earlier manifest, as proxies do after a restore. */
+  void resumeFrom(ManifestId head) {
+    newest = head.epoch();
+    newestDigest = head.digest();
+    releases.tailMap(newest, false).clear();
+  }
+
+  /** Publishes each epoch of {@code [first, end)}. */
+  public void publish(long first, long end) {
+    for (long epoch = first; epoch < end; epoch++) {
+      publish(epoch);
+    }
+  }
+
+  /** Returns as soon as reports could be acknowledged. */
+  public void publish(long epoch) {
+    publish(epoch, randomObjects());
+  }
+
+  public void publish(long epoch, CloakedObjects objects) {
+    publish(epoch, objects, this::randomRest);
+  }
+
+  void publish(long epoch, CloakedObjects objects, Supplier<Rest> rest) {
+    Placement placement = new Placement(catalog, parameters.epochs());
+    List<Digest> digests = new ArrayList<>();
+    for (Block block : Partitions.split(grid, epoch, objects)) {
+      byte[] bytes = block.encode(parameters.k());
+      digests.add(Digest.of(bytes));
+      deliver(
+          placement.rank(block.partition(), placement.span(epoch)),
+          PublishProtocol.BLOCKS,
+          new PublishProtocol.Blocks(List.of(bytes)),
+          Placement.COPIES);
+    }
+    Manifest manifest = manifest(epoch, digests, rest.get());
+    releases.put(epoch, new Release(objects, manifest));
+    announce(manifest);
+  }
+
+  /** Stores an epoch's blocks, and then fails with its manifest on one server. */
+  void publishToOne(long epoch, Node server) {
+    onlyTo = server;
+    publish(epoch);
+    onlyTo = null;
+  }
+
+  /** Publishes that no report reached an epoch. */
+  public void publishGap(long epoch) {
+    announce(manifest(epoch, List.of(), null));
+  }
+
+  /** Publishes the next catalog. */
+  public void change(List<Place> places, List<PartnerKey> keys) {
+    change(catalog.nodes(), places, keys);
+  }
+
+  void add(Node node) {
+    change(
+        Stream.concat(catalog.nodes().stream(), Stream.of(node)).toList(),
+        catalog.places(),
+        catalog.keys());
+  }
+
+  private void change(List<Node> nodes, List<Place> places, List<PartnerKey> keys) {
+    publish(new Catalog(catalog.version() + 1, nodes, places, keys, List.of(), catalog.gaps()));
+  }
+
+  /** Declares the epochs from one that was published up to {@code to} a gap. */
+  void declareGap(long from, long to) {
+    Manifest first = releases.get(from).manifest();
+    List<Gap> gaps = new ArrayList<>(catalog.gaps());
+    gaps.add(new Gap(from, to, first.previous(), first.previousDigest()));
+    publish(
+        new Catalog(
+            catalog.version() + 1,
+            catalog.nodes(),
+            catalog.places(),
+            catalog.keys(),
+            List.of(),
+            gaps));
+  }
+
+  private void publish(Catalog next) {
+    catalog = next;
+    broadcast(PublishProtocol.CATALOG, catalog.encode());
+    world.runFor(100);
+  }
+
+  private Manifest manifest(long epoch, List<Digest> blocks, Rest rest) {
+    return new Manifest(
+        epoch, newest, newestDigest, blocks, rest, wholeShards, SHARDS, expiredBefore, places);
+  }
+
+  private void announce(Manifest manifest) {
+    newestManifest = manifest.encode();
+    newest = manifest.epoch();
+    newestDigest = Digest.of(newestManifest);
+    beforeManifest.run();
+    if (onlyTo == null) {
+      broadcast(PublishProtocol.MANIFEST, newestManifest);
+      if (parameters.clock() == ClockSource.FEED) {
+        world.runFor(PublishProtocol.SETTLE_MILLIS);
+      }
+    } else {
+      deliver(
+          List.of(onlyTo),
+          PublishProtocol.MANIFEST,
+          Signed.sign(newestManifest, world.signingKey()),
+          1);
+    }
+  }
+
+  /** Sends the newest manifest to every server once more, and lets no time pass. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void announceAgain() {
+    Signed signed = Signed.sign(newestManifest, world.signingKey());
+    for (Node server : catalog.nodes(Role.STORAGE)) {
+      network.call(server, PublishProtocol.MANIFEST, signed, CALL_MILLIS);
+    }
+  }
+
+  /** Sends to every server, again and again until a majority has it. */
+  private void broadcast(RpcMethod<Signed, Empty> method, byte[] content) {
+    Signed signed = Signed.sign(content, world.signingKey());
+    List<Node> servers = catalog.nodes(Role.STORAGE);
+    int[] answers = new int[2];
+    for (int tries = 0; answers[0] <= servers.size() / 2; tries++) {
+      if (tries == 100) {
+        throw new AssertionError("most storage servers refuse a " + method.name());
+      }
+      world.runFor(tries * 10L);
+      int[] round = new int[2];
+      answers = round;
+      for (Node server : servers) {
+        network
+            .call(server, method, signed, CALL_MILLIS)
+            .whenComplete((done, failure) -> round[failure == null ? 0 : 1]++);
+      }
+      world.runUntil(
+          () -> round[0] > servers.size() / 2 || round[0] + round[1] == servers.size(), 10_000);
+    }
+  }
+
+  private <Q> void deliver(List<Node> ranking, RpcMethod<Q, Empty> method, Q request, int copies) {
+    int taken = 0;
+    for (int i = 0; taken < copies; i++) {
+      var call = network.call(ranking.get(i), method, request, CALL_MILLIS);
+      taken += world.await(call.handle((done, failure) -> failure == null)) ? 1 : 0;
+    }
+  }
+
+  private Rest randomRest() {
+    Box box = grid.tileBox(0).union(grid.tileBox(grid.tiles() - 1 - world.random().nextInt(20)));
+    return new Rest(box, parameters.k() + world.random().nextInt(500));
+  }
+
+  /** Objects of every size and motion class, which leave some tiles blank. */
+  private CloakedObjects randomObjects() {
+    RandomGenerator random = world.random();
+    NavigableMap<Integer, Integer> weights = new TreeMap<>();
+    int classes = parameters.motions().size();
+    for (int i = 0; i < OBJECTS; i++) {
+      int region =
+          grid.regionAt(
+              random.nextInt(grid.topLevel() + 1),
+              random.nextInt(grid.columns()),
+              random.nextInt(grid.rows()));
+      int motion = random.nextBoolean() ? 0 : random.nextInt(classes);
+      weights.put(CloakedObjects.key(region, motion), parameters.k() * (1 + random.nextInt(5)));
+    }
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    weights.forEach(objects::add);
+    return objects.build();
+  }
+}

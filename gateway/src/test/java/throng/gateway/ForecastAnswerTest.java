@@ -1,0 +1,148 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.model.CloakedObjects;
+import throng.model.ClockSource;
+import throng.model.Grid;
+import throng.model.Motions;
+
+/** One still crowd in the middle of the service area. {@code START} is the newest epoch. */
+class ForecastAnswerTest {
+  private static final int DAY = 8640;
+  private static final String AREA = "'area':{'type':'Circle','center':[10.1,45.07],'radius':500}";
+  private static final String NEXT = "{" + AREA + ",'from':'now','to':'+15m'%s}";
+  private static final String BY_STEPS = NEXT.formatted(",'step':'5m'");
+
+  private final GatewayCluster cluster = new GatewayCluster(5, ClockSource.FEED);
+
+  @Test
+  void aGrowingCrowdIsForecastToGrowWhileStraightLinesHoldItStill() {
+    grow(0);
+
+    JsonNode answer = cluster.count(BY_STEPS).json();
+
+    double now = answer.at("/peak/count").asDouble();
+    assertThat(answer.at("/forecast/estimate").asBoolean()).isTrue();
+    assertThat(answer.at("/forecast/peak").asDouble()).isGreaterThan(now + 10_000);
+    assertThat(answer.at("/forecast/peak_time").asText()).isEqualTo(time(START + 90));
+    assertThat(answer.at("/forecast/earlier_days").asInt()).isZero();
+    assertThat(answer.get("series").findValues("forecast"))
+        .extracting(JsonNode::asDouble)
+        .hasSize(3)
+        .isSorted()
+        .allMatch(count -> count > now);
+    assertThat(cluster.count(1, BY_STEPS).json()).isEqualTo(answer);
+  }
+
+  @Test
+  void itComesWithAStepOrOnRequestAndChangesNoExactNumber() {
+    grow(0);
+
+    JsonNode with = cluster.count(BY_STEPS).json();
+    JsonNode without = cluster.count(NEXT.formatted(",'step':'5m','forecast':false")).json();
+
+    with.findParents("forecast").forEach(parent -> ((ObjectNode) parent).remove("forecast"));
+    with.get("series").forEach(point -> ((ObjectNode) point).remove("forecast"));
+    assertThat(with).isEqualTo(without);
+    assertThat(cluster.count(NEXT.formatted("")).json().has("forecast")).isFalse();
+    assertThat(cluster.count(NEXT.formatted(",'forecast':true")).json().has("forecast")).isTrue();
+    assertThat(cluster.count("{" + AREA + ",'forecast':true}").json().has("forecast")).isFalse();
+    assertThat(cluster.count(NEXT.formatted(",'forecast':'yes'")).status()).isEqualTo(400);
+  }
+
+  @Test
+  void inAMixedWindowOnlyPredictedPointsHaveOne() {
+    grow(0);
+
+    JsonNode answer = cluster.count("{" + AREA + ",'from':'-7m','to':'+4m','step':'5m'}").json();
+
+    assertThat(answer.at("/forecast/from").asText()).isEqualTo(time(START + 1));
+    assertThat(answer.get("series"))
+        .extracting(point -> point.has("forecast"))
+        .containsExactly(false, true, true);
+  }
+
+  @Test
+  void yesterdayShowsWhereTheGrowthEnds() {
+    grow(DAY);
+    publish(START - DAY + 90, 2000);
+    grow(0);
+
+    JsonNode answer = cluster.count(NEXT.formatted(",'step':'10s'")).json();
+
+    assertThat(answer.at("/forecast/earlier_days").asInt()).isOne();
+    assertThat(answer.at("/series/89/forecast").asDouble()).isBetween(1900.0, 2200.0);
+  }
+
+  @Test
+  void withoutHistoryItsNumbersAreNull() {
+    publish(START, 10_000);
+
+    assertExactOnly(cluster.count(BY_STEPS).json());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 8", "8, 7"})
+  void aFewLostReportsAreNoTrend(int eighthsBefore, int eighthsNow) {
+    publishShort(START - 30, eighthsBefore);
+    publishShort(START, eighthsNow);
+
+    JsonNode answer = cluster.count(BY_STEPS).json();
+
+    assertThat(answer.at("/forecast/mean").asDouble())
+        .isCloseTo(answer.at("/mean/count").asDouble(), withinPercentage(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 8", "8, 6"})
+  void anEpochThatLostManyIsAsAGap(int eighthsBefore, int eighthsNow) {
+    publishShort(START - 30, eighthsBefore);
+    publishShort(START, eighthsNow);
+
+    assertExactOnly(cluster.count(BY_STEPS).json());
+  }
+
+  @Test
+  void silentStorageCostsOnlyTheForecast() {
+    grow(0);
+    assertThat(cluster.count(NEXT.formatted("")).status()).isEqualTo(200);
+    cluster.servers.forEach(server -> server.pause());
+
+    assertExactOnly(cluster.count(BY_STEPS).json());
+  }
+
+  private static void assertExactOnly(JsonNode answer) {
+    assertThat(answer.at("/mean/count").asDouble()).isGreaterThanOrEqualTo(10_000);
+    assertThat(answer.at("/forecast/mean").isNull()).isTrue();
+    assertThat(answer.at("/series/0").has("forecast")).isFalse();
+  }
+
+  private void grow(int epochsAgo) {
+    publish(START - epochsAgo - 30, 5000);
+    publish(START - epochsAgo, 10_000);
+  }
+
+  /** Some eighths of a steady crowd. */
+  private void publishShort(long epoch, int eighths) {
+    cluster.publisher.wholeShards = eighths * FakePublisher.SHARDS / 8;
+    publish(epoch, eighths * 2000);
+  }
+
+  private void publish(long epoch, int people) {
+    Grid grid = cluster.world.parameters().grid();
+    int region = grid.regionAt(0, grid.columns() / 2, grid.rows() / 2);
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    objects.add(CloakedObjects.key(region, Motions.STILL), people);
+    cluster.publisher.publish(epoch, objects.build());
+    cluster.world.runFor(200);
+  }
+}

@@ -1,0 +1,70 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.START;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import throng.model.CloakedObjects;
+import throng.model.ClockSource;
+import throng.model.Grid;
+import throng.net.node.NodeStatus;
+import throng.protocol.CountProtocol;
+
+class WarmUpTest {
+  private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  private int fanOuts;
+
+  /** With someone in every cell, there are objects enough for a thousand questions. */
+  @BeforeEach
+  void restartInALargeCity() {
+    Grid grid = cluster.world.parameters().grid();
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    for (int tile = 0; tile < grid.tiles(); tile++) {
+      for (int cell = 0; cell < grid.regionsPerTile(0); cell++) {
+        int region = grid.region(tile, 0, cell);
+        if (grid.column(region) < grid.columns() && grid.row(region) < grid.rows()) {
+          objects.add(CloakedObjects.key(region, 0), 20);
+        }
+      }
+    }
+    cluster.publisher.publish(START - 5, START);
+    cluster.publisher.publish(START, objects.build());
+    cluster.gateways.get(0).restart();
+    for (int i = 0; i < 1000 && !status().problems().toString().contains("warming up"); i++) {
+      cluster.world.runFor(1);
+    }
+  }
+
+  private NodeStatus status() {
+    return cluster.gateways.get(0).service().status();
+  }
+
+  @Test
+  void aRestartedGatewayIsReadyOnlyOnceItHoldsTheLastHour() {
+    assertThat(status().ready()).isFalse();
+    assertThat(status().problems()).singleElement().asString().contains("warming up");
+
+    cluster.world.runFor(WarmUp.MAX_MILLIS / 2);
+    cluster.world.tap(
+        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
+
+    assertThat(status().ready()).isTrue();
+    assertThat(cluster.gateways.get(0).context().data().resolve("audit")).doesNotExist();
+    assertThat(cluster.count("{'place':'Quay Station','from':'-1m','to':'now'}").status())
+        .isEqualTo(200);
+    assertThat(fanOuts).isZero();
+  }
+
+  @Test
+  void partnersAreAnsweredMeanwhile() {
+    assertThat(cluster.count("{'place':'Quay Station'}").status()).isEqualTo(200);
+    assertThat(status().ready()).isFalse();
+  }
+
+  @Test
+  void aGatewayOfAnEmptyClusterHasNothingToWarmUp() {
+    assertThat(new GatewayCluster(2, ClockSource.FEED).gateways)
+        .allMatch(gateway -> gateway.service().status().ready());
+  }
+}

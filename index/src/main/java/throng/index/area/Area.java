@@ -1,0 +1,207 @@
+package throng.index.area;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKTReader;
+import throng.index.counts.RestShare;
+import throng.index.counts.Total;
+import throng.index.geometry.BoundaryFlux;
+import throng.index.geometry.Disc;
+import throng.index.geometry.Outline;
+import throng.index.geometry.OutlineBand;
+import throng.index.geometry.OverlapTimes;
+import throng.index.geometry.Polygons;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.Shape;
+import throng.index.geometry.SweptOutline;
+import throng.index.geometry.Translation;
+import throng.model.Box;
+import throng.model.Place;
+import throng.model.Rest;
+
+/**
+ * The place that a question is about, projected onto the grid and clipped to the service area.
+ *
+ * <p>It is immutable and may be shared by threads. It remembers how it cuts the quadtree, so use
+ * one for all the partitions and spans of a question. The factories throw {@link AreaException};
+ * their {@code field} is what to call the area in its message.
+ */
+public final class Area {
+  public static final int MAX_VERTICES = 10_000;
+
+  /** The cost of a question follows this. It is 5,000 km at the default cell size. */
+  public static final int MAX_OUTLINE_CELLS = 50_000;
+
+  /** In sides of the finest cell. Thinner bands spare a few shares, but there are more to try. */
+  private static final double BAND_TOLERANCE = 0.125;
+
+  private static final int BYTES_PER_CELL = 400;
+  private static final int MIN_CELLS = 8;
+
+  private record Measured(Box box, long share) {}
+
+  private final ReferenceFrame frame;
+  private final Geometry geometry;
+  private final List<Coordinate[]> rings;
+  private final Outline outline;
+  private final Shape shape;
+  private final boolean clipped;
+  private final byte[] encoded;
+  private final Supplier<AreaCover> cover;
+  private final int outlineCells;
+
+  /** The rest object's region seldom changes from one epoch to the next. */
+  private volatile @Nullable Measured lastRest;
+
+  /** {@code shapeOf} picks the best way to measure the geometry, given its outline. */
+  Area(
+      ReferenceFrame frame,
+      Geometry geometry,
+      Function<Outline, Shape> shapeOf,
+      boolean clipped,
+      byte[] encoded) {
+    this.frame = frame;
+    this.geometry = geometry;
+    rings = Polygons.rings(geometry);
+    outline = new Outline(rings);
+    shape = shapeOf.apply(outline);
+    this.clipped = clipped;
+    this.encoded = encoded;
+    cover = Suppliers.memoize(() -> new AreaCover(frame, this));
+    int cellSide = Math.min(frame.grid().columnEdge(1), frame.grid().rowEdge(1));
+    outlineCells = (int) Math.ceil(geometry.getLength() / cellSide);
+  }
+
+  /** Reads GeoJSON, or {@code {"type": "Circle", "center": [lon, lat], "radius": metres}}. */
+  public static Area read(ReferenceFrame frame, JsonNode json, String field) {
+    return new AreaFactory(frame).read(json, field);
+  }
+
+  /** Takes valid polygons in longitude and latitude. */
+  public static Area of(ReferenceFrame frame, Geometry lonLat, String field) {
+    return new AreaFactory(frame).polygons(lonLat, field);
+  }
+
+  public static Area of(ReferenceFrame frame, Place place) {
+    try {
+      return of(frame, new WKTReader().read(place.shape()), "place");
+    } catch (ParseException e) {
+      throw AreaException.invalid("place", "has a shape that can't be read: " + e.getMessage());
+    }
+  }
+
+  public static Area circle(
+      ReferenceFrame frame, double longitude, double latitude, double metres, String field) {
+    return new AreaFactory(frame).circle(longitude, latitude, metres, field);
+  }
+
+  /** Gives an area that measures every region exactly as the encoded one does. */
+  public static Area decode(ReferenceFrame frame, byte[] bytes) {
+    return new AreaFactory(frame).decode(bytes);
+  }
+
+  /** Under 50 bytes for a rectangle or a circle. Ways of writing one polygon give equal bytes. */
+  public byte[] encode() {
+    return encoded.clone();
+  }
+
+  /** Whether a part of what was asked for lay outside the service area. */
+  public boolean clipped() {
+    return clipped;
+  }
+
+  /** The partitions that a question about the past needs, in order. */
+  public List<Integer> partitions() {
+    return cover().partitions();
+  }
+
+  /** The number of tiles that the area overlaps. */
+  public int tiles() {
+    return cover().overlappedTiles();
+  }
+
+  /** The length of the outline, in sides of the finest cell. */
+  public int outlineCells() {
+    return outlineCells;
+  }
+
+  /** The vertices of the clipped area; for a circle, of its polygon. */
+  public int vertices() {
+    return geometry.getNumPoints();
+  }
+
+  /** About what it holds in memory once it has been used. */
+  public int heapBytes() {
+    return BYTES_PER_CELL * (MIN_CELLS + outlineCells + vertices());
+  }
+
+  /** The clipped area in longitude and latitude; for a circle, a polygon close to it. */
+  public Geometry geometry() {
+    return Polygons.map(geometry, frame.grid()::longitude, frame.grid()::latitude);
+  }
+
+  /** What measures regions. */
+  public Shape shape() {
+    return shape;
+  }
+
+  /**
+   * Where a region must lie now, to meet the area on its way along a motion class's vector.
+   *
+   * @param from the start of the way, in epochs after the reference time
+   * @param to its end, which is later
+   */
+  public Shape swept(int motion, double from, double to) {
+    double east = frame.stepEast(motion);
+    double north = frame.stepNorth(motion);
+    if (east == 0 && north == 0) {
+      return shape;
+    }
+    Translation translation = new Translation(-east * (to - from), -north * (to - from));
+    return new Outline(SweptOutline.of(rings, -east * from, -north * from, translation));
+  }
+
+  /** What the rest object, which never moves, adds to the epoch that it belongs to. */
+  public Total rest(@Nullable Rest rest) {
+    if (rest == null) {
+      return Total.ZERO;
+    }
+    Measured last = lastRest;
+    if (last == null || !last.box.equals(rest.box())) {
+      last = new Measured(rest.box(), shape.share(rest.box()));
+      lastRest = last;
+    }
+    return RestShare.of(frame, rest, last.share, tiles()).total();
+  }
+
+  public ReferenceFrame frame() {
+    return frame;
+  }
+
+  /** Bands that hold the outline. */
+  public OutlineBand[] bands() {
+    double tolerance = BAND_TOLERANCE * frame.grid().rowEdge(1);
+    return shape instanceof Disc disc
+        ? disc.bands(clipped, tolerance)
+        : OutlineBand.along(rings, OverlapTimes.MARGIN, tolerance);
+  }
+
+  public AreaCover cover() {
+    return cover.get();
+  }
+
+  /** The boundary that lies in a region which is not wholly inside. */
+  public BoundaryFlux flux(Box box) {
+    BoundaryFlux flux =
+        new BoundaryFlux(frame, (double) (box.east() - box.west()) * (box.north() - box.south()));
+    outline.addEdges(box.west(), box.south(), box.east(), box.north(), flux);
+    return flux;
+  }
+}

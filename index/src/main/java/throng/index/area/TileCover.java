@@ -1,0 +1,160 @@
+package throng.index.area;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.index.geometry.BoundaryFlux;
+import throng.index.geometry.Share;
+import throng.index.series.KeyedTable;
+import throng.index.series.TileRollup;
+import throng.model.Box;
+import throng.model.CloakedObjects;
+import throng.model.Grid;
+
+/**
+ * How an area cuts one tile's quadtree, as terms of a sum over {@linkplain TileRollup subtree
+ * weights}.
+ *
+ * <p>A region's own weight is its subtree's less its children's subtrees'. So the sum of own weight
+ * times share is also the sum of subtree weight times <em>the share less the parent's</em>. Below a
+ * region that is wholly inside or outside that difference is zero, which leaves terms only along
+ * the area's outline.
+ */
+public final class TileCover {
+  /** Adds up the terms. Each call names an entry of the table that is being summed. */
+  public interface Sum {
+    /** Adds a subtree's weight, times a factor for each of count, min and max. */
+    void addSubtree(int entry, long count, int min, int max);
+
+    /** Adds one moving class's weight, times a {@linkplain BoundaryFlux#rate rate}. */
+    void addInflow(int entry, long rate);
+
+    /**
+     * Adds any entry's weight, times a {@linkplain BoundaryFlux#driftRate rate} or its negative.
+     */
+    void addDrift(int entry, long rate);
+  }
+
+  private record Term(int key, long count, int min, int max, @Nullable BoundaryFlux flux) {}
+
+  private final Area area;
+  private final int tile;
+  private final long share;
+
+  /** Worked out on first use, since a gateway never needs it. Racing threads get equal lists. */
+  private volatile @Nullable List<Term> terms;
+
+  TileCover(Area area, int tile, long share) {
+    this.area = area;
+    this.tile = tile;
+    this.share = share;
+  }
+
+  public int tile() {
+    return tile;
+  }
+
+  public boolean overlaps() {
+    return share != Share.OUTSIDE;
+  }
+
+  public boolean isWhole() {
+    return share == Share.WHOLE;
+  }
+
+  /** Sums a table that has the keys of a {@link TileRollup}. */
+  public void sum(KeyedTable table, Sum sum) {
+    for (Term term : terms()) {
+      int entry = table.find(term.key);
+      if (entry < 0) {
+        continue;
+      }
+      if (term.count != 0 || term.min != 0 || term.max != 0) {
+        sum.addSubtree(entry, term.count, term.min, term.max);
+      }
+      if (term.flux != null) {
+        addInflow(table, entry + 1, term.key, term.flux, sum);
+      }
+    }
+    Term root = terms().get(0);
+    if (root.flux != null && area.frame().mixes(tile)) {
+      addDrift(table, root.key, root.flux.driftRate(), sum);
+    }
+  }
+
+  /** The mixed object weighs what the tile does, less its moving classes and its four quarters. */
+  private void addDrift(KeyedTable table, int rootKey, long rate, Sum sum) {
+    int root = table.find(rootKey);
+    if (root < 0) {
+      return;
+    }
+    sum.addDrift(root, rate);
+    // The root's keys are the last of a tile.
+    for (int entry = root + 1; entry < table.size(); entry++) {
+      sum.addDrift(entry, -rate);
+    }
+    Grid grid = area.frame().grid();
+    for (int quarter = 0; quarter < 4; quarter++) {
+      int region = grid.region(0, grid.topLevel() - 1, quarter);
+      int entry = table.find(CloakedObjects.key(region, TileRollup.SUBTREE));
+      if (entry >= 0) {
+        sum.addDrift(entry, -rate);
+      }
+    }
+  }
+
+  private void addInflow(KeyedTable table, int first, int subtreeKey, BoundaryFlux flux, Sum sum) {
+    int end = subtreeKey + area.frame().motions().size();
+    for (int entry = first; entry < table.size() && table.key(entry) < end; entry++) {
+      long rate = flux.rate(table.key(entry) - subtreeKey);
+      if (rate != 0) {
+        sum.addInflow(entry, rate);
+      }
+    }
+  }
+
+  private List<Term> terms() {
+    List<Term> known = terms;
+    if (known == null) {
+      known = new ArrayList<>();
+      Grid grid = area.frame().grid();
+      int level = grid.topLevel();
+      int column = (tile % grid.tileColumns()) << level;
+      int row = (tile / grid.tileColumns()) << level;
+      descend(level, 0, column, row, Share.OUTSIDE, known);
+      terms = known;
+    }
+    return known;
+  }
+
+  private void descend(int level, int index, int column, int row, long parent, List<Term> found) {
+    Grid grid = area.frame().grid();
+    if (column >= grid.columns() || row >= grid.rows()) {
+      return;
+    }
+    int side = 1 << level;
+    Box box =
+        new Box(
+            grid.columnEdge(column),
+            grid.rowEdge(row),
+            grid.columnEdge(column + side),
+            grid.rowEdge(row + side));
+    long own = area.shape().share(box);
+    BoundaryFlux flux = own == Share.WHOLE ? null : area.flux(box);
+    boolean open = flux != null && flux.open();
+    found.add(
+        new Term(
+            CloakedObjects.key(grid.region(0, level, index), TileRollup.SUBTREE),
+            Share.count(own) - Share.count(parent),
+            Share.min(own) - Share.min(parent),
+            Share.max(own) - Share.max(parent),
+            open ? flux : null));
+    if (level > 0 && (open || Share.min(own) != Share.max(own))) {
+      for (int child = 0; child < 4; child++) {
+        int childColumn = column + (child & 1) * side / 2;
+        int childRow = row + (child >> 1) * side / 2;
+        descend(level - 1, 4 * index + child, childColumn, childRow, own, found);
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package throng.index.counts;
+
+import java.util.Objects;
+import throng.index.geometry.Share;
+import throng.model.Input;
+import throng.model.Output;
+
+/**
+ * One area's numbers for each of a run of epochs. They are integers, so the parts from different
+ * partitions and servers add up to the same whole in any order. Not for sharing between threads.
+ */
+public final class Counts {
+  private final long first;
+  private final long[] count;
+  private final long[] min;
+  private final long[] max;
+  private final long[] inflow;
+  private final long[] drift;
+  private final long[] blankTiles;
+
+  /** All zero. */
+  public Counts(long first, int length) {
+    this.first = first;
+    count = new long[length];
+    min = new long[length];
+    max = new long[length];
+    inflow = new long[length];
+    drift = new long[length];
+    blankTiles = new long[length];
+  }
+
+  public long first() {
+    return first;
+  }
+
+  public int length() {
+    return count.length;
+  }
+
+  public double count(long epoch) {
+    return (double) fixedCount(epoch) / Share.WHOLE;
+  }
+
+  /** The count in units of 2<sup>-32</sup> users. */
+  public long fixedCount(long epoch) {
+    return count[at(epoch)];
+  }
+
+  public long min(long epoch) {
+    return min[at(epoch)];
+  }
+
+  public long max(long epoch) {
+    return max[at(epoch)];
+  }
+
+  /** How many of the tiles that the area overlaps hold no object. */
+  public int blankTiles(long epoch) {
+    return (int) blankTiles[at(epoch)];
+  }
+
+  /** Adds a part whose epochs all lie within these. */
+  public void add(Counts part) {
+    long offset = part.first - first;
+    Objects.checkFromIndexSize(offset, part.length(), length());
+    long[][] from = part.columns();
+    long[][] to = columns();
+    for (int column = 0; column < to.length; column++) {
+      for (int i = 0; i < part.length(); i++) {
+        to[column][(int) offset + i] += from[column][i];
+      }
+    }
+  }
+
+  /** Adds users to one epoch; {@code fixedCount} is as {@link #fixedCount}. */
+  public void add(long epoch, long fixedCount, long min, long max) {
+    int i = at(epoch);
+    this.count[i] += fixedCount;
+    this.min[i] += min;
+    this.max[i] += max;
+  }
+
+  /** Adds an object that has a {@link Share} to one epoch. */
+  public void addObject(long epoch, long weight, long share) {
+    add(epoch, weight * Share.count(share), weight * Share.min(share), weight * Share.max(share));
+  }
+
+  /** The numbers of one epoch. */
+  public Total total(long epoch) {
+    int i = at(epoch);
+    return new Total(
+        WideInteger.of(count[i]),
+        min[i],
+        max[i],
+        WideInteger.of(inflow[i]),
+        WideInteger.of(drift[i]));
+  }
+
+  /** Writes each column as steps from one epoch to the next. */
+  public void write(Output out) {
+    out.signed(first).unsigned(length());
+    for (long[] column : columns()) {
+      long last = 0;
+      for (long value : column) {
+        out.signed(value - last);
+        last = value;
+      }
+    }
+  }
+
+  public static Counts read(Input in) {
+    Counts counts = new Counts(in.signed(), in.length());
+    for (long[] column : counts.columns()) {
+      long last = 0;
+      for (int i = 0; i < column.length; i++) {
+        last += in.signed();
+        column[i] = last;
+      }
+    }
+    return counts;
+  }
+
+  public boolean covers(long epoch) {
+    return epoch >= first && epoch - first < length();
+  }
+
+  public void addInflow(long epoch, long fixedInflow) {
+    inflow[at(epoch)] += fixedInflow;
+  }
+
+  public void addDrift(long epoch, long fixedDrift) {
+    drift[at(epoch)] += fixedDrift;
+  }
+
+  public void addBlankTiles(long epoch, long tiles) {
+    blankTiles[at(epoch)] += tiles;
+  }
+
+  private int at(long epoch) {
+    return (int) Objects.checkIndex(epoch - first, length());
+  }
+
+  private long[][] columns() {
+    return new long[][] {count, min, max, inflow, drift, blankTiles};
+  }
+}

@@ -1,0 +1,13 @@
+package throng.index.history;
+
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+
+/** The blocks of one partition in one span of time, indexed by place. Threads may share it. */
+public sealed interface History permits LiveHistory, Segment {
+  /**
+   * Adds this partition's numbers to each epoch of {@code into} that is held. An epoch that is not
+   * held gets nothing, so the caller must know that it is a gap or ask elsewhere.
+   */
+  void count(Area area, Counts into);
+}

@@ -1,0 +1,142 @@
+package throng.index.history;
+
+import java.util.List;
+import throng.index.area.TileCover;
+import throng.index.counts.Counts;
+import throng.index.geometry.Share;
+import throng.index.series.SeriesTable;
+
+/**
+ * One question's pass over a history. It adds up the <em>changes</em> of each series that the
+ * area's cover names, and integrates once at the end, so a weight that stays the same costs
+ * nothing.
+ */
+final class SeriesSum {
+  /** Where a history keeps its series. Values are weights divided by k. */
+  interface Tables {
+    /** By tile: its whole weight. */
+    SeriesTable totals();
+
+    /** The series of a {@link throng.index.series.TileRollup}. */
+    SeriesTable detail(int tile);
+  }
+
+  private static final int MIN_SHIFT = Integer.SIZE;
+
+  private final long[] epochs;
+  private final Counts into;
+  private final int slots;
+  private final long[] count;
+
+  /** {@code min} in the high half and {@code max} in the low, to save a store for each change. */
+  private final long[] bounds;
+
+  private final long[] inflow;
+  private final long[] drift;
+  private final long[] blankTiles;
+
+  /** Takes the epoch of each of the first {@code held} slots. */
+  SeriesSum(long[] epochs, int held, Counts into) {
+    this.epochs = epochs;
+    this.into = into;
+    int needed = held;
+    while (needed > 0 && !into.covers(epochs[needed - 1])) {
+      needed--;
+    }
+    slots = needed;
+    count = new long[slots];
+    bounds = new long[slots];
+    inflow = new long[slots];
+    drift = new long[slots];
+    blankTiles = new long[slots];
+  }
+
+  /** Takes a table that has, for each tile, 1 while it holds an object. */
+  SeriesSum addBlankTiles(List<TileCover> tiles, SeriesTable occupancy) {
+    for (TileCover tile : tiles) {
+      if (slots > 0 && tile.overlaps()) {
+        blankTiles[0]++;
+        int entry = occupancy.find(tile.tile());
+        if (entry >= 0) {
+          occupancy.reader(entry).addTo(blankTiles, -1);
+        }
+      }
+    }
+    return this;
+  }
+
+  SeriesSum addWeights(List<TileCover> tiles, Tables tables) {
+    if (slots == 0) {
+      return this;
+    }
+    SeriesTable totals = null;
+    for (TileCover tile : tiles) {
+      if (tile.isWhole()) {
+        totals = totals == null ? tables.totals() : totals;
+        int entry = totals.find(tile.tile());
+        if (entry >= 0) {
+          addSubtree(totals, entry, Share.WHOLE, 1, 1);
+        }
+      } else {
+        addDetail(tile, tables.detail(tile.tile()));
+      }
+    }
+    return this;
+  }
+
+  /**
+   * Adds the result to the counts. Sums may wrap on the way; the true ones fit, so they end right.
+   */
+  void finish(int k) {
+    long counted = 0;
+    long bounded = 0;
+    long flowing = 0;
+    long drifting = 0;
+    long blank = 0;
+    for (int slot = 0; slot < slots; slot++) {
+      counted += count[slot];
+      bounded += bounds[slot];
+      flowing += inflow[slot];
+      drifting += drift[slot];
+      blank += blankTiles[slot];
+      long epoch = epochs[slot];
+      if (into.covers(epoch)) {
+        into.add(epoch, k * counted, k * (bounded >> MIN_SHIFT), (long) k * (int) bounded);
+        into.addInflow(epoch, k * flowing);
+        into.addDrift(epoch, k * drifting);
+        into.addBlankTiles(epoch, blank);
+      }
+    }
+  }
+
+  private void addDetail(TileCover tile, SeriesTable detail) {
+    if (detail.size() == 0) {
+      return;
+    }
+    tile.sum(
+        detail,
+        new TileCover.Sum() {
+          @Override
+          public void addSubtree(int entry, long count, int min, int max) {
+            SeriesSum.this.addSubtree(detail, entry, count, min, max);
+          }
+
+          @Override
+          public void addInflow(int entry, long rate) {
+            detail.reader(entry).addTo(inflow, rate);
+          }
+
+          @Override
+          public void addDrift(int entry, long rate) {
+            detail.reader(entry).addTo(drift, rate);
+          }
+        });
+  }
+
+  private void addSubtree(SeriesTable table, int entry, long countFactor, int min, int max) {
+    table.reader(entry).addTo(count, countFactor);
+    if (min != 0 || max != 0) {
+      table.reader(entry).addTo(bounds, ((long) min << MIN_SHIFT) + max);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package throng.index.prediction;
+
+import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+import throng.index.area.AreaException;
+import throng.index.geometry.Rectangle;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.Bounds;
+import throng.model.Grid;
+
+/** The cells of a heat map: columns from west to east, and rows from south to north. */
+public final class Raster {
+  public static final int MAX_CELLS = 1 << 19;
+
+  private final Grid grid;
+  private final double[] xs;
+  private final double[] ys;
+
+  /** Takes the rising edges of the cells. What lies outside the service area counts nothing. */
+  Raster(Grid grid, double[] xs, double[] ys) {
+    checkSize(xs.length - 1, ys.length - 1);
+    this.grid = grid;
+    this.xs = xs;
+    this.ys = ys;
+  }
+
+  /** The quadtree's squares of {@code 2^level} cells a side that meet a view. */
+  public static Raster cells(ReferenceFrame frame, Bounds view, int level) {
+    Grid grid = frame.grid();
+    double west = Math.max(0, grid.x(view.west()));
+    double south = Math.max(0, grid.y(view.south()));
+    double east = Math.min(frame.extent().east(), grid.x(view.east()));
+    double north = Math.min(frame.extent().north(), grid.y(view.north()));
+    if (!(west < east && south < north)) {
+      throw AreaException.outside("bbox", "lies outside the service area");
+    }
+    int column = grid.columnAt((int) west) >> level;
+    int row = grid.rowAt((int) south) >> level;
+    int columns = (grid.columnAt((int) Math.ceil(east) - 1) >> level) - column + 1;
+    int rows = (grid.rowAt((int) Math.ceil(north) - 1) >> level) - row + 1;
+    return new Raster(
+        grid,
+        edges(columns + 1, i -> grid.columnEdge((column + i) << level)),
+        edges(rows + 1, i -> grid.rowEdge((row + i) << level)));
+  }
+
+  public int columns() {
+    return xs.length - 1;
+  }
+
+  public int rows() {
+    return ys.length - 1;
+  }
+
+  /** The west edge of a column; after the last, its east edge. */
+  public double longitude(int column) {
+    return grid.longitude(xs[column]);
+  }
+
+  /** The south edge of a row; after the last, its north edge. */
+  public double latitude(int row) {
+    return grid.latitude(ys[row]);
+  }
+
+  /** The part of some cells that is in the service area. It has no width or height if none is. */
+  Rectangle served(int column, int row, int endColumn, int endRow) {
+    int east = grid.columnEdge(grid.columns());
+    int north = grid.rowEdge(grid.rows());
+    return new Rectangle(
+        within(xs[column], east),
+        within(ys[row], north),
+        within(xs[endColumn], east),
+        within(ys[endRow], north));
+  }
+
+  /** The column that holds a position, or else the nearest. */
+  int columnAt(double x) {
+    return cellAt(xs, x);
+  }
+
+  /** The row that holds a position, or else the nearest. */
+  int rowAt(double y) {
+    return cellAt(ys, y);
+  }
+
+  private static int cellAt(double[] edges, double position) {
+    int found = Arrays.binarySearch(edges, 1, edges.length - 1, position);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  private static double within(double position, int end) {
+    return Math.max(0, Math.min(end, position));
+  }
+
+  private static double[] edges(int count, IntToDoubleFunction edge) {
+    double[] edges = new double[count];
+    Arrays.setAll(edges, edge);
+    return edges;
+  }
+
+  private static void checkSize(int columns, int rows) {
+    if (columns < 1 || rows < 1 || (long) columns * rows > MAX_CELLS) {
+      throw AreaException.invalid(
+          "bbox",
+          "holds %d by %d cells, and must hold from 1 to %d".formatted(columns, rows, MAX_CELLS));
+    }
+  }
+}

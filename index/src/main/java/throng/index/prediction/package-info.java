@@ -1,0 +1,8 @@
+/**
+ * Moves one epoch's objects along their vectors, for a gateway's future counts and heat maps. Start
+ * at {@link DualSpaceIndex}; {@link Forecast} estimates from past counts instead.
+ */
+@NullMarked
+package throng.index.prediction;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,114 @@
+package throng.index.series;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.CloakedObjects;
+import throng.model.FormatException;
+import throng.model.Grid;
+import throng.model.Motions;
+
+/**
+ * Turns one tile's objects into the numbers that history keeps, and back.
+ *
+ * <p>A key is a region's node in the tile and a motion class, and a value is a weight divided by k.
+ * In the place of a region's still class stands the weight of its whole <em>subtree</em>: every
+ * object in it or in a region within it. The still weight is what subtraction leaves, so these
+ * roll-ups lose nothing and take the room of what they replace. One instance serves tile after
+ * tile, on one thread.
+ */
+public final class TileRollup {
+  public static final int SUBTREE = Motions.STILL;
+
+  private static final int MOTION_MASK = (1 << Motions.BITS) - 1;
+
+  private final int k;
+  private final int nodes;
+
+  /** For each node. The root's parent is a spare place after the last node. */
+  private final int[] parents;
+
+  private final int[] weights;
+  private final IntList keys = new IntArrayList();
+  private final IntList values = new IntArrayList();
+
+  public TileRollup(ReferenceFrame frame) {
+    Grid grid = frame.grid();
+    k = frame.k();
+    nodes = grid.regionsPerTile();
+    parents = new int[nodes];
+    weights = new int[nodes + 1];
+    for (int level = 0; level <= grid.topLevel(); level++) {
+      for (int index = 0; index < grid.regionsPerTile(level); index++) {
+        parents[grid.region(0, level, index)] = grid.region(0, level + 1, index / 4);
+      }
+    }
+  }
+
+  /** Every key of a tile is below this. */
+  public static int keyLimit(Grid grid) {
+    return CloakedObjects.key(grid.regionsPerTile(), 0);
+  }
+
+  /** Rolls up a run of objects that are all of one tile, and gives the tile's value. */
+  public int rollUp(int tile, CloakedObjects objects, int from, int to) {
+    int base = tile * nodes;
+    Arrays.fill(weights, 0);
+    keys.clear();
+    values.clear();
+    for (int i = from; i < to; i++) {
+      weights[objects.region(i) - base] += objects.weight(i) / k;
+    }
+    int next = from;
+    for (int node = 0; node < nodes; node++) {
+      if (weights[node] == 0) {
+        continue;
+      }
+      weights[parents[node]] += weights[node];
+      keys.add(CloakedObjects.key(node, SUBTREE));
+      values.add(weights[node]);
+      for (; next < to && objects.region(next) == base + node; next++) {
+        if (objects.motion(next) != Motions.STILL) {
+          keys.add(CloakedObjects.key(node, objects.motion(next)));
+          values.add(objects.weight(next) / k);
+        }
+      }
+    }
+    return weights[nodes];
+  }
+
+  /** The rising keys of the last roll-up. */
+  public IntList keys() {
+    return keys;
+  }
+
+  public IntList values() {
+    return values;
+  }
+
+  /** Gives back a tile's objects from the value of each entry of its table. */
+  public void restore(int tile, KeyedTable table, int[] entries, CloakedObjects.Builder objects) {
+    Arrays.fill(weights, 0);
+    for (int entry = 0; entry < entries.length; entry++) {
+      int node = table.key(entry) >> Motions.BITS;
+      if ((table.key(entry) & MOTION_MASK) == SUBTREE) {
+        weights[node] += entries[entry];
+        weights[parents[node]] -= entries[entry];
+      } else {
+        weights[node] -= entries[entry];
+      }
+    }
+    int base = CloakedObjects.key(tile * nodes, 0);
+    for (int entry = 0; entry < entries.length; entry++) {
+      int key = table.key(entry);
+      int value = (key & MOTION_MASK) == SUBTREE ? weights[key >> Motions.BITS] : entries[entry];
+      if (value < 0 || value > Integer.MAX_VALUE / k) {
+        throw FormatException.corrupt("a segment's roll-ups do not add up");
+      }
+      if (value > 0) {
+        objects.add(base + key, value * k);
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package throng.index.area;
+
+import java.util.BitSet;
+import java.util.Collection;
+import throng.index.counts.Counts;
+import throng.index.counts.Total;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.Shape;
+import throng.index.geometry.Share;
+import throng.model.Block;
+import throng.model.Box;
+import throng.model.CloakedObjects;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.Partitions;
+
+/** Counts by looking at every object in turn. This is what an index must equal, bit for bit. */
+public final class PlainScan {
+  private PlainScan() {}
+
+  /** As {@link throng.index.history.History#count}, for one block. */
+  public static void stored(Area area, Block block, Counts into) {
+    moved(area, block, block.epoch(), into);
+    Grid grid = area.frame().grid();
+    CloakedObjects objects = block.objects();
+    for (int i = 0; i < objects.size(); i++) {
+      Box box = grid.box(objects.region(i));
+      if (area.shape().share(box) == Share.WHOLE) {
+        continue;
+      }
+      if (objects.motion(i) != Motions.STILL) {
+        into.addInflow(block.epoch(), objects.weight(i) * area.flux(box).rate(objects.motion(i)));
+      } else if (grid.level(objects.region(i)) == grid.topLevel()
+          && area.frame().mixes(grid.tile(objects.region(i)))) {
+        into.addDrift(block.epoch(), objects.weight(i) * area.flux(box).driftRate());
+      }
+    }
+  }
+
+  /** As {@link throng.index.prediction.DualSpaceIndex#count}, for one block and one epoch. */
+  public static void moved(Area area, Block block, long epoch, Counts into) {
+    ReferenceFrame frame = area.frame();
+    Grid grid = frame.grid();
+    CloakedObjects objects = block.objects();
+    BitSet occupied = new BitSet();
+    for (int i = 0; i < objects.size(); i++) {
+      Box box = grid.box(objects.region(i));
+      double dx = frame.stepEast(objects.motion(i)) * (epoch - block.epoch());
+      double dy = frame.stepNorth(objects.motion(i)) * (epoch - block.epoch());
+      long share =
+          area.shape().share(box.west() + dx, box.south() + dy, box.east() + dx, box.north() + dy);
+      into.addObject(epoch, objects.weight(i), share);
+      occupied.set(grid.tile(objects.region(i)));
+    }
+    for (int tile = 0; tile < grid.tiles(); tile++) {
+      if (!occupied.get(tile) && Partitions.ofTile(grid, tile) == block.partition()) {
+        into.addBlankTiles(epoch, Share.max(area.shape().share(grid.tileBox(tile))));
+      }
+    }
+  }
+
+  /**
+   * As {@link throng.index.prediction.DualSpaceIndex#people}, between two times in epochs after the
+   * reference time.
+   */
+  public static Total people(Area area, Collection<Block> blocks, double from, double to) {
+    ReferenceFrame frame = area.frame();
+    Counts sum = new Counts(0, 1);
+    for (int motion = 0; motion < frame.motions().size(); motion++) {
+      Shape swept = area.swept(motion, from, to);
+      for (Block block : blocks) {
+        CloakedObjects objects = block.objects();
+        for (int i = 0; i < objects.size(); i++) {
+          if (objects.motion(i) == motion) {
+            sum.addObject(0, objects.weight(i), swept.share(frame.grid().box(objects.region(i))));
+          }
+        }
+      }
+    }
+    return sum.total(0);
+  }
+}

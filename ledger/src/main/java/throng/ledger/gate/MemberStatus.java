@@ -1,0 +1,41 @@
+package throng.ledger.gate;
+
+import throng.ledger.log.LogPosition;
+import throng.ledger.log.MemberConfiguration;
+
+/**
+ * What a member tells another about itself.
+ *
+ * @param term the highest term that it has seen or promised
+ * @param last the end of its log, or its gate's floor if that is higher
+ * @param roster the members as of {@code last}
+ */
+public record MemberStatus(
+    String name, State state, long term, LogPosition last, MemberConfiguration roster) {
+  public enum State {
+    /** At the gate, with no history on its disk. */
+    BLANK,
+    /** At the gate, with no history on its disk because it set a damaged one aside. */
+    DAMAGED,
+    /** At the gate, with an operator's word that a majority of the disks is lost. */
+    MARKED,
+    /** At the gate, with a disk that may be old. */
+    GATED,
+    /** Through the gate, but without a leader or behind it. */
+    OPEN,
+    FOLLOWING,
+    LEADING;
+
+    boolean remembers() {
+      return compareTo(GATED) >= 0;
+    }
+
+    public boolean open() {
+      return compareTo(OPEN) >= 0;
+    }
+
+    public boolean current() {
+      return compareTo(FOLLOWING) >= 0;
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package throng.ledger.gate;
+
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import throng.ledger.gate.MemberStatus.State;
+import throng.ledger.log.LogPosition;
+import throng.ledger.log.MemberConfiguration;
+import throng.model.Quorum;
+
+/**
+ * One round of answers to a starting member, and what they prove.
+ *
+ * <p>The member must assume that it has forgotten votes and entries. Each decision that it took
+ * part in is also known to the rest of some majority, so it needs answers from a set that meets
+ * every such majority: both others of three voters, or three others of five.
+ */
+public final class QuorumProbe {
+  private static final Comparator<MemberStatus> BY_LOG = Comparator.comparing(MemberStatus::last);
+
+  private final MemberStatus self;
+  private final List<MemberStatus> answers;
+  private final MemberStatus newest;
+  private final List<MemberStatus> voters;
+  private final boolean forced;
+
+  public QuorumProbe(MemberStatus self, List<MemberStatus> answers) {
+    this.self = self;
+    this.answers = answers;
+    this.newest = Collections.max(withSelf(answers).toList(), BY_LOG);
+    this.voters = answers.stream().filter(answer -> configuration().votes(answer.name())).toList();
+    // A cluster that has a leader has lost no majority, whatever the operator thought.
+    this.forced =
+        withSelf(voters).anyMatch(member -> member.state() == State.MARKED)
+            && voters.stream().noneMatch(voter -> voter.state() == State.LEADING);
+  }
+
+  /** The members as the newest log has them. Settings and disks may both be older. */
+  public MemberConfiguration configuration() {
+    return newest.roster();
+  }
+
+  /** The log that no candidate may fall short of. */
+  LogPosition floor() {
+    return voters.stream().max(BY_LOG).map(MemberStatus::last).orElse(LogPosition.NONE);
+  }
+
+  long term() {
+    return withSelf(voters).mapToLong(MemberStatus::term).max().orElseThrow();
+  }
+
+  /**
+   * Whether this member's log is of a history that the others have lost. Its last entry's leader
+   * had a majority's votes, so one of any majority that is through its gates knows of that term.
+   */
+  public boolean foreign() {
+    List<MemberStatus> unaware =
+        answers.stream()
+            .filter(other -> other.state().open() && other.term() < self.last().term())
+            .toList();
+    Set<String> names = unaware.stream().map(MemberStatus::name).collect(Collectors.toSet());
+    return unaware.stream()
+        .max(BY_LOG)
+        .filter(theirs -> theirs.roster().hasMajorityIn(names))
+        .isPresent();
+  }
+
+  /** Why these answers are too few; empty if they are enough. */
+  public Optional<String> shortfall() {
+    for (Set<String> electorate : configuration().electorates()) {
+      List<String> others = electorate.stream().filter(name -> !name.equals(self.name())).toList();
+      List<String> missing = others.stream().filter(name -> !vouches(name)).toList();
+      int majority = Quorum.of(electorate.size());
+      int needed =
+          recovering()
+              ? majority - (electorate.size() - others.size())
+              : Math.min(others.size(), electorate.size() - majority + 1);
+      int more = needed - (others.size() - missing.size());
+      if (more > 0) {
+        return Optional.of(
+            "waits to hear from %d of: %s"
+                .formatted(more, String.join(", ", missing.stream().map(this::label).toList())));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * The term that the voters must first promise to keep to; 0 if their answers stand as they are.
+   * When all start together, their disks may be from a backup, so they leave behind every term that
+   * they could have reached by {@code now}.
+   */
+  public long fence(Instant now) {
+    return Math.max(termToEndDoubt(), coldStart() ? LogPosition.termAt(term(), now) : 0);
+  }
+
+  /**
+   * A leader that has not answered may hold an entry that this member acknowledged and then forgot.
+   * One more copy would commit it, above the floor. So unless the leader or every voter has
+   * answered, its term must end.
+   */
+  private long termToEndDoubt() {
+    if (forced && !recoveryUnderWay()) {
+      return LogPosition.firstTermOf(LogPosition.generationOf(term()) + 1);
+    }
+    boolean leaderAnswered =
+        voters.stream().anyMatch(voter -> voter.state() == State.LEADING && voter.term() == term());
+    boolean allAnswered =
+        configuration().electorates().stream()
+            .flatMap(Set::stream)
+            .allMatch(name -> name.equals(self.name()) || answer(name).isPresent());
+    return leaderAnswered || allAnswered || term() == 0 || !configuration().votes(self.name())
+        ? 0
+        : term() + 1;
+  }
+
+  /** Whether this is a voter, and every voter that it can hear is at its gate too. */
+  private boolean coldStart() {
+    return configuration().votes(self.name())
+        && voters.stream().noneMatch(voter -> voter.state().open());
+  }
+
+  private boolean recovering() {
+    return forced || recoveryUnderWay();
+  }
+
+  /** Whether a new generation has been promised, but has written nothing yet. */
+  private boolean recoveryUnderWay() {
+    return LogPosition.generationOf(term()) > newest.last().generation();
+  }
+
+  /** An empty disk proves nothing, unless the cluster is new. */
+  private boolean vouches(String name) {
+    boolean newCluster =
+        newest.last().equals(LogPosition.NONE)
+            && withSelf(voters).noneMatch(member -> member.state() == State.DAMAGED);
+    return answer(name)
+        .filter(voter -> voter.state().remembers() || newCluster || recovering())
+        .isPresent();
+  }
+
+  private String label(String name) {
+    return name + (answer(name).isPresent() ? " (has lost its log)" : " (no answer)");
+  }
+
+  private Optional<MemberStatus> answer(String name) {
+    return voters.stream().filter(voter -> voter.name().equals(name)).findFirst();
+  }
+
+  private Stream<MemberStatus> withSelf(List<MemberStatus> others) {
+    return Stream.concat(Stream.of(self), others.stream());
+  }
+}

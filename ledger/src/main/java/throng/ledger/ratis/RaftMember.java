@@ -1,0 +1,246 @@
+package throng.ledger.ratis;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.net.HostAndPort;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+import throng.ledger.gate.MemberStatus;
+import throng.ledger.gate.MemberStatus.State;
+import throng.ledger.gate.StartGate;
+import throng.ledger.log.EntryApplier;
+import throng.ledger.log.LogPosition;
+import throng.ledger.log.MemberConfiguration;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.Settings;
+
+/** One run of a Ratis server, from its start gate to its first fault. */
+final class RaftMember implements Closeable {
+  /** One for all clusters: their certificates keep them apart. */
+  static final RaftGroupId GROUP =
+      RaftGroupId.valueOf(UUID.fromString("00000000-0000-0000-0000-000000000001"));
+
+  static final String STARTING = "is starting";
+
+  /** In calls of {@link #tend}, of which there are ten a second. */
+  private static final int WRITE_STALL_TICKS = 100;
+
+  private static final int APPLY_STALL_TICKS = 600;
+
+  /** A leader, and the term in which this member knows it as such. */
+  record Leader(String name, long term) {}
+
+  private final String name;
+  private final LedgerFiles folder;
+  private final FaultLatch faults = new FaultLatch();
+  private final StartGate gate = new StartGate();
+  private final FollowerProgress progress = new FollowerProgress();
+  private final GateOpener opener;
+  private final RaftCallFilter filter;
+  private final LedgerStateMachine machine;
+  private final GatedTransport transport;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final LocalRaftClient requests;
+  private final IndexStallDetector writing = new IndexStallDetector(WRITE_STALL_TICKS);
+  private final IndexStallDetector applying = new IndexStallDetector(APPLY_STALL_TICKS);
+  private volatile boolean following;
+  private boolean markedAtGate;
+
+  /** Entries that other members forward go to {@code submit}. Call {@link #start} next. */
+  RaftMember(
+      Settings settings,
+      LedgerFiles folder,
+      MemberClient peers,
+      EntryApplier applier,
+      Function<byte[], CompletableFuture<?>> submit)
+      throws IOException {
+    this.name = settings.name();
+    this.folder = folder;
+    this.opener = new GateOpener(gate, peers, faults, this::status);
+    this.machine = new LedgerStateMachine(applier, folder, faults);
+    this.filter = new RaftCallFilter(gate, folder, faults, progress);
+    this.transport =
+        new GatedTransport(peers, MemberService.of(this::answer, submit), filter, faults);
+    MemberConfiguration configuration =
+        MemberConfiguration.of(settings.catalog().nodes(Role.PROXY));
+    Node self = settings.catalog().node(name).orElseThrow();
+    String host = settings.listen().isEmpty() ? self.host() : settings.listen();
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(name))
+            .setGroup(
+                RaftGroup.valueOf(
+                    GROUP,
+                    Iterables.concat(
+                        configuration.peers(RaftPeerRole.FOLLOWER),
+                        configuration.peers(RaftPeerRole.LISTENER))))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(
+                RatisSettings.properties(
+                    folder.raft(), HostAndPort.fromParts(host, self.ledgerPort())))
+            .setParameters(GatedTransportType.offering(transport))
+            .setStateMachine(machine)
+            .build();
+    this.division = server.getDivision(GROUP);
+    this.requests = new LocalRaftClient(server);
+  }
+
+  void start() throws IOException {
+    server.start();
+  }
+
+  /** The end of a member's log, which may be in its snapshot. */
+  static LogPosition lastOf(RaftServer.Division division) {
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    return Comparators.max(
+        LogPosition.of(division.getRaftLog().getLastEntryTermIndex()),
+        snapshot == null ? LogPosition.NONE : LogPosition.of(snapshot.getTermIndex()));
+  }
+
+  /** Does what is due, which may block, and says why the member is not following a leader. */
+  Optional<String> tend() throws IOException {
+    // Before the gate opens, since the leader's first call may already be the promotion.
+    if (division.getInfo().isListener()) {
+      ListenerPromotionFix.stopTimer(division);
+    }
+    boolean recoveryAsked = folder.recoveryAsked();
+    if (!gate.isOpen()) {
+      markedAtGate = recoveryAsked;
+      Optional<String> waiting = opener.knock();
+      if (waiting.isPresent()) {
+        return waiting;
+      }
+    }
+    transport.tend();
+
+    if (machine.wantsSnapshot()) {
+      requests.takeSnapshot();
+    }
+    Optional<String> problem = problem();
+    following = problem.isEmpty();
+    watch(problem);
+    if (recoveryAsked && following) {
+      folder.recoveryDone();
+    } else if (recoveryAsked && !markedAtGate) {
+      faults.stop("returns to its gate to recover", FaultLatch.Remedy.RESTART);
+    }
+    return problem;
+  }
+
+  /** Ends a run that Ratis would keep going to no purpose. */
+  private void watch(Optional<String> problem) {
+    RaftLog log = division.getRaftLog();
+    DivisionInfo info = division.getInfo();
+    long flushed = log.getFlushIndex();
+    if (writing.tooLong(info.isLeader() && flushed < log.getNextIndex() - 1, flushed)) {
+      // Its heartbeats would keep it in the lead, though it can commit nothing.
+      faults.stop("its disk has stopped answering", FaultLatch.Remedy.RESTART);
+    }
+    boolean behind = problem.filter(FollowerProgress.BEHIND::equals).isPresent();
+    if (applying.tooLong(behind, machine.applied().index())) {
+      faults.stop("makes no progress behind the leader", FaultLatch.Remedy.RESTART);
+    }
+    if (problem.isEmpty()
+        && !info.isListener()
+        && division.getRaftConf().getPeer(server.getId(), RaftPeerRole.LISTENER) != null
+        && !configuration().votes(name)) {
+      // Ratis can turn a listener into a voter, but becomes a listener only as it starts.
+      faults.stop("takes up its role as a listener", FaultLatch.Remedy.RESTART);
+    }
+  }
+
+  private Optional<String> problem() {
+    if (leading()) {
+      progress.leading();
+      return Optional.empty();
+    }
+    Optional<String> problem = progress.problem(machine.applied());
+
+    if (problem.isPresent() && !status().roster().everyone().containsKey(name)) {
+      return Optional.of("is not a member: the leader adds the proxies that the catalog names");
+    }
+    return problem;
+  }
+
+  /** Why this run must end; null while it can go on. */
+  FaultLatch.@Nullable Fault fault() {
+    if (!division.getInfo().isAlive()) {
+      faults.stop("was closed by Ratis", FaultLatch.Remedy.RESTART);
+    }
+    return faults.first();
+  }
+
+  boolean leading() {
+    DivisionInfo info = division.getInfo();
+    return faults.first() == null && info.isLeader() && info.isLeaderReady();
+  }
+
+  Optional<Leader> leader() {
+    DivisionInfo info = division.getInfo();
+    return Optional.ofNullable(info.getLeaderId())
+        .map(leader -> new Leader(leader.toString(), info.getCurrentTerm()));
+  }
+
+  MemberConfiguration configuration() {
+    return MemberConfiguration.of(division.getRaftConf());
+  }
+
+  LocalRaftClient requests() {
+    return requests;
+  }
+
+  private CompletableFuture<MemberStatus> answer(long term) {
+    try {
+      return CompletableFuture.completedFuture(
+          filter.answer(term, this::status, division.getRaftLog()));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private MemberStatus status() {
+    // The role is read before the log: what a leader has counted on is then in `last`.
+    long term = division.getInfo().getCurrentTerm();
+    boolean leader = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
+    LogPosition last = lastOf(division);
+    State state;
+    if (gate.isOpen()) {
+      state = leader ? State.LEADING : following ? State.FOLLOWING : State.OPEN;
+    } else if (folder.recoveryAsked()) {
+      state = State.MARKED;
+    } else if (term > 0 || !last.equals(LogPosition.NONE)) {
+      state = State.GATED;
+    } else {
+      state = folder.hasSetAside() ? State.DAMAGED : State.BLANK;
+    }
+    long promised = Math.max(Math.max(term, last.term()), gate.promisedTerm());
+    // A leader that has promised a later term does not speak for that term.
+    State claimed = state == State.LEADING && promised > term ? State.OPEN : state;
+    StartGate.Floor floor = gate.floor();
+    return floor != null && last.before(floor.last())
+        ? new MemberStatus(name, claimed, promised, floor.last(), floor.roster())
+        : new MemberStatus(name, claimed, promised, last, configuration());
+  }
+
+  @Override
+  public void close() throws IOException {
+    faults.stop("is closed", FaultLatch.Remedy.HALT);
+    server.close();
+  }
+}

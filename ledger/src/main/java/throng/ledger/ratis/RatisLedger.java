@@ -1,0 +1,203 @@
+package throng.ledger.ratis;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.ledger.Ledger;
+import throng.ledger.log.EntryApplier;
+import throng.ledger.ratis.FaultLatch.Fault;
+import throng.ledger.ratis.FaultLatch.Remedy;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.Settings;
+import throng.net.tls.Credentials;
+
+/**
+ * The ledger on embedded Apache Ratis. One thread runs a {@link RaftMember}, and after any fault
+ * checks the folder and starts another, through the gate like any other start.
+ */
+public final class RatisLedger implements Ledger {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLedger.class);
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /** The pause after a run that failed before it ever followed a leader. */
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(20);
+
+  private final Settings settings;
+  private final LedgerFiles folder;
+  private final MemberClient peers;
+  private final EntryApplier applier;
+  private final AppendForwarder forwarder;
+  private final MembershipReconciler membership;
+  private final Thread keeper = new Thread(this::keep, "ledger");
+  private final CountDownLatch closing = new CountDownLatch(1);
+  private volatile @Nullable RaftMember member;
+  private volatile List<String> problems = sentence(RaftMember.STARTING);
+
+  private RatisLedger(Settings settings, Credentials credentials, Path folder, Replica replica)
+      throws IOException {
+    this.settings = settings;
+    this.applier = new EntryApplier(replica);
+    this.peers = new MemberClient(settings, credentials);
+    this.folder = new LedgerFiles(folder);
+    this.forwarder = new AppendForwarder(settings.name(), this::member, peers);
+    this.membership = new MembershipReconciler(settings.name(), peers);
+  }
+
+  /**
+   * Starts a member in the background; {@link #problems} says how it is getting on.
+   *
+   * @param folder for the ledger alone
+   * @param replica in its initial state, of which this call takes a snapshot
+   * @throws IOException if the folder cannot be made
+   */
+  public static RatisLedger start(
+      Settings settings, Credentials credentials, Path folder, Replica replica) throws IOException {
+    if (settings.catalog().node(settings.name()).filter(n -> n.role() == Role.PROXY).isEmpty()) {
+      throw new IllegalArgumentException(settings.name() + " is not a proxy in its own catalog");
+    }
+    RatisLedger ledger = new RatisLedger(settings, credentials, folder, replica);
+    ledger.keeper.setDaemon(true);
+    ledger.keeper.start();
+    return ledger;
+  }
+
+  /**
+   * Gives an operator's word that a majority of the voters has lost its disks for good. Unless it
+   * finds a leader, the member in this folder, running now or started later, then restarts the
+   * ledger from the newest log among any majority that answers, empty disks included. Committed
+   * entries may be lost, and every replica is told so by {@link Replica#recovered}.
+   */
+  public static void recover(Path folder) throws IOException {
+    LedgerFiles.askForRecovery(folder);
+  }
+
+  @Override
+  public CompletableFuture<Void> append(byte[] entry) {
+    return forwarder.append(entry);
+  }
+
+  @Override
+  public boolean leading() {
+    return member().filter(RaftMember::leading).isPresent();
+  }
+
+  @Override
+  public List<String> problems() {
+    return problems;
+  }
+
+  @Override
+  public void members(List<Node> proxies) {
+    membership.want(proxies);
+  }
+
+  @Override
+  public void standAside() {
+    membership.standAside();
+  }
+
+  private Optional<RaftMember> member() {
+    return Optional.ofNullable(member);
+  }
+
+  private void keep() {
+    Duration pause = Duration.ZERO;
+    while (!closedWithin(pause)) {
+      Fault fault = runOnce();
+      if (fault == null) {
+        return;
+      }
+      pause = problems.isEmpty() ? Duration.ZERO : RETRY;
+      report(Optional.of("has stopped: " + fault.reason()));
+      if (fault.remedy() == Remedy.HALT) {
+        return;
+      }
+    }
+  }
+
+  /** Returns why the member stopped, or null if the ledger was closed. */
+  private @Nullable Fault runOnce() {
+    try {
+      folder.prepare();
+      if (folder.isEmpty()) {
+        applier.forget();
+      }
+      Fault fault;
+      try (RaftMember started =
+          new RaftMember(settings, folder, peers, applier, forwarder::submit)) {
+        fault = run(started);
+      }
+      if (fault != null && fault.remedy() == Remedy.FORGET) {
+        folder.setAside(fault.reason());
+      }
+      return fault;
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("The ledger's member failed", e);
+      return new Fault(FaultLatch.describe("cannot run", e), Remedy.RESTART);
+    }
+  }
+
+  private @Nullable Fault run(RaftMember started) throws IOException {
+    started.start();
+    member = started;
+    try {
+      do {
+        Fault fault = started.fault();
+        if (fault != null) {
+          return fault;
+        }
+        if (folder.isEmpty()) {
+          return new Fault("its files were deleted", Remedy.RESTART);
+        }
+        report(started.tend());
+        membership.tend(started);
+      } while (!closedWithin(TICK));
+      return null;
+    } catch (IOException | RuntimeException e) {
+      // A fault that closed the log meanwhile is the better explanation.
+      Fault fault = started.fault();
+      if (fault == null) {
+        throw e;
+      }
+      return fault;
+    } finally {
+      member = null;
+    }
+  }
+
+  private void report(Optional<String> problem) {
+    List<String> now = problem.map(RatisLedger::sentence).orElse(List.of());
+    if (!now.equals(problems)) {
+      LOG.info("{}: {}", settings.name(), now.isEmpty() ? "the ledger is up" : now.get(0));
+    }
+    problems = now;
+  }
+
+  private static List<String> sentence(String problem) {
+    return List.of("the ledger " + problem);
+  }
+
+  private boolean closedWithin(Duration time) {
+    return Uninterruptibles.awaitUninterruptibly(closing, time);
+  }
+
+  @Override
+  public void close() {
+    closing.countDown();
+    forwarder.close();
+    Uninterruptibles.joinUninterruptibly(keeper, CLOSE_LIMIT);
+    problems = sentence("is closed");
+    peers.close();
+  }
+}

@@ -1,0 +1,127 @@
+package throng.ledger.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.ledger.LedgerCluster.eventually;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.ledger.LedgerCluster;
+import throng.ledger.Proxy;
+
+class LedgerDamageTest {
+  private static final String CLOSED_SEGMENT = "log_[0-9]+-[0-9]+";
+  private static final String OPEN_SEGMENT = "log_inprogress_[0-9]+";
+  private static final String SNAPSHOT = "snapshot\\.[0-9_]+";
+
+  @ParameterizedTest(name = "{0} in {1}")
+  @CsvSource({
+    "flip, " + CLOSED_SEGMENT + ", true",
+    "delete, " + CLOSED_SEGMENT + ", true",
+    "flip, " + SNAPSHOT + ", true",
+    "tear, raft-meta, true",
+    "flip, " + OPEN_SEGMENT + ", false",
+    "tear, " + OPEN_SEGMENT + ", false",
+    "flip, raft-meta.conf, false"
+  })
+  void damageIsNeverAppliedAndTheMemberRejoins(
+      String harm, String pattern, boolean setAside, @TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      Proxy victim = cluster.leader();
+      if (pattern.equals(SNAPSHOT)) {
+        cluster.commit(victim, "bulk", (int) LedgerStateMachine.SNAPSHOT_AFTER_BYTES);
+      } else if (pattern.equals(CLOSED_SEGMENT)) {
+        cluster.commit(victim, "bulk", RatisSettings.SEGMENT.getSizeInt());
+      }
+      cluster.commit(victim, "tail", 100_000);
+      eventually(() -> assertThat(victim.files(pattern)).isNotEmpty());
+      victim.stop();
+
+      Path file = victim.files(pattern).get(0);
+      byte[] bytes = Files.readAllBytes(file);
+      switch (harm) {
+        case "delete" -> Files.delete(file);
+        case "tear" -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+        default -> {
+          bytes[bytes.length / 2] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+      victim.start();
+      cluster.awaitAgreement();
+      assertThat(Files.exists(victim.folder().resolve("set-aside"))).isEqualTo(setAside);
+    }
+  }
+
+  @Test
+  void aMemberWhoseFolderIsDeletedAsItRunsRejoinsWithAllItsEntries(@TempDir Path home)
+      throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      Proxy victim = cluster.leader();
+      cluster.commit("before");
+      MoreFiles.deleteRecursively(victim.folder(), RecursiveDeleteOption.ALLOW_INSECURE);
+
+      eventually(() -> assertThat(victim.folder().resolve("raft")).exists());
+      cluster.commit("after");
+      cluster.awaitAgreement();
+      assertThat(victim.files(OPEN_SEGMENT)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aTornLastWriteOnEveryMemberLosesNothingCommitted(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      cluster.all().forEach(Proxy::stop);
+      for (Proxy proxy : cluster.all()) {
+        byte[] lengthThenZeros = Arrays.copyOf(new byte[] {100, 8, 1}, 4096);
+        Files.write(proxy.files(OPEN_SEGMENT).get(0), lengthThenZeros, StandardOpenOption.APPEND);
+      }
+      cluster.start(cluster.all());
+      cluster.commit("after");
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aDiskThatFailsStopsTheMemberUntilItWorksAgain(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      Proxy leader = cluster.leader();
+      Proxy victim = cluster.votersBut(leader).get(0);
+      // Not even root can write a file over a folder, or roll a segment whose folder has gone.
+      Path probe = Files.createDirectories(victim.folder().resolve("probe/in the way"));
+      Path log = victim.files("current").get(0);
+      Path away = Files.move(log, home.resolve("away"));
+      cluster.commit(leader, "rolls the segment", RatisSettings.SEGMENT.getSizeInt());
+      eventually(() -> assertThat(victim.problems()).contains("has stopped", "takes no writes"));
+      cluster.commit("without it");
+
+      Files.move(away, log);
+      Files.delete(probe);
+      cluster.awaitAgreement();
+      assertThat(victim.replica().restores()).isZero();
+    }
+  }
+
+  @Test
+  void aPortInUseIsAProblemUntilItIsFree(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = new LedgerCluster(home, 3, 0)) {
+      Proxy proxy = cluster.all().get(0);
+      try (ServerSocket squatter =
+          new ServerSocket(proxy.node.ledgerPort(), 0, InetAddress.getLoopbackAddress())) {
+        cluster.start(cluster.all());
+        eventually(() -> assertThat(proxy.problems()).contains("has stopped", "in use"));
+      }
+      cluster.commit("after");
+      cluster.awaitAgreement();
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package throng.model;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Random values of the stored formats, with numbers of every length. */
+final class FormatSamples {
+  static final int K = 20;
+
+  private FormatSamples() {}
+
+  static Block block(RandomGenerator random) {
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    random
+        .ints(random.nextInt(30), 0, 1 + (number(random) >> 1))
+        .sorted()
+        .distinct()
+        .forEach(key -> objects.add(key, K * (1 + number(random) / K / 2)));
+    return new Block(epoch(random), random.nextInt(Partitions.COUNT), objects.build());
+  }
+
+  static Manifest manifest(RandomGenerator random) {
+    Box box = new Box(number(random), number(random), number(random), number(random));
+    int blocks = random.nextBoolean() ? 0 : Partitions.COUNT;
+    return new Manifest(
+        epoch(random),
+        random.nextBoolean() ? Epochs.NONE : epoch(random),
+        digest(random),
+        Stream.generate(() -> digest(random)).limit(blocks).toList(),
+        random.nextBoolean() ? null : new Rest(box, K + number(random) / 2),
+        random.nextInt(257),
+        256,
+        epoch(random),
+        Stream.generate(() -> placeCount(random)).limit(random.nextInt(4)).toList());
+  }
+
+  static Catalog catalog(RandomGenerator random) {
+    Role role = Role.values()[random.nextInt(Role.values().length)];
+    return new Catalog(
+        number(random),
+        List.of(new Node("n", role, "::1", number(random), "", true, random.nextBoolean())),
+        List.of(new Place(1, "Gare \"Côté\" 港", "POLYGON EMPTY", Place.ALWAYS, Place.FOREVER)),
+        List.of(new PartnerKey("p", PartnerKey.hashOf("key"), random.nextDouble(), 1, false)),
+        List.of("feed-" + number(random)),
+        List.of(new Gap(5, 6L + number(random), 3, digest(random))));
+  }
+
+  private static PlaceCount placeCount(RandomGenerator random) {
+    int slots = random.nextInt(PlaceCount.SLOTS + 1);
+    return new PlaceCount(
+        number(random), Stream.generate(() -> number(random)).limit(slots).toList());
+  }
+
+  private static Digest digest(RandomGenerator random) {
+    return new Digest(random.nextLong(), random.nextLong());
+  }
+
+  private static long epoch(RandomGenerator random) {
+    return random.nextLong() >> random.nextInt(Long.SIZE);
+  }
+
+  private static int number(RandomGenerator random) {
+    return random.nextInt() >>> random.nextInt(1, Integer.SIZE);
+  }
+}

@@ -1,6 +1,0 @@
-package throng.net;
-
-/** A request or response that says nothing more. */
-public record Empty() {
-  public static final Empty VALUE = new Empty();
-}

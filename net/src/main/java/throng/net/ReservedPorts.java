@@ -1,0 +1,98 @@
+package throng.net;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run of free loopback ports for a throwaway cluster. They are below the range that the kernel
+ * gives to outgoing connections, and no other process of this user that asks here gets them until
+ * they are closed or this one ends, so a node can be killed and started again on the same ports.
+ */
+public final class ReservedPorts implements AutoCloseable {
+  private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final int USUAL_FIRST_OUTGOING = 32_768;
+
+  /** Ports are picked among this many, just below the outgoing ones. */
+  private static final int CHOICE = 12_000;
+
+  private static final int ATTEMPTS = 1000;
+
+  /** Byte n stands for port n. It stays open, since closing it would drop every lock on it. */
+  private static @Nullable FileChannel claims;
+
+  private final FileLock claim;
+
+  private ReservedPorts(FileLock claim) {
+    this.claim = claim;
+  }
+
+  public static synchronized ReservedPorts reserve(int count) throws IOException {
+    if (claims == null) {
+      String name = "throng-ports-" + System.getProperty("user.name");
+      claims = FileChannel.open(Path.of(System.getProperty("java.io.tmpdir"), name), CREATE, WRITE);
+    }
+    int until = firstOutgoing();
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      int first = ThreadLocalRandom.current().nextInt(until - CHOICE, until - count);
+      FileLock claim = tryClaim(claims, first, count);
+      if (claim != null) {
+        if (areFree(first, count)) {
+          return new ReservedPorts(claim);
+        }
+        claim.release();
+      }
+    }
+    throw new IOException("found no " + count + " free ports in a row");
+  }
+
+  public int first() {
+    return (int) claim.position();
+  }
+
+  @Override
+  public void close() throws IOException {
+    claim.release();
+  }
+
+  /**
+   * Linux can be told to start outgoing ports lower. Where that leaves no room, nothing is safe.
+   */
+  private static int firstOutgoing() throws IOException {
+    if (!Files.isReadable(OUTGOING_RANGE)) {
+      return USUAL_FIRST_OUTGOING;
+    }
+    int first = Integer.parseInt(Files.readAllLines(OUTGOING_RANGE).get(0).split("\\s+", 2)[0]);
+    return first > CHOICE + 1024 ? Math.min(first, USUAL_FIRST_OUTGOING) : USUAL_FIRST_OUTGOING;
+  }
+
+  private static @Nullable FileLock tryClaim(FileChannel file, int first, int count)
+      throws IOException {
+    try {
+      return file.tryLock(first, count, false);
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      return null;
+    }
+  }
+
+  private static boolean areFree(int first, int count) {
+    try {
+      for (int port = first; port < first + count; port++) {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      }
+      return true;
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+}

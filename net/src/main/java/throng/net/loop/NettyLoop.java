@@ -1,0 +1,199 @@
+package throng.net.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/** The real {@link Loop}: the one Netty thread that also reads and writes all of the sockets. */
+public final class NettyLoop implements Loop, AutoCloseable {
+  private static final int WORKERS = 8;
+  private static final long WORKER_IDLE_SECONDS = 60;
+  private static final long STOP_SECONDS = 5;
+
+  /** A timeout that is this late shows that the loop stood still, and is put off by as much. */
+  private static final long STALL_MILLIS = 50;
+
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("loop", true), NioIoHandler.newFactory());
+  private final EventLoop thread = group.next();
+  private final ThreadPoolExecutor workers =
+      new ThreadPoolExecutor(
+          WORKERS,
+          WORKERS,
+          WORKER_IDLE_SECONDS,
+          SECONDS,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("offload", true),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final long startNanos = System.nanoTime();
+  private final long clockOffsetMillis;
+  private final Consumer<Throwable> onBroken;
+
+  /** {@code onBroken} is given whatever a task throws. */
+  public NettyLoop(long clockOffsetMillis, Consumer<Throwable> onBroken) {
+    this.clockOffsetMillis = clockOffsetMillis;
+    this.onBroken = onBroken;
+    workers.allowCoreThreadTimeOut(true);
+  }
+
+  public EventLoop thread() {
+    return thread;
+  }
+
+  /** Listens on a port, and gives each new connection to {@code accept} on this loop. */
+  public ChannelFuture bind(InetAddress host, int port, Consumer<Channel> accept) {
+    return new ServerBootstrap()
+        .group(thread)
+        .channel(NioServerSocketChannel.class)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                accept.accept(channel);
+              }
+            })
+        .bind(host, port);
+  }
+
+  /**
+   * Reports what a handler or a callback threw. Their input comes from other nodes, which must not
+   * be able to stop this one, so only an {@link Error} does.
+   */
+  public void bug(Throwable failure) {
+    if (failure instanceof Error) {
+      onBroken.accept(failure);
+    } else {
+      LoggerFactory.getLogger(NettyLoop.class).error("a handler or callback failed", failure);
+    }
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis() + clockOffsetMillis;
+  }
+
+  @Override
+  public long elapsedMillis() {
+    return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    offer(task);
+  }
+
+  /** Queues a task, unless the loop has stopped. */
+  public boolean offer(Runnable task) {
+    try {
+      thread.execute(guarded(task));
+      return true;
+    } catch (RejectedExecutionException stopped) {
+      return false;
+    }
+  }
+
+  /** Runs a task now if this is the loop's thread, and queues it if not. */
+  public void dispatch(Runnable task) {
+    if (thread.inEventLoop()) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    return timer(thread.schedule(guarded(task), delayMillis, MILLISECONDS));
+  }
+
+  @Override
+  public Timer repeat(long delayMillis, Runnable task) {
+    return timer(
+        thread.scheduleWithFixedDelay(guarded(task), delayMillis, delayMillis, MILLISECONDS));
+  }
+
+  /**
+   * As {@link #schedule}, for giving up on a peer. If it was this process that stood still, the
+   * answer may be waiting in a socket, so reads get their turn first.
+   */
+  public Timer timeout(long delayMillis, Runnable task) {
+    long start = elapsedMillis();
+    Timer[] current = new Timer[1];
+    current[0] =
+        schedule(
+            delayMillis,
+            () -> {
+              if (elapsedMillis() - start - delayMillis > STALL_MILLIS) {
+                current[0] = schedule(STALL_MILLIS, task);
+              } else {
+                task.run();
+              }
+            });
+    return () -> current[0].cancel();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> offload(Callable<T> work) {
+    CompletableFuture<T> result = new WatchedFuture<>(this::bug);
+    workers.execute(
+        guarded(
+            () -> {
+              try {
+                T value = work.call();
+                execute(() -> result.complete(value));
+              } catch (Exception e) {
+                execute(() -> result.completeExceptionally(e));
+              }
+            }));
+    return result;
+  }
+
+  /** Runs the tasks that are queued, closes every socket, and waits for offloaded work. */
+  @Override
+  public void close() {
+    workers.shutdown();
+    var stopped = group.shutdownGracefully(0, STOP_SECONDS, SECONDS);
+    if (!thread.inEventLoop()) {
+      stopped.awaitUninterruptibly(STOP_SECONDS, SECONDS);
+      if (!Uninterruptibles.awaitTerminationUninterruptibly(workers, STOP_SECONDS, SECONDS)) {
+        workers.shutdownNow();
+      }
+    }
+  }
+
+  private Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        onBroken.accept(e);
+      }
+    };
+  }
+
+  private static Timer timer(Future<?> scheduled) {
+    return () -> scheduled.cancel(false);
+  }
+}

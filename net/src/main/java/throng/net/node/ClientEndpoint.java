@@ -1,0 +1,68 @@
+package throng.net.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import throng.net.Settings;
+import throng.net.loop.Loop;
+import throng.net.loop.NettyLoop;
+import throng.net.rpc.Dispatcher;
+import throng.net.rpc.Network;
+import throng.net.rpc.NetworkClient;
+import throng.net.rpc.ParameterCheck;
+import throng.net.tls.Credentials;
+
+/** A feed's or an operator's way into the cluster: a loop that makes calls and answers none. */
+public final class ClientEndpoint implements AutoCloseable {
+  private final Settings settings;
+  private final Credentials credentials;
+  private final NettyLoop loop;
+  private final NetworkClient client;
+
+  private ClientEndpoint(Settings settings, Credentials credentials) throws IOException {
+    this.settings = settings;
+    this.credentials = credentials;
+    credentials.setRevoked(settings.catalog().revoked());
+    // The process belongs to the application, so it is not ours to stop.
+    loop =
+        new NettyLoop(
+            settings.clockOffsetMillis(),
+            bug -> LoggerFactory.getLogger(ClientEndpoint.class).error("a task failed", bug));
+    client =
+        new NetworkClient(
+            loop,
+            credentials,
+            settings.routes(),
+            new Dispatcher(loop::bug),
+            ParameterCheck.ofClient(settings.parameters()));
+  }
+
+  /** Reads a folder's settings and credentials. Nothing is dialled until it is called. */
+  public static ClientEndpoint open(Path folder) throws IOException {
+    return new ClientEndpoint(Settings.read(folder), Credentials.load(folder));
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Credentials credentials() {
+    return credentials;
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  /** Takes calls from any thread. Their futures complete on the loop. */
+  public Network network() {
+    return client;
+  }
+
+  /** Fails the calls that are still waiting, and stops the loop. */
+  @Override
+  public void close() {
+    loop.execute(client::close);
+    loop.close();
+  }
+}

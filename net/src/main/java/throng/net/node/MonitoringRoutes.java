@@ -1,0 +1,136 @@
+package throng.net.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import throng.model.Role;
+import throng.net.http.Request;
+import throng.net.http.Response;
+import throng.net.http.Routes;
+import throng.net.tls.Credentials;
+
+/**
+ * The {@code /healthz}, {@code /readyz} and {@code /metrics} of every node. A proxy's metrics hold
+ * exact totals, so beyond loopback only an operator sees more than whether a node is ready.
+ */
+final class MonitoringRoutes {
+  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
+
+  private final NodeContext context;
+  private final Credentials credentials;
+  private final Service service;
+  private final boolean loopback;
+
+  /** Made at the first scrape, since it loads the JVM's management classes. */
+  private final Supplier<PrometheusRegistry> process = Suppliers.memoize(this::processMetrics);
+
+  MonitoringRoutes(
+      NodeContext context, Credentials credentials, Service service, boolean loopback) {
+    this.context = context;
+    this.credentials = credentials;
+    this.service = service;
+    this.loopback = loopback;
+  }
+
+  void addTo(Routes routes) {
+    Response alive = Response.of(200, "text/plain; charset=utf-8", "ok\n".getBytes(UTF_8));
+    routes.on("GET", "/healthz", request -> completedFuture(alive));
+    routes.on("GET", "/readyz", request -> completedFuture(readiness(request)));
+    routes.on("GET", "/metrics", this::metrics);
+  }
+
+  /** The service's status, and any certificate that is about to expire. */
+  NodeStatus status() {
+    NodeStatus own = service.status();
+    Instant expiry = Comparators.min(credentials.expiry(), credentials.httpsKeyManager().expiry());
+    if (expiry.minus(EXPIRY_NOTICE).toEpochMilli() > context.loop().wallMillis()) {
+      return own;
+    }
+    List<String> problems = new ArrayList<>(own.problems());
+    problems.add("its certificate must be renewed by " + expiry);
+    return new NodeStatus(
+        own.ready(),
+        own.leader(),
+        own.newest(),
+        own.catalog(),
+        own.drained(),
+        problems,
+        own.notes());
+  }
+
+  private boolean isTrusted(Request request) {
+    return loopback || request.hasRole(Role.OPERATOR);
+  }
+
+  private Response readiness(Request request) {
+    NodeStatus status = status();
+    return Response.json(
+        status.ready() ? 200 : 503, isTrusted(request) ? status : Map.of("ready", status.ready()));
+  }
+
+  private CompletableFuture<Response> metrics(Request request) {
+    if (!isTrusted(request)) {
+      return completedFuture(Response.problem(403, "metrics need an operator's certificate"));
+    }
+    // The node's own callbacks read its state, so they run on the loop.
+    MetricSnapshots own = context.metrics().scrape();
+    NodeStatus status = status();
+    return context.loop().offload(() -> render(own, status));
+  }
+
+  private Response render(MetricSnapshots own, NodeStatus status) throws IOException {
+    PrometheusRegistry readiness = new PrometheusRegistry();
+    GaugeWithCallback.builder()
+        .name("throng_ready")
+        .help("1 if this node does its job now.")
+        .callback(gauge -> gauge.call(status.ready() ? 1 : 0))
+        .register(readiness);
+    GaugeWithCallback.builder()
+        .name("throng_problems")
+        .help("How many problems this node reports to 'throng status'.")
+        .callback(gauge -> gauge.call(status.problems().size()))
+        .register(readiness);
+    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    writer.write(out, own);
+    writer.write(out, readiness.scrape());
+    writer.write(out, process.get().scrape());
+    return Response.of(200, writer.getContentType(), out.toByteArray());
+  }
+
+  private PrometheusRegistry processMetrics() {
+    PrometheusRegistry registry = new PrometheusRegistry();
+    ProcessMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    GaugeWithCallback.builder()
+        .name("throng_certificate_expiry_timestamp_seconds")
+        .help("When the certificate for calls between nodes, or for HTTPS, expires.")
+        .labelNames("use")
+        .callback(
+            gauge -> {
+              gauge.call((double) credentials.expiry().getEpochSecond(), "calls");
+              gauge.call((double) credentials.httpsKeyManager().expiry().getEpochSecond(), "https");
+            })
+        .register(registry);
+    return registry;
+  }
+}

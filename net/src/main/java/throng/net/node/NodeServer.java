@@ -1,0 +1,306 @@
+package throng.net.node;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.model.Catalog;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.DurableFiles;
+import throng.net.Settings;
+import throng.net.http.HttpServer;
+import throng.net.http.Routes;
+import throng.net.loop.NettyLoop;
+import throng.net.rpc.CallServer;
+import throng.net.rpc.Dispatcher;
+import throng.net.rpc.Link;
+import throng.net.rpc.NetworkClient;
+import throng.net.rpc.ParameterCheck;
+import throng.net.tls.Credentials;
+import throng.net.tls.Identity;
+import throng.net.tls.Tls;
+
+/** A running node: gives one role's logic a loop, a data folder, and ports for calls and HTTP. */
+public final class NodeServer implements AutoCloseable {
+  /** The subfolder that holds all of a node's state. */
+  public static final String DATA = "data";
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+  private static final String LOCK = "lock";
+  private static final long RECLAIM_MILLIS = 1000;
+  private static final Duration STOP_TIME = Duration.ofSeconds(10);
+
+  /** How many storage servers a new disk's parameters are compared with, and for how long. */
+  private static final int SERVERS_TO_ASK = 4;
+
+  private static final Duration TIME_TO_ASK = Duration.ofSeconds(3);
+
+  /** Starts a role's logic. */
+  public interface Factory {
+    /** Runs on the loop, before the ports open. It may block, but not wait for the loop. */
+    Service start(NodeContext context, Credentials credentials, Routes http) throws IOException;
+  }
+
+  private final Settings settings;
+  private final Credentials credentials;
+  private final Node self;
+  private final Path data;
+  private final ParameterCheck parameters;
+  private final NettyLoop loop;
+  private final Dispatcher dispatcher;
+  private final NetworkClient client;
+  private final CallServer calls;
+  private final Routes routes = new Routes();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private @Nullable Service service;
+  private long catalogVersion;
+  private volatile FileChannel lock;
+  private volatile boolean stopping;
+
+  private NodeServer(Path folder) throws IOException {
+    settings = Settings.read(folder);
+    credentials = Credentials.load(folder);
+    self = findSelf(settings, credentials);
+    credentials.setRevoked(settings.catalog().revoked());
+    catalogVersion = settings.catalog().version();
+    data = folder.resolve(DATA);
+    parameters = ParameterCheck.ofNode(settings.parameters(), data, this::refused);
+    lock = lock(data);
+    loop = new NettyLoop(settings.clockOffsetMillis(), this::broken);
+    dispatcher = new Dispatcher(loop::bug);
+    client = new NetworkClient(loop, credentials, settings.routes(), dispatcher, parameters);
+    calls = new CallServer(loop, credentials, dispatcher, parameters.greeting());
+  }
+
+  /**
+   * Runs the node in a folder as this process's whole job. SIGTERM stops it cleanly. A task that
+   * throws halts the process with status 1, before any other can act on the broken state.
+   */
+  public static void run(Path folder, Factory factory) throws IOException {
+    NodeServer server = new NodeServer(folder);
+    server.failure.thenRun(() -> Runtime.getRuntime().halt(1));
+    server.open(factory);
+    CountDownLatch stopped = new CountDownLatch(1);
+    Runnable stop =
+        () -> {
+          server.close();
+          stopped.countDown();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
+    Uninterruptibles.awaitUninterruptibly(stopped);
+  }
+
+  /** Starts the node in a folder beside other work. A task that throws stops only the node. */
+  public static NodeServer start(Path folder, Factory factory) throws IOException {
+    NodeServer server = new NodeServer(folder);
+    server.failure.thenRunAsync(server::close, task -> new Thread(task, "stop").start());
+    server.open(factory);
+    return server;
+  }
+
+  /** Completes with what a task threw, if one ever does. */
+  public CompletableFuture<Throwable> failure() {
+    return failure.copy();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (stopping) {
+      return;
+    }
+    stopping = true;
+    CountDownLatch closed = new CountDownLatch(1);
+    loop.execute(
+        () -> {
+          try {
+            if (service != null) {
+              service.close();
+            }
+            client.close();
+          } finally {
+            closed.countDown();
+          }
+        });
+    if (!Uninterruptibles.awaitUninterruptibly(closed, STOP_TIME)) {
+      LOG.warn("{} did not stop within {} s", self.name(), STOP_TIME.toSeconds());
+    }
+    loop.close();
+    try {
+      lock.close();
+    } catch (IOException e) {
+      LOG.warn("can't unlock {}", data, e);
+    }
+  }
+
+  private void open(Factory factory) throws IOException {
+    try {
+      confirmParameters();
+      InetAddress host =
+          InetAddress.getByName(settings.listen().isEmpty() ? self.host() : settings.listen());
+      HttpServer http =
+          new HttpServer(
+              routes,
+              Tls.forHttp(credentials),
+              host.isLoopbackAddress(),
+              credentials,
+              HttpServer.DEFAULT_BUDGET_BYTES);
+      FutureTask<Service> starting =
+          new FutureTask<>(() -> startService(factory, http, host.isLoopbackAddress()));
+      loop.execute(starting);
+      Uninterruptibles.getUninterruptibly(starting);
+      listen(host, self.port(), calls::accept);
+      listen(host, self.httpPort(), http::accept);
+      LOG.info("{} listens on {}:{}", self.name(), host.getHostAddress(), self.port());
+    } catch (ExecutionException e) {
+      close();
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      Throwables.throwIfUnchecked(cause);
+      throw cause instanceof IOException io ? io : new IOException(cause);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Every role may reach storage. If none is up, links are still checked as they open. */
+  private void confirmParameters() throws IOException {
+    if (parameters.isSettled()) {
+      return;
+    }
+    List<Node> servers =
+        settings.catalog().nodes(Role.STORAGE).stream()
+            .filter(server -> !server.equals(self))
+            .limit(SERVERS_TO_ASK)
+            .toList();
+    CountDownLatch asked = new CountDownLatch(servers.size());
+    loop.execute(() -> servers.forEach(server -> client.greet(server, asked::countDown)));
+    if (!Uninterruptibles.awaitUninterruptibly(asked, TIME_TO_ASK)) {
+      LOG.debug("{} storage servers gave no parameters in time", asked.getCount());
+    }
+    if (failure.isDone()) {
+      throw new IOException(failure.join().getMessage());
+    }
+  }
+
+  private void refused(String why) {
+    LOG.error("{} stops, since {}", self.name(), why);
+    failure.complete(new IllegalArgumentException(why));
+  }
+
+  private Service startService(Factory factory, HttpServer http, boolean loopback)
+      throws IOException {
+    NodeContext context =
+        new NodeContext(
+            settings,
+            self,
+            loop,
+            client,
+            dispatcher,
+            data,
+            credentials.publisherKey(),
+            new SplittableRandom(new SecureRandom().nextLong()),
+            new PrometheusRegistry(),
+            catalog -> loop.execute(() -> cutOffRevoked(catalog)));
+    Service started = factory.start(context, credentials, routes);
+    service = started;
+    loop.repeat(RECLAIM_MILLIS, this::reclaimData);
+    MonitoringRoutes monitoring = new MonitoringRoutes(context, credentials, started, loopback);
+    dispatcher.answer(NodeStatus.METHOD, request -> monitoring.status());
+    monitoring.addTo(routes);
+    http.registerMetrics(context.metrics());
+    return started;
+  }
+
+  private void listen(InetAddress host, int port, Consumer<Channel> accept) throws IOException {
+    ChannelFuture bound = loop.bind(host, port, accept).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "can't listen on %s:%d: %s"
+              .formatted(host.getHostAddress(), port, Link.describe(bound.cause())),
+          bound.cause());
+    }
+  }
+
+  /** Puts back the lock and the record of parameters, if the data folder has been deleted. */
+  private void reclaimData() {
+    if (stopping || !Files.exists(data.resolveSibling(Settings.FILE))) {
+      return;
+    }
+    try {
+      if (Files.notExists(data.resolve(LOCK))) {
+        lock.close();
+        lock = lock(data);
+      }
+      parameters.keepRecorded(data);
+    } catch (IOException e) {
+      LOG.warn("can't take {} back yet: {}", data, e.toString());
+    }
+  }
+
+  private void cutOffRevoked(Catalog catalog) {
+    if (catalog.version() > catalogVersion) {
+      catalogVersion = catalog.version();
+      credentials.setRevoked(catalog.revoked());
+      calls.prune();
+      client.dropRevoked();
+    }
+  }
+
+  private void broken(Throwable cause) {
+    if (stopping) {
+      LOG.warn("a task failed while {} was stopping: {}", self.name(), cause.toString());
+    } else {
+      LOG.error("{} stops, since a task failed", self.name(), cause);
+      failure.complete(cause);
+    }
+  }
+
+  private static Node findSelf(Settings settings, Credentials credentials) {
+    Identity holder = new Identity(credentials.name(), credentials.role());
+    if (!settings.name().equals(holder.name())) {
+      throw new IllegalArgumentException(
+          "the settings are for " + settings.name() + ", but the certificate is for " + holder);
+    }
+    return settings
+        .catalog()
+        .node(holder.name())
+        .filter(node -> node.role() == holder.role())
+        .orElseThrow(() -> new IllegalArgumentException(holder + " is not a node in the catalog"));
+  }
+
+  private static FileChannel lock(Path data) throws IOException {
+    DurableFiles.createFolders(data);
+    FileChannel file =
+        FileChannel.open(data.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (file.tryLock() != null) {
+        return file;
+      }
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      // As good as held by another.
+    }
+    file.close();
+    throw new IOException(data + " is in use by a running node");
+  }
+}

@@ -1,0 +1,125 @@
+package throng.net.rpc;
+
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import throng.model.FormatException;
+import throng.model.Role;
+import throng.net.CallException;
+import throng.net.CallException.Code;
+
+/**
+ * A node's table of methods: checks the caller's role, decodes the request and runs the handler.
+ * Real and simulated nodes share it. Its futures fail only with a {@link CallException}.
+ */
+public final class Dispatcher implements Router {
+  /** A response that can encode itself. */
+  public record Reply<R>(Codec<R> codec, R value) {
+    public void write(ByteBuf out) {
+      codec.write(value, out);
+    }
+  }
+
+  private record Entry<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
+
+  private final Map<Integer, Entry<?, ?>> entries = new HashMap<>();
+  private final Consumer<Throwable> onBug;
+
+  /** {@code onBug} is told of each failure that reaches a caller as {@code INTERNAL}. */
+  public Dispatcher(Consumer<Throwable> onBug) {
+    this.onBug = onBug;
+  }
+
+  @Override
+  public <Q, R> void on(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    if (method.id() < 1 || method.id() > 255 || entries.containsKey(method.id())) {
+      throw new IllegalStateException(method.name() + " can't have the id " + method.id());
+    }
+    entries.put(method.id(), new Entry<>(method, handler));
+  }
+
+  /** Whether a role may call anything here. */
+  boolean serves(Role caller) {
+    return entries.values().stream().anyMatch(entry -> entry.method.callers().contains(caller));
+  }
+
+  /** Answers an encoded request. The role is checked before any byte of it is read. */
+  public CompletableFuture<Reply<?>> dispatch(Role caller, int method, ByteBuf request) {
+    try {
+      return decodeAndRun(entry(caller, method), request);
+    } catch (CallException refused) {
+      return CompletableFuture.failedFuture(refused);
+    }
+  }
+
+  /** Answers a node's call to itself. */
+  @SuppressWarnings("unchecked") // An id has one method.
+  public <Q, R> CompletableFuture<R> dispatch(Role caller, RpcMethod<Q, R> method, Q request) {
+    try {
+      return run((Entry<Q, R>) entry(caller, method.id()), request, response -> response);
+    } catch (CallException refused) {
+      return CompletableFuture.failedFuture(refused);
+    }
+  }
+
+  /** What a caller is told of a failure. A bug's message stays on this node. */
+  public CallException explain(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (failure instanceof CompletionException && cause != null) {
+      return explain(cause);
+    }
+    if (failure instanceof CallException call) {
+      return call;
+    }
+    if (failure instanceof FormatException) {
+      return new CallException(Code.INVALID, String.valueOf(failure.getMessage()));
+    }
+    onBug.accept(failure);
+    return new CallException(
+        Code.INTERNAL, failure.getClass().getSimpleName() + "; see the node's log");
+  }
+
+  private Entry<?, ?> entry(Role caller, int method) {
+    Entry<?, ?> entry = entries.get(method);
+    if (entry == null) {
+      throw new CallException(Code.INVALID, "this node has no method " + method);
+    }
+    if (!entry.method.callers().contains(caller)) {
+      throw new CallException(
+          Code.FORBIDDEN, "the role " + caller + " may not call " + entry.method.name());
+    }
+    return entry;
+  }
+
+  private <Q, R> CompletableFuture<Reply<?>> decodeAndRun(Entry<Q, R> entry, ByteBuf bytes) {
+    Q request;
+    try {
+      request = entry.method.request().read(bytes);
+    } catch (RuntimeException e) {
+      String cause = e instanceof FormatException ? ": " + e.getMessage() : "";
+      throw new CallException(Code.INVALID, "malformed " + entry.method.name() + cause);
+    }
+    return run(entry, request, response -> new Reply<>(entry.method.response(), response));
+  }
+
+  private <Q, R, T> CompletableFuture<T> run(Entry<Q, R> entry, Q request, Function<R, T> wrap) {
+    try {
+      return entry
+          .handler
+          .apply(request)
+          .handle(
+              (response, failure) -> {
+                if (failure != null) {
+                  throw explain(failure);
+                }
+                return wrap.apply(response);
+              });
+    } catch (RuntimeException e) {
+      throw explain(e);
+    }
+  }
+}

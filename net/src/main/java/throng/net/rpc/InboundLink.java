@@ -1,0 +1,145 @@
+package throng.net.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslContext;
+import org.jspecify.annotations.Nullable;
+import throng.model.Role;
+import throng.net.CallException;
+import throng.net.CallException.Code;
+import throng.net.MemoryBudget.Reservation;
+import throng.net.loop.NettyLoop;
+import throng.net.rpc.Dispatcher.Reply;
+import throng.net.tls.Identity;
+
+/** The answering end of a link. A caller can make it hold only so many calls and bytes. */
+final class InboundLink extends Link {
+  /** Enough to be told why, for a role that may call nothing here. */
+  private static final int STRANGER_BODY = 16 << 10;
+
+  private static final long PROGRESS_MILLIS = 250;
+
+  private final CallServer server;
+  private final Dispatcher dispatcher;
+  private final Role self;
+  private @Nullable Identity caller;
+  private int calls;
+  private long callBytes;
+  private long spokeMillis;
+
+  InboundLink(
+      NettyLoop loop,
+      Channel channel,
+      SslContext tls,
+      CallServer server,
+      Dispatcher dispatcher,
+      Role self) {
+    super(loop, channel, tls);
+    this.server = server;
+    this.dispatcher = dispatcher;
+    this.self = self;
+  }
+
+  /** Who is calling, once the handshake is done. */
+  @Nullable Identity caller() {
+    return caller;
+  }
+
+  @Override
+  int onPeer(Identity peer) {
+    if (!server.admit(this, peer)) {
+      close("not admitted");
+      return 0;
+    }
+    caller = peer;
+    say(server.greeting());
+    return dispatcher.serves(peer.role()) ? Frames.maxBody(peer.role(), self) : STRANGER_BODY;
+  }
+
+  @Override
+  void onFrame(byte kind, int method, int id, ByteBuf body) {
+    if (kind == Frames.CALL && caller != null) {
+      take(caller, method, id, body);
+    } else if (kind == Frames.PING) {
+      say(Frames.signal(Frames.ALIVE));
+    } else {
+      close("a frame has the wrong kind");
+    }
+  }
+
+  /** The caller's pings are stuck behind a long frame, so it is told that the link works. */
+  @Override
+  void onPartialFrame() {
+    if (loop.elapsedMillis() - spokeMillis >= PROGRESS_MILLIS) {
+      say(Frames.signal(Frames.ALIVE));
+    }
+  }
+
+  @Override
+  void onBuffered(long change) {
+    server.buffered(change);
+  }
+
+  @Override
+  void onClosed(String reason) {
+    server.forget(this, reason);
+  }
+
+  /** A caller that does not read its replies is not read from. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(context.channel().isWritable());
+  }
+
+  private void take(Identity from, int method, int id, ByteBuf body) {
+    Role role = from.role();
+    Reservation memory = server.openCall(from);
+    int length = body.readableBytes();
+    if (calls >= Frames.MAX_CALLS
+        || callBytes + length > Frames.maxPending(role, self)
+        || isBackedUp(role)
+        || !memory.resize(length)) {
+      say(Frames.failure(id, new CallException(Code.UNAVAILABLE, "too many calls are under way")));
+      return;
+    }
+    calls++;
+    callBytes += length;
+    dispatcher
+        .dispatch(role, method, body)
+        .whenComplete(
+            (reply, failure) ->
+                loop.dispatch(
+                    () -> {
+                      calls--;
+                      callBytes -= length;
+                      memory.release();
+                      if (!isClosed()) {
+                        say(
+                            failure == null
+                                ? encode(role, id, reply)
+                                : Frames.failure(id, CallException.of(failure)));
+                      }
+                    }));
+  }
+
+  private ByteBuf encode(Role role, int id, Reply<?> reply) {
+    if (isBackedUp(role)) {
+      return Frames.failure(id, new CallException(Code.LOST, "too many replies are unread"));
+    }
+    try {
+      return Frames.message(Frames.REPLY, 0, id, reply::write, self, role);
+    } catch (RuntimeException e) {
+      return Frames.failure(id, dispatcher.explain(e));
+    }
+  }
+
+  private boolean isBackedUp(Role role) {
+    return unsentBytes() > Frames.maxPending(self, role) || server.isFull();
+  }
+
+  private void say(ByteBuf frame) {
+    spokeMillis = loop.elapsedMillis();
+    send(frame);
+  }
+}

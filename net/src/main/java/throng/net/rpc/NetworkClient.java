@@ -1,0 +1,221 @@
+package throng.net.rpc;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.internal.PlatformDependent;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.CallException;
+import throng.net.CallException.Code;
+import throng.net.MemoryBudget;
+import throng.net.loop.Loop;
+import throng.net.loop.NettyLoop;
+import throng.net.loop.WatchedFuture;
+import throng.net.tls.Credentials;
+import throng.net.tls.Tls;
+
+/** The real {@link Network}. Unlike a simulated one, it takes calls from any thread. */
+public final class NetworkClient implements Network {
+  /** Who a {@link Node} is and where, and which of the two connections to it is meant. */
+  private record Address(String name, Role role, String host, int port, boolean control) {}
+
+  private final NettyLoop loop;
+  private final Credentials credentials;
+  private final Map<String, String> routes;
+  private final Dispatcher local;
+  private final ParameterCheck parameters;
+  private final SslContext tls;
+  private final Map<Address, PeerChannel> peers = new HashMap<>();
+
+  /** For unsent calls, so that a few stalled nodes can't take all of direct memory. */
+  private final MemoryBudget unsent = new MemoryBudget(PlatformDependent.maxDirectMemory() / 4);
+
+  /** Control calls have their own, so that bulk never crowds them out. */
+  private final MemoryBudget unsentControl =
+      new MemoryBudget(PlatformDependent.maxDirectMemory() / 4);
+
+  private boolean closed;
+
+  public NetworkClient(
+      NettyLoop loop,
+      Credentials credentials,
+      Map<String, String> routes,
+      Dispatcher local,
+      ParameterCheck parameters)
+      throws SSLException {
+    this.loop = loop;
+    this.credentials = credentials;
+    this.routes = routes;
+    this.local = local;
+    this.parameters = parameters;
+    tls = Tls.forCalling(credentials);
+    loop.repeat(PeerChannel.IDLE_MILLIS / 2, this::dropIdle);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Node to, RpcMethod<Q, R> method, Q request, long timeoutMillis) {
+    CompletableFuture<R> result = new WatchedFuture<>(loop::bug);
+    if (to.name().equals(credentials.name())) {
+      loop.execute(() -> callSelf(method, request, result, timeoutMillis));
+      return result;
+    }
+    ByteBuf frame;
+    try {
+      frame =
+          Frames.message(
+              Frames.CALL,
+              method.id(),
+              0,
+              out -> method.request().write(request, out),
+              credentials.role(),
+              to.role());
+    } catch (CallException tooLong) {
+      loop.execute(() -> result.completeExceptionally(tooLong));
+      return result;
+    }
+    if (loop.thread().inEventLoop()) {
+      send(to, method, frame, result, timeoutMillis);
+    } else if (!loop.offer(() -> send(to, method, frame, result, timeoutMillis))) {
+      frame.release();
+      result.completeExceptionally(stopping());
+    }
+    return result;
+  }
+
+  /** Opens a link only to hear the node's greeting, and runs {@code done} however that ends. */
+  public void greet(Node node, Runnable done) {
+    OutboundLink link =
+        dial(node, new PeerChannel(loop, this, node, 0, unsentControl.open(node.name())));
+    link.onceGreetedOrClosed(
+        () -> {
+          link.close("greeted");
+          done.run();
+        });
+  }
+
+  /** Starts an attempt at a link, which reports to its peer later. */
+  OutboundLink dial(Node node, PeerChannel peer) {
+    HostAndPort listed = HostAndPort.fromParts(node.host(), node.port());
+    String route = routes.get(listed.toString());
+    HostAndPort target = route == null ? listed : HostAndPort.fromString(route);
+    Channel channel = new NioSocketChannel();
+    OutboundLink link = new OutboundLink(loop, channel, tls, peer, credentials.role(), parameters);
+    loop.thread().register(channel);
+    Loop.Timer deadline = loop.timeout(Link.HANDSHAKE_MILLIS, link::closeUnlessOpen);
+    channel.closeFuture().addListener(ended -> deadline.cancel());
+    resolve(target.getHost())
+        .whenComplete(
+            (host, unknown) -> {
+              if (unknown != null) {
+                link.close(Link.describe(unknown));
+              } else if (!link.isClosed()) {
+                connect(channel, link, new InetSocketAddress(host, target.getPort()));
+              }
+            });
+    return link;
+  }
+
+  private void dropIdle() {
+    List<PeerChannel> idle = peers.values().stream().filter(PeerChannel::isIdle).toList();
+    peers.values().removeAll(idle);
+    idle.forEach(peer -> peer.close("idle"));
+  }
+
+  public void dropRevoked() {
+    for (PeerChannel peer : List.copyOf(peers.values())) {
+      if (credentials.isRevoked(peer.identity())) {
+        peer.close("revoked");
+      }
+    }
+  }
+
+  /** Fails every call, now and from now on. */
+  public void close() {
+    closed = true;
+    List.copyOf(peers.values()).forEach(peer -> peer.close("this process is stopping"));
+  }
+
+  /** Looking a name up blocks, but an address need not queue behind other offloaded work. */
+  private CompletableFuture<InetAddress> resolve(String host) {
+    return InetAddresses.isInetAddress(host)
+        ? CompletableFuture.supplyAsync(() -> InetAddresses.forString(host), loop)
+        : loop.offload(() -> InetAddress.getByName(host));
+  }
+
+  private static void connect(Channel channel, OutboundLink link, InetSocketAddress address) {
+    ChannelFuture connecting = channel.connect(address);
+    connecting.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            link.attach();
+          } else {
+            link.close(
+                Link.describe(done.cause())
+                    + " at "
+                    + address.getHostString()
+                    + ":"
+                    + address.getPort());
+          }
+        });
+  }
+
+  private <R> void send(
+      Node to, RpcMethod<?, R> method, ByteBuf frame, CompletableFuture<R> result, long timeout) {
+    if (closed) {
+      frame.release();
+      loop.execute(() -> result.completeExceptionally(stopping()));
+      return;
+    }
+    peers
+        .computeIfAbsent(
+            new Address(to.name(), to.role(), to.host(), to.port(), method.control()),
+            address ->
+                new PeerChannel(
+                    loop,
+                    this,
+                    to,
+                    Frames.maxPending(credentials.role(), to.role()),
+                    (method.control() ? unsentControl : unsent).open(to.name())))
+        .call(method, frame, result, timeout);
+  }
+
+  private <Q, R> void callSelf(
+      RpcMethod<Q, R> method, Q request, CompletableFuture<R> result, long timeoutMillis) {
+    Loop.Timer timeout =
+        loop.timeout(
+            timeoutMillis,
+            () ->
+                result.completeExceptionally(
+                    new CallException(Code.LOST, "no answer to " + method.name() + " in time")));
+    local
+        .dispatch(credentials.role(), method, request)
+        .whenComplete(
+            (response, failure) ->
+                loop.dispatch(
+                    () -> {
+                      timeout.cancel();
+                      if (failure == null) {
+                        result.complete(response);
+                      } else {
+                        result.completeExceptionally(CallException.of(failure));
+                      }
+                    }));
+  }
+
+  private static CallException stopping() {
+    return new CallException(Code.UNREACHABLE, "this process is stopping");
+  }
+}

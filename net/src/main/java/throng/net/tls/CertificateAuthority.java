@@ -1,0 +1,213 @@
+package throng.net.tls;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HexFormat;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.DurableFiles;
+
+/**
+ * A cluster's certificate authority and its shared keys. It gives each folder the {@link
+ * Credentials} of its role and no others. No running node needs it, so it can be kept offline.
+ */
+public final class CertificateAuthority {
+  private static final String KEY_FILE = "ca-key.pem";
+  private static final int PHONE_KEY_BYTES = 16;
+  private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
+  private static final Duration CERTIFICATE_LIFE = Duration.ofDays(2 * 365);
+
+  /** A node whose clock is this far behind still accepts a new certificate. */
+  private static final Duration BACKDATING = Duration.ofDays(90);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Path home;
+  private final X509Certificate certificate;
+  private final PrivateKey key;
+
+  private CertificateAuthority(Path home) throws IOException {
+    this.home = home;
+    certificate = new Pem(home.resolve(Credentials.AUTHORITY_FILE)).certificates().get(0);
+    key = new Pem(home.resolve(KEY_FILE)).privateKey("EC");
+  }
+
+  /** Makes a new authority in a folder that has none. */
+  public static CertificateAuthority create(Path home) throws IOException {
+    Path certificateFile = home.resolve(Credentials.AUTHORITY_FILE);
+    if (Files.exists(certificateFile)) {
+      throw new FileAlreadyExistsException(certificateFile.toString());
+    }
+    try {
+      KeyPair publishing = KeyPairGenerator.getInstance(Signed.ALGORITHM).generateKeyPair();
+      DurableFiles.write(
+          home.resolve(Credentials.PUBLISHER_FILE),
+          Pem.encode(Pem.PUBLIC_KEY, publishing.getPublic().getEncoded()));
+      DurableFiles.writeSecret(home.resolve(Credentials.SIGNING_FILE), privateHalf(publishing));
+      DurableFiles.writeSecret(
+          home.resolve(Credentials.PHONE_FILE),
+          Pem.encode(Pem.PHONE_KEY, randomBytes(PHONE_KEY_BYTES)));
+      KeyPair keys = newKeys();
+      X500Principal name =
+          new X500Principal("CN=Throng authority " + HexFormat.of().formatHex(randomBytes(4)));
+      X509v3CertificateBuilder draft =
+          draft(name, name, keys, AUTHORITY_LIFE)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      DurableFiles.writeSecret(home.resolve(KEY_FILE), privateHalf(keys));
+      DurableFiles.write(certificateFile, sign(draft, keys.getPrivate()));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("can't create an authority in " + home, e);
+    }
+    return open(home);
+  }
+
+  public static CertificateAuthority open(Path home) throws IOException {
+    return new CertificateAuthority(home);
+  }
+
+  /**
+   * Writes new credentials into a folder.
+   *
+   * @param host the name or address at which a node serves; empty for a feed or an operator
+   */
+  public void issue(Path folder, String name, Role role, String host) throws IOException {
+    int kind = InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName;
+    GeneralNames hosts = host.isEmpty() ? null : new GeneralNames(new GeneralName(kind, host));
+    try {
+      certify(folder, new Identity(name, role), hosts);
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("can't issue a certificate for " + name, e);
+    }
+    DurableFiles.write(
+        folder.resolve(Credentials.AUTHORITY_FILE), read(Credentials.AUTHORITY_FILE));
+    DurableFiles.write(
+        folder.resolve(Credentials.PUBLISHER_FILE), read(Credentials.PUBLISHER_FILE));
+    if (Credentials.signs(role)) {
+      DurableFiles.writeSecret(
+          folder.resolve(Credentials.SIGNING_FILE), read(Credentials.SIGNING_FILE));
+    }
+    if (Credentials.seesPhones(role)) {
+      DurableFiles.writeSecret(
+          folder.resolve(Credentials.PHONE_FILE), read(Credentials.PHONE_FILE));
+    }
+  }
+
+  /**
+   * Replaces the key and certificate that this authority issued to a folder, keeping the name, role
+   * and host. A process that runs from the folder shows them from its next handshake on.
+   */
+  public void renew(Path folder) throws IOException {
+    X509Certificate old = new Pem(folder.resolve(Credentials.IDENTITY_FILE)).certificates().get(0);
+    try {
+      // Unchecked, a storage server could write itself a proxy's certificate and have it renewed.
+      old.verify(certificate.getPublicKey());
+      certify(
+          folder,
+          Identity.of(old),
+          GeneralNames.fromExtensions(
+              new JcaX509CertificateHolder(old).getExtensions(), Extension.subjectAlternativeName));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException(folder + " holds no certificate from this authority", e);
+    }
+  }
+
+  private void certify(Path folder, Identity holder, @Nullable GeneralNames hosts)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    KeyPair keys = newKeys();
+    KeyPurposeId[] purposes =
+        hosts == null
+            ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}
+            : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
+    X509v3CertificateBuilder draft =
+        draft(certificate.getSubjectX500Principal(), holder.subject(), keys, CERTIFICATE_LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getPublicKey()));
+    if (hosts != null) {
+      draft.addExtension(Extension.subjectAlternativeName, false, hosts);
+    }
+    DurableFiles.writeSecret(
+        folder.resolve(Credentials.IDENTITY_FILE),
+        Bytes.concat(privateHalf(keys), sign(draft, key)));
+  }
+
+  private byte[] read(String file) throws IOException {
+    return Files.readAllBytes(home.resolve(file));
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Principal issuer, X500Principal subject, KeyPair keys, Duration life)
+      throws IOException, GeneralSecurityException {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(1, randomBytes(16)),
+            Date.from(now.minus(BACKDATING)),
+            Date.from(now.plus(life)),
+            subject,
+            keys.getPublic())
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+  }
+
+  private static byte[] sign(X509v3CertificateBuilder draft, PrivateKey key)
+      throws IOException, OperatorCreationException {
+    return Pem.encode(
+        Pem.CERTIFICATE,
+        draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)).getEncoded());
+  }
+
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  private static byte[] privateHalf(KeyPair keys) {
+    return Pem.encode(Pem.PRIVATE_KEY, keys.getPrivate().getEncoded());
+  }
+
+  private static byte[] randomBytes(int length) {
+    byte[] bytes = new byte[length];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+}

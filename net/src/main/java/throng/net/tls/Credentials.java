@@ -1,0 +1,180 @@
+package throng.net.tls;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
+import throng.model.Role;
+import throng.model.Signed;
+
+/**
+ * The keys and certificates that {@link CertificateAuthority} put in one folder. Any thread may use
+ * them.
+ */
+public final class Credentials {
+  /** The authority's certificate. */
+  public static final String AUTHORITY_FILE = "ca.pem";
+
+  /** The holder's key and certificate. They share a file so that one rename renews both. */
+  public static final String IDENTITY_FILE = "identity.pem";
+
+  /** If present, the key and chain that HTTPS shows in place of the cluster's own. */
+  public static final String PUBLIC_FILE = "public.pem";
+
+  static final String PUBLISHER_FILE = "publisher.pem";
+  static final String SIGNING_FILE = "signing.pem";
+  static final String PHONE_FILE = "phone.pem";
+
+  private final X509Certificate authority;
+  private final PemKeyManager keys;
+  private final PemKeyManager httpsKeys;
+  private final Identity identity;
+  private final PublicKey publisherKey;
+  private final @Nullable PrivateKey signingKey;
+  private final byte @Nullable [] phoneKey;
+  private volatile Set<String> revoked = Set.of();
+
+  private Credentials(Path folder) throws IOException, CertificateException {
+    authority = new Pem(folder.resolve(AUTHORITY_FILE)).certificates().get(0);
+    keys = new PemKeyManager(folder.resolve(IDENTITY_FILE));
+    Path publicFile = folder.resolve(PUBLIC_FILE);
+    httpsKeys = Files.exists(publicFile) ? new PemKeyManager(publicFile) : keys;
+    identity = Identity.of(keys.certificate());
+    publisherKey = new Pem(folder.resolve(PUBLISHER_FILE)).publicKey(Signed.ALGORITHM);
+    signingKey =
+        signs(identity.role())
+            ? new Pem(folder.resolve(SIGNING_FILE)).privateKey(Signed.ALGORITHM)
+            : null;
+    phoneKey =
+        seesPhones(identity.role())
+            ? new Pem(folder.resolve(PHONE_FILE)).blocks(Pem.PHONE_KEY).get(0)
+            : null;
+  }
+
+  public static Credentials load(Path folder) throws IOException {
+    try {
+      return new Credentials(folder);
+    } catch (CertificateException e) {
+      throw new IOException(folder.resolve(IDENTITY_FILE) + ": " + e.getMessage(), e);
+    }
+  }
+
+  static boolean signs(Role role) {
+    return role == Role.PROXY;
+  }
+
+  static boolean seesPhones(Role role) {
+    return role == Role.PROXY || role == Role.FEED;
+  }
+
+  public String name() {
+    return identity.name();
+  }
+
+  public Role role() {
+    return identity.role();
+  }
+
+  /** When the newest certificate in the folder stops being valid. */
+  public Instant expiry() {
+    return keys.expiry();
+  }
+
+  /** Shows this folder's certificate; each handshake uses the newest one. */
+  public X509ExtendedKeyManager keyManager() {
+    return keys;
+  }
+
+  /**
+   * Trusts this cluster's certificates that have one of the roles and are not revoked, on any host.
+   * The caller checks the name.
+   */
+  public X509ExtendedTrustManager trustManager(Set<Role> roles) {
+    return new RoleTrustManager(
+        authority, peer -> roles.contains(peer.role()) && !isRevoked(peer), false);
+  }
+
+  /** Who is at the other end of a session, if they showed a good certificate of this cluster. */
+  public Optional<Identity> identify(SSLSession session) {
+    try {
+      Certificate[] shown = session.getPeerCertificates();
+      X509Certificate[] chain = Arrays.copyOf(shown, shown.length, X509Certificate[].class);
+      trustManager(EnumSet.allOf(Role.class))
+          .checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+      return Optional.of(Identity.of(chain[0]));
+    } catch (SSLPeerUnverifiedException | CertificateException stranger) {
+      return Optional.empty();
+    }
+  }
+
+  /** For the JDK's HTTP client: shows this certificate, and trusts each node on its own host. */
+  public SSLContext sslContext() {
+    try {
+      SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
+      context.init(
+          new KeyManager[] {keys},
+          new TrustManager[] {new RoleTrustManager(authority, peer -> !isRevoked(peer), true)},
+          null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK has no " + Tls.PROTOCOL, e);
+    }
+  }
+
+  /** Verifies manifests and catalogs. */
+  public PublicKey publisherKey() {
+    return publisherKey;
+  }
+
+  /** Signs manifests and catalogs. Only proxies have it. */
+  public PrivateKey signingKey() {
+    if (signingKey == null) {
+      throw new IllegalStateException(identity + " has no signing key");
+    }
+    return signingKey;
+  }
+
+  /** The 16 bytes that key the hash of a phone's name. Only feeds and proxies have them. */
+  public byte[] phoneKey() {
+    if (phoneKey == null) {
+      throw new IllegalStateException(identity + " has no phone key");
+    }
+    return phoneKey.clone();
+  }
+
+  X509Certificate authority() {
+    return authority;
+  }
+
+  public PemKeyManager httpsKeyManager() {
+    return httpsKeys;
+  }
+
+  public void setRevoked(Collection<String> names) {
+    revoked = Set.copyOf(names);
+  }
+
+  /** Whether the newest catalog that this node has seen revokes a name. */
+  public boolean isRevoked(Identity peer) {
+    return revoked.contains(peer.name());
+  }
+}

@@ -1,0 +1,58 @@
+package throng.protocol;
+
+import java.util.List;
+import throng.model.Digest;
+import throng.model.Gap;
+import throng.model.Role;
+import throng.net.rpc.RpcMethod;
+
+/** An operator's calls to find out what a storage server lacks, and whether any other has it. */
+public final class InventoryProtocol {
+  /**
+   * Asks for a {@link Shortfall}.
+   *
+   * @param recheck first list the folder, and read again the files that could not be read
+   */
+  public record Inquiry(boolean recheck) {}
+
+  /**
+   * What a server lacks, outside the declared gaps of its catalog.
+   *
+   * @param unchecked how many spans it has yet to check
+   * @param shortSpans the spans in which it lacks blocks that it should hold
+   * @param holes the epochs that it has no manifests for, each with the manifest that it has before
+   * @param doubts why it may hold more than it can tell, in words for an operator
+   */
+  public record Shortfall(
+      long catalog, int unchecked, List<Long> shortSpans, List<Gap> holes, List<String> doubts) {
+    public boolean isEmpty() {
+      return unchecked == 0 && shortSpans.isEmpty() && holes.isEmpty() && doubts.isEmpty();
+    }
+  }
+
+  public static final RpcMethod<Inquiry, Shortfall> SHORTFALL =
+      RpcMethod.of(70, "shortfall", Inquiry.class, Shortfall.class, Role.OPERATOR);
+
+  /** One hour, numbered from 1970. */
+  public record Span(long number) {}
+
+  /**
+   * An epoch whose manifest names blocks.
+   *
+   * @param previous the epoch of the manifest before, whose digest is {@code previousDigest}
+   */
+  public record Released(long epoch, long previous, Digest previousDigest) {}
+
+  /**
+   * What a server has of a span.
+   *
+   * @param mayHold for each partition, a {@link java.util.BitSet} of the epochs whose blocks it
+   *     holds, or may hold in a log that it lacks the manifests to read
+   */
+  public record Holding(List<Released> released, List<byte[]> mayHold) {}
+
+  public static final RpcMethod<Span, Holding> HOLDING =
+      RpcMethod.of(71, "holding", Span.class, Holding.class, Role.OPERATOR);
+
+  private InventoryProtocol() {}
+}

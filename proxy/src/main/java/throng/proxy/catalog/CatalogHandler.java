@@ -1,0 +1,111 @@
+package throng.proxy.catalog;
+
+import java.util.concurrent.CompletableFuture;
+import throng.model.Catalog;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.model.Place;
+import throng.net.CallException;
+import throng.net.node.NodeContext;
+import throng.net.rpc.Router;
+import throng.protocol.AdminProtocol;
+import throng.protocol.AdminProtocol.Current;
+import throng.proxy.clock.ClusterClock;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerEntry.Change;
+import throng.proxy.publishing.CatalogPublisher;
+import throng.proxy.publishing.LedgerReconciler;
+
+/** Takes an operator's changes to the catalog. */
+public final class CatalogHandler {
+  private static final long APPLY_MILLIS = 2000;
+
+  /** Proxies take reports a little ahead of time, so a place starts no sooner than this. */
+  private static final int EPOCHS_OF_NOTICE = 3;
+
+  private final NodeContext context;
+  private final Parameters parameters;
+  private final ClusterClock clock;
+  private final LedgerClient ledgerClient;
+  private final CatalogPublisher published;
+  private final LedgerReconciler reconciler;
+
+  public CatalogHandler(
+      NodeContext context,
+      ClusterClock clock,
+      LedgerClient ledgerClient,
+      LedgerReconciler reconciler,
+      CatalogPublisher published) {
+    this.published = published;
+    this.reconciler = reconciler;
+    this.context = context;
+    this.clock = clock;
+    this.ledgerClient = ledgerClient;
+    parameters = context.settings().parameters();
+  }
+
+  public void serve(Router router) {
+    router.answer(AdminProtocol.READ, empty -> current());
+    router.on(AdminProtocol.PROPOSE, this::propose);
+  }
+
+  private Current current() {
+    if (!ledgerClient.ledger().problems().isEmpty()) {
+      throw unavailable(String.join("; ", ledgerClient.ledger().problems()));
+    }
+    if (!reconciler.hasNewestCatalog()) {
+      throw unavailable("this proxy has yet to learn the newest catalog from storage");
+    }
+    return new Current(ledgerClient.catalog(), slotAfter(EPOCHS_OF_NOTICE) + 1);
+  }
+
+  private CompletableFuture<Current> propose(Catalog next) {
+    Catalog catalog = current().catalog();
+    if (next.version() <= catalog.version()) {
+      return CompletableFuture.completedFuture(current());
+    }
+    if (next.version() > catalog.version() + 1) {
+      throw unavailable("this proxy's catalog is behind");
+    }
+    if (!published.allows(next)) {
+      throw unavailable(
+          "most storage servers have yet to take the last change of servers; start them");
+    }
+    long slot = slotAfter(0);
+    return context
+        .loop()
+        .offload(() -> allowed(catalog, next, slot))
+        .thenCompose(ledgerClient::append)
+        .thenCompose(done -> ledgerClient.await(now -> decided(next), APPLY_MILLIS))
+        .thenApply(
+            now -> {
+              if (!decided(next)) {
+                throw unavailable("this proxy's catalog is behind");
+              }
+              return current();
+            });
+  }
+
+  private Change allowed(Catalog catalog, Catalog next, long slot) {
+    try {
+      CatalogValidator.checkChange(parameters, catalog, next, slot);
+      return new Change(next);
+    } catch (IllegalArgumentException e) {
+      throw new CallException(CallException.Code.INVALID, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private boolean decided(Catalog next) {
+    return ledgerClient.catalog().version() >= next.version();
+  }
+
+  /** The slot that holds the epoch so many after this; before time starts, one before all. */
+  private long slotAfter(int epochs) {
+    long now = Math.max(clock.current(), ledgerClient.now().lastEpoch());
+    return now == Epochs.NONE ? Place.ALWAYS - 1 : parameters.epochs().slot(now + epochs);
+  }
+
+  private static CallException unavailable(String why) {
+    return new CallException(CallException.Code.UNAVAILABLE, why);
+  }
+}

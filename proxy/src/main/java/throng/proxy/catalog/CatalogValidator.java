@@ -1,0 +1,142 @@
+package throng.proxy.catalog;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygonal;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKTReader;
+import throng.model.Bounds;
+import throng.model.Catalog;
+import throng.model.Node;
+import throng.model.Parameters;
+import throng.model.Place;
+import throng.model.Placement;
+import throng.model.Role;
+import throng.model.Wgs84;
+
+/**
+ * What a catalog must obey for the promises to hold. Each check throws an {@link
+ * IllegalArgumentException} that says what is wrong.
+ */
+public final class CatalogValidator {
+  /** A held row has two bytes for its place. */
+  private static final int MAX_PLACE_ID = 0xffff;
+
+  /** Storage takes no longer one, so neither it nor any later revocation would reach a gateway. */
+  private static final int MAX_BYTES = 4 << 20;
+
+  private static final int MAX_PLACES = 2000;
+  private static final int MIN_VOTERS = 3;
+  private static final int MIN_STORAGE = Placement.COPIES + 1;
+
+  private CatalogValidator() {}
+
+  /** Checks a catalog by itself. */
+  public static void check(Parameters parameters, Catalog catalog) {
+    Set<String> names = new HashSet<>();
+    for (Node node : catalog.nodes()) {
+      require(names.add(node.name()), "two nodes are named " + node.name());
+      require(!catalog.revoked().contains(node.name()), node.name() + " is revoked, so remove it");
+    }
+    require(
+        catalog.nodes(Role.PROXY).stream().filter(Node::voter).count() >= MIN_VOTERS,
+        "a cluster needs at least " + MIN_VOTERS + " proxies that vote; add one first");
+    require(
+        catalog.nodes(Role.STORAGE).size() >= MIN_STORAGE,
+        "a cluster needs at least " + MIN_STORAGE + " storage servers; add one first");
+
+    require(
+        catalog.encode().length < MAX_BYTES,
+        "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
+
+    List<Place> places = catalog.places();
+    require(places.size() <= MAX_PLACES, "there can be at most " + MAX_PLACES + " places");
+    List<Geometry> shapes = places.stream().map(CatalogValidator::shape).toList();
+    for (int i = 0; i < places.size(); i++) {
+      checkAlone(parameters, places.get(i), shapes.get(i));
+      for (int j = 0; j < i; j++) {
+        checkPair(places.get(j), shapes.get(j), places.get(i), shapes.get(i));
+      }
+    }
+  }
+
+  /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
+  static void checkChange(Parameters parameters, Catalog current, Catalog next, long slot) {
+    check(parameters, next);
+    require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
+    List<Place> before = current.places();
+    int newest = before.stream().mapToInt(Place::id).max().orElse(0);
+    for (Place old : before) {
+      require(
+          next.places().stream().anyMatch(place -> continues(old, place, slot)),
+          quoted(old) + " can't be redrawn or removed, only retired from a future slot");
+    }
+    for (Place place : next.places()) {
+      require(
+          before.stream().anyMatch(old -> old.id() == place.id())
+              || (place.id() > newest && place.fromSlot() > slot),
+          quoted(place) + " needs a new id, and must start in a future slot");
+    }
+  }
+
+  public static Geometry shape(Place place) {
+    try {
+      Geometry shape = new WKTReader().read(place.shape());
+      require(
+          shape instanceof Polygonal && shape.isValid(), quoted(place) + " is not a valid area");
+      return shape;
+    } catch (ParseException e) {
+      throw new IllegalArgumentException(quoted(place) + " is not well-known text", e);
+    }
+  }
+
+  private static boolean continues(Place old, Place place, long slot) {
+    return place.equals(old)
+        || (Math.min(old.untilSlot(), place.untilSlot()) > slot
+            && old.untilSlot() == Place.FOREVER
+            && place.equals(
+                new Place(old.id(), old.name(), old.shape(), old.fromSlot(), place.untilSlot())));
+  }
+
+  private static void checkAlone(Parameters parameters, Place place, Geometry shape) {
+    require(place.id() >= 1 && place.id() <= MAX_PLACE_ID, quoted(place) + " has no valid id");
+    require(!place.name().isBlank(), "a place needs a name");
+    Bounds bounds = parameters.bounds();
+    Envelope served = new Envelope(bounds.west(), bounds.east(), bounds.south(), bounds.north());
+    Envelope box = shape.getEnvelopeInternal();
+    require(served.covers(box), quoted(place) + " is not inside the service area");
+    double latitude = (box.getMinY() + box.getMaxY()) / 2;
+    double squareMetres =
+        shape.getArea()
+            * Wgs84.metresPerDegreeOfLongitude(latitude)
+            * Wgs84.metresPerDegreeOfLatitude(latitude);
+    long minimum = (long) parameters.minCell() * parameters.minCell();
+    require(
+        squareMetres >= minimum,
+        "%s covers %d square metres, and the minimum area is %d"
+            .formatted(quoted(place), (long) squareMetres, minimum));
+  }
+
+  private static void checkPair(Place one, Geometry oneShape, Place other, Geometry otherShape) {
+    require(one.id() != other.id(), "two places have the id " + one.id());
+    if (Math.max(one.fromSlot(), other.fromSlot()) < Math.min(one.untilSlot(), other.untilSlot())) {
+      require(!one.name().equals(other.name()), "two places are named " + quoted(one));
+      require(
+          !oneShape.intersects(otherShape) || oneShape.touches(otherShape),
+          quoted(other) + " overlaps " + quoted(one));
+    }
+  }
+
+  private static String quoted(Place place) {
+    return '"' + place.name() + '"';
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package throng.proxy.clock;
+
+import java.util.HashMap;
+import java.util.Map;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Progress;
+import throng.model.Epochs;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+
+/**
+ * One proxy's reading under the feed clock. It is the epoch of the slowest connected feed; when no
+ * feed is connected, the furthest that any got. It never goes back.
+ */
+public final class FeedLeases {
+  public static final int MAX_FEEDS = 10_000;
+
+  /** A feed that has sent the last epoch of all stands one past it. */
+  private static final long MAX_EPOCH = Epochs.MAX + 1;
+
+  /**
+   * After a start, time stands still this long, so that the first feed back can't pass the rest.
+   */
+  public static final long REJOIN_MILLIS = 2500;
+
+  private final Loop loop;
+  private final long startedAt;
+  private final Map<Long, Lease> feeds = new HashMap<>();
+  private long furthestEnd = Epochs.NONE;
+  private long epoch = Epochs.NONE;
+
+  private record Lease(long epoch, boolean done, long renewedAt) {}
+
+  FeedLeases(Loop loop) {
+    this.loop = loop;
+    startedAt = loop.elapsedMillis();
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  /** Notes a feed's progress, and returns whether time moved. */
+  boolean heard(Progress progress) {
+    if (progress.epoch() < Epochs.NONE
+        || (progress.epoch() != Epochs.NONE && Math.abs(progress.epoch()) > MAX_EPOCH)) {
+      throw new CallException(CallException.Code.INVALID, "that epoch is not a time");
+    }
+    if (feeds.size() >= MAX_FEEDS && !feeds.containsKey(progress.feed())) {
+      throw new CallException(CallException.Code.UNAVAILABLE, "too many feeds");
+    }
+    feeds.put(progress.feed(), new Lease(progress.epoch(), progress.done(), loop.elapsedMillis()));
+    if (progress.done()) {
+      furthestEnd = Math.max(furthestEnd, progress.epoch());
+    }
+    return update();
+  }
+
+  /** Forgets silent feeds, and returns whether time moved. */
+  boolean update() {
+    if (loop.elapsedMillis() - startedAt < REJOIN_MILLIS) {
+      return false;
+    }
+    long expiry = loop.elapsedMillis() - FeedProtocol.LEASE_MILLIS;
+    feeds.values().removeIf(lease -> lease.renewedAt < expiry);
+    long reached =
+        feeds.values().stream()
+            .filter(lease -> !lease.done)
+            .mapToLong(Lease::epoch)
+            .min()
+            .orElse(furthestEnd);
+    long before = epoch;
+    epoch = Math.max(epoch, reached);
+    return epoch > before;
+  }
+}

@@ -1,0 +1,146 @@
+package throng.proxy.clock;
+
+import java.util.List;
+import java.util.Optional;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Receipt;
+import throng.model.Epochs;
+import throng.net.node.NodeContext;
+import throng.protocol.AdminProtocol;
+import throng.proxy.storage.StorageClient;
+import throng.proxy.wire.ProxyProtocol.Heartbeat;
+
+/**
+ * Time that passes by itself, as the {@link SteadyTime} has it. An epoch closes after its grace.
+ */
+final class WallClock implements ClusterClock {
+  private static final long HOLDER_TIMEOUT_MILLIS = 3000;
+
+  /** Feeds send up to one epoch ahead; one more allows for their idea of the time. */
+  private static final int EPOCHS_AHEAD = 2;
+
+  private final Epochs epochs;
+  private final long graceMillis;
+  private final SteadyTime time;
+
+  WallClock(NodeContext context, StorageClient storage) {
+    epochs = context.settings().parameters().epochs();
+    graceMillis = context.settings().parameters().graceMillis();
+    time = new SteadyTime(context.self().name(), context.loop(), storage);
+    context.router().answer(AdminProtocol.ACCEPT_CLOCKS, request -> time.acceptClocks());
+  }
+
+  @Override
+  public long nowMillis() {
+    return time.nowMillis();
+  }
+
+  @Override
+  public long current() {
+    return epochAt(0);
+  }
+
+  @Override
+  public long closed() {
+    return overdueBy(0);
+  }
+
+  @Override
+  public long overdueBy(long millis) {
+    return epochAt(epochs.lengthMillis() + graceMillis + millis);
+  }
+
+  @Override
+  public long lagMillis(long published) {
+    long now = nowMillis();
+    return published == Epochs.NONE || now == NO_TIME
+        ? 0
+        : Math.max(0, now - epochs.endMillis(published + 1) - graceMillis);
+  }
+
+  @Override
+  public long untilNextClose() {
+    long now = nowMillis();
+    return now == NO_TIME
+        ? Long.MAX_VALUE
+        : epochs.lengthMillis() - Math.floorMod(now - graceMillis, epochs.lengthMillis());
+  }
+
+  @Override
+  public boolean hasDeadlines() {
+    return true;
+  }
+
+  @Override
+  public Optional<Receipt> refusal(long epoch) {
+    long current = current();
+    if (current == Epochs.NONE) {
+      return Optional.of(Receipt.RETRY);
+    }
+    if (epoch > current + EPOCHS_AHEAD) {
+      return Optional.of(Receipt.FUTURE);
+    }
+    return epoch <= overdueBy(FeedProtocol.LATE_MILLIS)
+        ? Optional.of(Receipt.LATE)
+        : Optional.empty();
+  }
+
+  @Override
+  public boolean beyondSlowestFeed(long epoch) {
+    return false;
+  }
+
+  @Override
+  public long holderTimeoutMillis() {
+    return HOLDER_TIMEOUT_MILLIS;
+  }
+
+  @Override
+  public long settleMillis() {
+    return 0;
+  }
+
+  @Override
+  public long skewMillis() {
+    return time.skewMillis();
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return time.obstacle();
+  }
+
+  @Override
+  public void voters(List<String> names) {
+    time.voters(names);
+  }
+
+  @Override
+  public long ownMillis() {
+    return time.ownMillis();
+  }
+
+  @Override
+  public void heard(Heartbeat heartbeat, boolean fresh) {
+    if (fresh) {
+      time.heard(heartbeat);
+    }
+  }
+
+  @Override
+  public boolean heard(Progress progress) {
+    return false;
+  }
+
+  @Override
+  public boolean tick() {
+    time.tick();
+    return false;
+  }
+
+  private long epochAt(long agoMillis) {
+    long now = nowMillis();
+    return now == NO_TIME ? Epochs.NONE : epochs.at(now - agoMillis);
+  }
+}

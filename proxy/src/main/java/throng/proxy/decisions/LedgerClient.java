@@ -1,0 +1,104 @@
+package throng.proxy.decisions;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import throng.ledger.Ledger;
+import throng.model.Catalog;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+
+/**
+ * Joins the ledger to the proxy's loop: entries go in, and each new {@link LedgerState} comes out.
+ */
+public final class LedgerClient {
+  private final Loop loop;
+  private final Catalog initial;
+  private final Ledger ledger;
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private LedgerState ledgerState = LedgerState.NOTHING;
+
+  private record Waiter(Predicate<LedgerState> condition, CompletableFuture<LedgerState> met) {}
+
+  public LedgerClient(
+      NodeContext context, Function<Ledger.Replica, Ledger> opener, Runnable onChange) {
+    loop = context.loop();
+    initial = context.settings().catalog();
+    ledger =
+        opener.apply(
+            new Ledger.Replica() {
+              private volatile LedgerState applied = LedgerState.NOTHING;
+
+              @Override
+              public void apply(byte[] entry) {
+                show(applied.apply(LedgerEntry.decode(entry)));
+              }
+
+              @Override
+              public byte[] snapshot() {
+                return applied.encode();
+              }
+
+              @Override
+              public void restore(byte[] snapshot) {
+                show(LedgerState.decode(snapshot));
+              }
+
+              @Override
+              public void recovered() {
+                show(applied.afterDisaster());
+              }
+
+              private void show(LedgerState next) {
+                applied = next;
+                loop.execute(() -> changed(applied, onChange));
+              }
+            });
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  /** What this proxy has learned so far. It may be behind, but is never wrong. */
+  public LedgerState now() {
+    return ledgerState;
+  }
+
+  public Catalog catalog() {
+    Catalog changed = ledgerState.catalog();
+    return changed != null && changed.version() >= initial.version() ? changed : initial;
+  }
+
+  /** Completes on the loop once the entry is committed. Failure leaves that open. */
+  public CompletableFuture<Void> append(LedgerEntry entry) {
+    CompletableFuture<Void> committed = new CompletableFuture<>();
+    loop.when(ledger.append(entry.encode()), committed::complete, committed::completeExceptionally);
+    return committed;
+  }
+
+  /** Completes once a condition holds, or the time is up. */
+  public CompletableFuture<LedgerState> await(
+      Predicate<LedgerState> condition, long timeoutMillis) {
+    if (condition.test(ledgerState)) {
+      return CompletableFuture.completedFuture(ledgerState);
+    }
+    Waiter waiter = new Waiter(condition, new CompletableFuture<>());
+    waiters.add(waiter);
+    Loop.Timer timeout = loop.schedule(timeoutMillis, () -> wake(waiter));
+    return waiter.met.whenComplete((value, failure) -> timeout.cancel());
+  }
+
+  private void changed(LedgerState next, Runnable onChange) {
+    ledgerState = next;
+    onChange.run();
+    waiters.stream().filter(waiter -> waiter.condition.test(next)).toList().forEach(this::wake);
+  }
+
+  private void wake(Waiter waiter) {
+    waiters.remove(waiter);
+    waiter.met.complete(ledgerState);
+  }
+}

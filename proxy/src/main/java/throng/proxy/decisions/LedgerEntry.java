@@ -1,0 +1,79 @@
+package throng.proxy.decisions;
+
+import java.util.ArrayList;
+import java.util.List;
+import throng.model.Catalog;
+import throng.model.Format;
+import throng.model.Input;
+import throng.model.Manifest;
+import throng.model.Output;
+
+/** An entry of the ledger. Applying one twice, or too late, changes nothing. */
+public sealed interface LedgerEntry {
+  Format FORMAT = new Format("ledger entry", "THLE", 1);
+
+  /** A cloaked epoch. It wins if it follows the last decision. */
+  record Release(Decision decision, List<byte[]> blocks) implements LedgerEntry {
+    @Override
+    public void write(Output out) {
+      decision.write(out.unsigned(0));
+      out.unsigned(blocks.size());
+      blocks.forEach(out::bytes);
+    }
+
+    private static Release read(Input in) {
+      Decision decision = Decision.read(in);
+      List<byte[]> blocks = new ArrayList<>();
+      for (int left = in.length(); left > 0; left--) {
+        blocks.add(in.bytes());
+      }
+      return new Release(decision, blocks);
+    }
+  }
+
+  /** Storage has every release up to this epoch: blocks on three servers, manifests on most. */
+  record Published(long epoch) implements LedgerEntry {
+    @Override
+    public void write(Output out) {
+      out.unsigned(1).signed(epoch);
+    }
+  }
+
+  /** A version of the catalog. The first entry of each version wins. */
+  record Change(Catalog catalog) implements LedgerEntry {
+    @Override
+    public void write(Output out) {
+      out.unsigned(2).bytes(catalog.encode());
+    }
+  }
+
+  /** Storage has a manifest that this ledger has lost. Decisions go on from it. */
+  record Resume(Manifest manifest) implements LedgerEntry {
+    @Override
+    public void write(Output out) {
+      out.unsigned(3).bytes(manifest.encode());
+    }
+  }
+
+  /** Writes the entry's kind, then its fields. */
+  void write(Output out);
+
+  default byte[] encode() {
+    Output out = new Output();
+    write(out);
+    return FORMAT.wrap(out.toByteArray());
+  }
+
+  static LedgerEntry decode(byte[] bytes) {
+    return FORMAT.read(bytes, LedgerEntry::read);
+  }
+
+  static LedgerEntry read(Input in) {
+    return switch (in.upTo(3)) {
+      case 0 -> Release.read(in);
+      case 1 -> new Published(in.signed());
+      case 2 -> new Change(Catalog.decode(in.bytes()));
+      default -> new Resume(Manifest.decode(in.bytes()));
+    };
+  }
+}

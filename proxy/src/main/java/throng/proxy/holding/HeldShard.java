@@ -1,0 +1,77 @@
+package throng.proxy.holding;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import throng.client.wire.Parcel;
+import throng.proxy.wire.HeldRows;
+
+/**
+ * The parcels that a proxy holds of one shard and epoch. The set only grows, so whatever a holder
+ * once tallied is still a prefix of it, however many attempts to seal the epoch came after.
+ */
+public final class HeldShard {
+  /** The digest of no parcels. */
+  public static final long EMPTY = 0;
+
+  private final List<HeldParcel> parcels = new ArrayList<>();
+  private final LongSet fingerprints = new LongOpenHashSet();
+  private long digest = EMPTY;
+  private int rows;
+
+  /** The digest of a set of parcels is the sum of these. It says nothing about any phone. */
+  private static long fingerprint(long feed, int sequence) {
+    return HashCommon.murmurHash3(feed + HashCommon.murmurHash3(sequence + 1L));
+  }
+
+  private static long fingerprint(HeldParcel parcel) {
+    return fingerprint(parcel.feed(), parcel.sequence());
+  }
+
+  /** Keeps a parcel in an arena, or returns false if it is a resend. */
+  boolean add(Parcel parcel, BufferPool.Arena arena) {
+    long fingerprint = fingerprint(parcel.feed(), parcel.sequence());
+    if (!fingerprints.add(fingerprint)) {
+      return false;
+    }
+    HeldRows kept = new HeldRows(arena.keep(parcel.rows()));
+    parcels.add(new HeldParcel(parcel.feed(), parcel.sequence(), kept));
+    digest += fingerprint;
+    rows += kept.size();
+    return true;
+  }
+
+  long digest() {
+    return digest;
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  long[] fingerprints() {
+    return fingerprints.toLongArray();
+  }
+
+  List<HeldParcel> except(long[] known) {
+    LongSet skipped = new LongOpenHashSet(known);
+    return parcels.stream().filter(parcel -> !skipped.contains(fingerprint(parcel))).toList();
+  }
+
+  List<HeldParcel> parcels() {
+    return List.copyOf(parcels);
+  }
+
+  /** The parcels with a digest, if this set ever was exactly those. */
+  Optional<List<HeldParcel>> asOf(long wanted) {
+    long sum = digest;
+    int size = parcels.size();
+    while (sum != wanted && size > 0) {
+      sum -= fingerprint(parcels.get(--size));
+    }
+    return sum == wanted ? Optional.of(List.copyOf(parcels.subList(0, size))) : Optional.empty();
+  }
+}

@@ -1,0 +1,180 @@
+package throng.proxy.intake;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Role;
+import throng.net.MemoryBudget.Reservation;
+import throng.net.http.Admission;
+import throng.net.http.Request;
+import throng.net.http.Response;
+import throng.net.http.Routes;
+import throng.net.node.NodeContext;
+import throng.proxy.intake.JsonReportParser.Body;
+import throng.proxy.intake.JsonReportParser.Row;
+
+/**
+ * {@code POST /v1/reports}, for feeds that can't use the Java library. Each request is a
+ * short-lived {@link Feed} inside this proxy, so its verdicts are those of any other feed.
+ */
+public final class JsonIntake implements Admission {
+  private static final String PATH = "/v1/reports";
+
+  /** Each request waits out its epoch, with a call open to every proxy. */
+  private static final int MAX_REQUESTS = 1024;
+
+  private static final int MAX_REQUESTS_PER_FEED = 256;
+
+  /** What a request's feed holds whatever it sends, with a parcel for each shard. */
+  private static final int FEED_BYTES = 64 << 10;
+
+  /** A report as text, or later in its parcel and with its verdict as text. */
+  private static final int REPORT_BYTES = 160;
+
+  /** The text of a valid report is hardly ever shorter. */
+  private static final int SHORT_REPORT_BYTES = 64;
+
+  private final NodeContext context;
+  private final byte[] phoneKey;
+  private final Epochs epochs;
+  private final Multiset<String> requests = HashMultiset.create();
+
+  /** A body's tree takes up to twenty times its text, so each is read after the one before. */
+  private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
+
+  /** {@code detail} says what is wrong with a report. */
+  private record Answer(@Nullable String epoch, String verdict, String reason, String detail) {}
+
+  private record Answers(List<Answer> verdicts) {}
+
+  public JsonIntake(NodeContext context, byte[] phoneKey) {
+    this.context = context;
+    this.phoneKey = phoneKey.clone();
+    epochs = context.settings().parameters().epochs();
+  }
+
+  public void addTo(Routes http) {
+    http.on("POST", PATH, this::handle);
+    http.admit(PATH, this);
+  }
+
+  @Override
+  public long bytesFor(int bodyBytes) {
+    return bytesForReports(bodyBytes / SHORT_REPORT_BYTES);
+  }
+
+  private static long bytesForReports(int reports) {
+    return FEED_BYTES + (long) REPORT_BYTES * reports;
+  }
+
+  public CompletableFuture<Response> handle(Request request) {
+    if (!request.hasRole(Role.FEED)) {
+      return problem(403, "reports need HTTPS with a feed's certificate");
+    }
+    if (context.settings().parameters().clock() == ClockSource.FEED) {
+      return problem(409, "this cluster replays recordings; send them with `throng feed`");
+    }
+    if (!request.query().isEmpty()) {
+      return problem(400, "this route takes no parameters in its address");
+    }
+    Reservation memory = request.memory();
+    String feed = memory.client();
+    if (requests.size() >= MAX_REQUESTS || requests.count(feed) >= MAX_REQUESTS_PER_FEED) {
+      return later("this proxy has too many requests waiting for their verdicts");
+    }
+    requests.add(feed);
+    CompletableFuture<Body> read =
+        lastRead.thenCompose(
+            turn -> context.loop().offload(() -> JsonReportParser.read(request.body())));
+    lastRead = read.handle((body, failure) -> null);
+    return read.thenCompose(body -> take(body, memory))
+        .whenComplete((response, failure) -> requests.remove(feed));
+  }
+
+  private CompletableFuture<Response> take(Body body, Reservation memory) {
+    if (body.status() != 200) {
+      return problem(body.status(), body.problem());
+    }
+    long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
+    return memory.resize(bytesForReports(body.rows().size()) + details)
+        ? send(body.rows())
+        : later("this proxy has no memory for the verdicts of so many reports");
+  }
+
+  private static CompletableFuture<Response> later(String detail) {
+    return CompletableFuture.completedFuture(
+        Response.problem(429, detail).withHeader("Retry-After", "1"));
+  }
+
+  private CompletableFuture<Response> send(List<Row> rows) {
+    Answer pending = new Answer(null, Verdict.UNKNOWN.kind(), "", "");
+    List<Answer> answers = new ArrayList<>(Collections.nCopies(rows.size(), pending));
+    // Nearly all reports get the same few answers.
+    Map<Answer, Answer> distinct = new HashMap<>();
+    Feed feed =
+        new Feed(
+            context.random().nextLong(),
+            context.settings(),
+            phoneKey,
+            context.loop(),
+            context.network(),
+            (row, epoch, verdict, sent, answered) ->
+                answers.set(
+                    (int) row,
+                    distinct.computeIfAbsent(
+                        answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
+    // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
+    return feed.connected()
+        .thenCompose(
+            connected -> {
+              if (feed.clockEpoch() == Epochs.NONE) {
+                return feed.finish()
+                    .thenApply(
+                        done ->
+                            Response.problem(503, "too few proxies answer to tell the time")
+                                .withHeader("Retry-After", "1"));
+              }
+              offer(feed, rows, answers);
+              return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
+            });
+  }
+
+  private static void offer(Feed feed, List<Row> rows, List<Answer> answers) {
+    for (int tag = 0; tag < rows.size(); tag++) {
+      Row row = rows.get(tag);
+      Report report = row.report();
+      if (report == null) {
+        answers.set(
+            tag, new Answer(null, Verdict.INVALID.kind(), Verdict.INVALID.reason(), row.problem()));
+      } else {
+        if (!row.problem().isEmpty()) {
+          answers.set(tag, new Answer(null, Verdict.UNKNOWN.kind(), "", row.problem()));
+        }
+        feed.offer(tag, report);
+      }
+    }
+  }
+
+  private Answer answer(long epoch, Verdict verdict, String problem) {
+    String start = Instant.ofEpochMilli(epochs.startMillis(epoch)).toString();
+    String detail =
+        verdict == Verdict.INVALID ? "lat and lon are not a position on Earth" : problem;
+    return new Answer(start, verdict.kind(), verdict.reason(), detail);
+  }
+
+  private static CompletableFuture<Response> problem(int status, String detail) {
+    return CompletableFuture.completedFuture(Response.problem(status, detail));
+  }
+}

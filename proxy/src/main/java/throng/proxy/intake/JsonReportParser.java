@@ -1,0 +1,170 @@
+package throng.proxy.intake;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import throng.client.PhoneNames;
+import throng.client.Report;
+import throng.client.input.ReportField;
+import throng.client.input.ReportLayout;
+import throng.model.JsonInput;
+import throng.model.Times;
+
+/** Reads the body of {@code POST /v1/reports}. That is slow enough to be done off the loop. */
+final class JsonReportParser {
+  /** More than the 2 MiB of a body can hold, unless they are not reports. */
+  static final int MAX_REPORTS = 40_000;
+
+  /** Bounds the tree, since a few bytes of text can make a far larger node. */
+  private static final JsonInput INPUT = JsonInput.upTo(12 * MAX_REPORTS);
+
+  /** More than a report can have, so one of these is refused and the rest need no look. */
+  private static final int MAX_MEMBERS = 32;
+
+  /** Placing a set of names costs far more than reading a report. */
+  private static final int MAX_LAYOUTS = 256;
+
+  /** The rows of a body, if its {@code status} is 200; otherwise {@code problem} says why not. */
+  record Body(int status, String problem, List<Row> rows) {}
+
+  /** A report, unless it is invalid, and what is wrong with it, if anything. */
+  record Row(@Nullable Report report, String problem) {}
+
+  private static final Body TOO_LARGE =
+      new Body(
+          413,
+          "the body has too many values, or one that is too long; send at most "
+              + MAX_REPORTS
+              + " reports",
+          List.of());
+
+  private JsonReportParser() {}
+
+  static Body read(byte[] bytes) {
+    JsonNode body;
+    try {
+      body = INPUT.read(bytes);
+    } catch (JsonInput.Malformed e) {
+      return e.tooLarge() ? TOO_LARGE : refusal(String.valueOf(e.getMessage()));
+    }
+    JsonNode reports = body.path("reports");
+    if (!reports.isArray()) {
+      return refusal("the body must be JSON with a `reports` array");
+    }
+    for (String name : names(body)) {
+      if (!name.equals("reports")) {
+        return refusal("the body has an unknown member, " + ReportLayout.quoted(name));
+      }
+    }
+    return reports.size() > MAX_REPORTS ? TOO_LARGE : rows(reports);
+  }
+
+  private static Body rows(JsonNode reports) {
+    Map<List<String>, ReportLayout> layouts = new HashMap<>();
+    List<Row> rows = new ArrayList<>(reports.size());
+    for (JsonNode report : reports) {
+      List<String> names = names(report);
+      ReportLayout layout;
+      try {
+        layout = layouts.computeIfAbsent(names, JsonReportParser::layout);
+      } catch (IllegalArgumentException e) {
+        return refusal("reports[" + rows.size() + "]: " + e.getMessage());
+      }
+      if (layouts.size() > MAX_LAYOUTS) {
+        return refusal("the reports name their members in more than " + MAX_LAYOUTS + " ways");
+      }
+      rows.add(new Members(layout, Lists.transform(names, report::get)).row());
+    }
+    return new Body(200, "", rows);
+  }
+
+  private static List<String> names(JsonNode object) {
+    return Streams.stream(object.fieldNames()).limit(MAX_MEMBERS).sorted().toList();
+  }
+
+  private static ReportLayout layout(List<String> names) {
+    ReportLayout layout = new ReportLayout(names, ReportLayout.Choices.NONE);
+    if (!layout.doubts().isEmpty()) {
+      throw new IllegalArgumentException(layout.doubts().get(0).cause());
+    }
+    if (!layout.unused().isEmpty()) {
+      throw new IllegalArgumentException(
+          "unknown member %s; a report has %s"
+              .formatted(
+                  ReportLayout.quoted(names.get(layout.unused().get(0))),
+                  List.of(ReportField.values())));
+    }
+    return layout;
+  }
+
+  private static Body refusal(String problem) {
+    return new Body(400, problem, List.of());
+  }
+
+  private record Members(ReportLayout layout, List<JsonNode> values) {
+    Row row() {
+      try {
+        Report report =
+            new Report(
+                phone(),
+                time(),
+                number(ReportField.LAT),
+                number(ReportField.LON),
+                number(ReportField.SPEED),
+                number(ReportField.HEADING),
+                number(ReportField.ACCURACY));
+        boolean impossible =
+            Report.impossibleSpeed(report.speed()) || Report.impossibleHeading(report.heading());
+        return new Row(
+            report, impossible ? "its speed or heading is impossible, so it counts as still" : "");
+      } catch (IllegalArgumentException e) {
+        return new Row(null, String.valueOf(e.getMessage()));
+      }
+    }
+
+    private JsonNode get(ReportField field) {
+      return layout.has(field) ? values.get(layout.index(field)) : MissingNode.getInstance();
+    }
+
+    private String phone() {
+      JsonNode phone = get(ReportField.PHONE);
+      if (!phone.isTextual() && !phone.isIntegralNumber()) {
+        throw new IllegalArgumentException("phone must be text");
+      }
+      PhoneNames.problem(phone.asText())
+          .ifPresent(
+              problem -> {
+                throw new IllegalArgumentException("phone " + problem);
+              });
+      return phone.asText();
+    }
+
+    private long time() {
+      JsonNode time = get(ReportField.TIME);
+      String text = time.isDouble() ? Long.toString(time.longValue()) : time.asText();
+      try {
+        return Times.unix(text).orElseGet(() -> Times.parse(text)).toEpochMilli();
+      } catch (DateTimeException e) {
+        throw new IllegalArgumentException("time " + e.getMessage(), e);
+      }
+    }
+
+    private double number(ReportField field) {
+      JsonNode value = get(field);
+      if (!field.required() && (value.isMissingNode() || value.isNull())) {
+        return Double.NaN;
+      }
+      if (!value.isNumber()) {
+        throw new IllegalArgumentException(field + " must be a number");
+      }
+      return layout.convert(field, value.doubleValue());
+    }
+  }
+}

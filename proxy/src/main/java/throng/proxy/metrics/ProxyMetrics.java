@@ -1,0 +1,53 @@
+package throng.proxy.metrics;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Locale;
+import java.util.function.DoubleSupplier;
+import throng.client.wire.Batch;
+import throng.client.wire.Receipt;
+import throng.client.wire.Rows;
+import throng.proxy.sealing.ReleaseDraft.Outcome;
+
+/** A proxy's metrics. They are totals, never about a phone or a place. */
+public final class ProxyMetrics {
+  private final PrometheusRegistry registry;
+  private final Counter received;
+  private final Counter verdicts;
+
+  public ProxyMetrics(PrometheusRegistry registry) {
+    this.registry = registry;
+    received =
+        Counter.builder()
+            .name("throng_reports_received_total")
+            .help("Reports that feeds sent to this proxy, resends included, by their receipt")
+            .labelNames("receipt")
+            .register(registry);
+    verdicts =
+        Counter.builder()
+            .name("throng_verdicts_total")
+            .help("Reports in the epochs that this proxy sealed, by their verdict")
+            .labelNames("verdict")
+            .register(registry);
+  }
+
+  public void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(gauge -> gauge.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  public void received(Batch batch, Receipt receipt) {
+    long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
+    received.labelValues(receipt.name().toLowerCase(Locale.ROOT)).inc(bytes / Rows.BYTES);
+  }
+
+  public void sealed(Outcome outcome) {
+    verdicts.labelValues("counted").inc(outcome.counted());
+    verdicts.labelValues("sparse").inc(outcome.sparse());
+    verdicts.labelValues("duplicate").inc(outcome.duplicates());
+  }
+}

@@ -1,0 +1,91 @@
+package throng.proxy.peers;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import throng.ledger.Ledger;
+import throng.model.Role;
+import throng.net.CallException;
+import throng.net.node.NodeContext;
+import throng.net.rpc.Router;
+import throng.net.rpc.RpcMethod;
+import throng.proxy.publishing.LedgerReconciler;
+
+/**
+ * Refuses calls to a proxy that has just started. Until it has learned the newest catalog, it might
+ * take reports from a revoked feed, or hand them to a revoked proxy.
+ */
+public final class CallAdmission implements Router {
+  /** How long storage has to say who is revoked, before the ledger's word is taken instead. */
+  private static final long STORAGE_MILLIS = 500;
+
+  private final NodeContext outside;
+  private final long startedAt;
+
+  /** Null until the door is open. */
+  private @Nullable LedgerReconciler reconciler;
+
+  public CallAdmission(NodeContext outside) {
+    this.outside = outside;
+    startedAt = outside.loop().elapsedMillis();
+  }
+
+  /** The context for parts whose calls come through this door. */
+  public NodeContext inside() {
+    return new NodeContext(
+        outside.settings(),
+        outside.self(),
+        outside.loop(),
+        outside.network(),
+        this,
+        outside.data(),
+        outside.publisherKey(),
+        outside.random(),
+        outside.metrics(),
+        outside.onCatalog());
+  }
+
+  public boolean isOpen() {
+    return reconciler != null;
+  }
+
+  /** Opens once this proxy has been told who is revoked: by storage, or else by the ledger. */
+  public void poll(LedgerReconciler reconciler, Ledger ledger) {
+    boolean waited = outside.loop().elapsedMillis() - startedAt > STORAGE_MILLIS;
+    if (!isOpen() && (reconciler.heardMajority() || (waited && ledger.problems().isEmpty()))) {
+      // Behind any revocation that is on its way to the loop.
+      outside.loop().execute(() -> this.reconciler = reconciler);
+    }
+  }
+
+  @Override
+  public <Q, R> void on(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    outside
+        .router()
+        .on(
+            method,
+            request -> {
+              admit(method);
+              return handler.apply(request);
+            });
+  }
+
+  private void admit(RpcMethod<?, ?> method) {
+    if (reconciler == null) {
+      throw refusal("this proxy is starting");
+    }
+    if (method.callers().contains(Role.FEED)) {
+      if (reconciler.awaitsOperator()) {
+        throw refusal(LedgerReconciler.REOPEN);
+      }
+      // With an old catalog it would vouch for revoked proxies.
+      if (reconciler.catalogIsBehind()) {
+        throw refusal("this proxy's catalog is behind");
+      }
+    }
+  }
+
+  private static CallException refusal(String reason) {
+    return new CallException(CallException.Code.UNAVAILABLE, reason);
+  }
+}

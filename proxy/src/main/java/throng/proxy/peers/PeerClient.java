@@ -1,0 +1,269 @@
+package throng.proxy.peers;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import throng.client.wire.Shards;
+import throng.model.Node;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+import throng.net.loop.StallDetector;
+import throng.net.node.NodeContext;
+import throng.net.rpc.RpcMethod;
+import throng.proxy.clock.ClusterClock;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Heartbeat;
+
+/**
+ * The proxies, and which of them answer. Calls between proxies may be long, so they end not by a
+ * short timeout but as soon as the peer's pulse stops. A wrong guess here only costs time.
+ */
+public final class PeerClient {
+  private static final long HEARTBEAT_MILLIS = 200;
+  private static final long SILENCE_MILLIS = 700;
+  private static final long CALL_MILLIS = 20_000;
+  private static final long HEARTBEAT_CALL_MILLIS = 2000;
+
+  private final NodeContext context;
+  private final Loop loop;
+  private final ClusterClock clock;
+  private final LongSupplier heldMillis;
+  private final Runnable onTime;
+  private final Map<String, Peer> peers = new HashMap<>();
+  private final Set<Call> calls = new LinkedHashSet<>();
+  private List<Node> nodes = List.of();
+  private Shards shards = new Shards(nodes);
+  private final StallDetector stalls;
+  private final long boot;
+  private final Map<String, Long> boots = new HashMap<>();
+  private long pulsedAt;
+  private long lastLossAt = Long.MIN_VALUE;
+
+  private record Call(Node to, CompletableFuture<?> result) {}
+
+  private static final class Peer {
+    long heardAt;
+    boolean failed;
+    int pulses;
+    long heldMillis;
+
+    /** A peer is taken to be up until it has had the time to say so. */
+    Peer(long now) {
+      heardAt = now;
+    }
+  }
+
+  /** {@code onTime} runs whenever the cluster's time may have moved. */
+  public PeerClient(
+      NodeContext context, ClusterClock clock, LongSupplier heldMillis, Runnable onTime) {
+    this.context = context;
+    this.clock = clock;
+    this.heldMillis = heldMillis;
+    this.onTime = onTime;
+    loop = context.loop();
+    stalls = new StallDetector(loop, 2 * HEARTBEAT_MILLIS);
+    boot = context.random().nextLong(1, Long.MAX_VALUE);
+    pulsedAt = loop.elapsedMillis();
+    loop.repeat(HEARTBEAT_MILLIS, this::tick);
+    context.router().answer(ProxyProtocol.HEARTBEAT, heartbeat -> onHeartbeat(heartbeat, false));
+  }
+
+  public void adopt(List<Node> proxies) {
+    if (!proxies.stream()
+        .map(Node::name)
+        .toList()
+        .containsAll(nodes.stream().map(Node::name).toList())) {
+      lastLossAt = loop.elapsedMillis();
+    }
+    nodes = proxies;
+    shards = new Shards(proxies);
+    clock.voters(proxies.stream().filter(Node::voter).map(Node::name).toList());
+  }
+
+  public List<Node> all() {
+    return nodes;
+  }
+
+  public List<Node> others() {
+    return nodes.stream().filter(node -> !isSelf(node)).toList();
+  }
+
+  public Shards shards() {
+    return shards;
+  }
+
+  boolean isSelf(Node node) {
+    return node.name().equals(context.self().name());
+  }
+
+  public boolean up(Node node) {
+    Peer peer = peer(node);
+    // Silence is judged at the last tick, so that this process's own pause is not held against
+    // others.
+    return isSelf(node)
+        || (!peer.failed && pulsedAt - peer.heardAt < timeout(SILENCE_MILLIS) - HEARTBEAT_MILLIS);
+  }
+
+  public boolean up(String name) {
+    return find(name).filter(this::up).isPresent();
+  }
+
+  /** Whether a proxy has answered since a moment of {@link Loop#elapsedMillis}. */
+  public boolean heardSince(String name, long moment) {
+    return find(name).filter(node -> isSelf(node) || peer(node).heardAt >= moment).isPresent();
+  }
+
+  /** For how long any of these proxies has held reports, going by its last pulse. */
+  public long heldMillis(Set<String> names) {
+    return others().stream()
+        .filter(node -> names.contains(node.name()))
+        .map(this::peer)
+        .filter(peer -> peer.heldMillis > 0)
+        .mapToLong(peer -> peer.heldMillis + loop.elapsedMillis() - peer.heardAt)
+        .reduce(0, Math::max);
+  }
+
+  /** Names this run of this proxy. */
+  public long boot() {
+    return boot;
+  }
+
+  /** When a proxy was last found to have restarted or left, by {@link Loop#elapsedMillis}. */
+  public long lastLossAt() {
+    return lastLossAt;
+  }
+
+  /** The others that are down, or have yet to be heard from. */
+  public List<String> unreachable() {
+    return others().stream()
+        .filter(node -> !up(node) || !boots.containsKey(node.name()))
+        .map(Node::name)
+        .toList();
+  }
+
+  /** The others that have not answered since a moment of {@link Loop#elapsedMillis}. */
+  public List<String> silentSince(long moment) {
+    return others().stream().filter(node -> peer(node).heardAt < moment).map(Node::name).toList();
+  }
+
+  /** Calls a proxy, which may be this one. The call fails as soon as that proxy is not up. */
+  public <Q, R> CompletableFuture<R> call(Node to, RpcMethod<Q, R> method, Q request) {
+    if (!up(to)) {
+      return CompletableFuture.failedFuture(silent(to));
+    }
+    CompletableFuture<R> result = context.network().call(to, method, request, CALL_MILLIS).copy();
+    Call call = new Call(to, result);
+    calls.add(call);
+    return result.whenComplete((response, failure) -> calls.remove(call));
+  }
+
+  public <Q, R> CompletableFuture<R> call(String name, RpcMethod<Q, R> method, Q request) {
+    return find(name)
+        .map(node -> call(node, method, request))
+        .orElseGet(() -> CompletableFuture.failedFuture(unknown(name)));
+  }
+
+  /** Calls several proxies at once, and gives the responses of those that gave one, by name. */
+  public <Q, R> CompletableFuture<Map<String, R>> gather(
+      List<Node> from, RpcMethod<Q, R> method, Q request) {
+    Map<String, R> responses = new LinkedHashMap<>();
+    List<CompletableFuture<?>> all = new ArrayList<>();
+    for (Node node : from) {
+      all.add(
+          call(node, method, request)
+              .thenAccept(response -> responses.put(node.name(), response))
+              .exceptionally(failure -> null));
+    }
+    return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new))
+        .thenApply(done -> responses);
+  }
+
+  /** Tells every peer this proxy's time at once. */
+  public void announce() {
+    others().stream().filter(this::up).forEach(this::heartbeat);
+    onTime.run();
+  }
+
+  private void tick() {
+    long now = loop.elapsedMillis();
+    long paused = stalls.check();
+    for (Node node : others()) {
+      Peer peer = peer(node);
+      if (paused > 0 && up(node)) {
+        peer.heardAt = Math.min(now, peer.heardAt + paused - HEARTBEAT_MILLIS);
+      }
+      if (peer.pulses == 0) {
+        heartbeat(node);
+      }
+    }
+    pulsedAt = now;
+    for (Call call : List.copyOf(calls)) {
+      if (!up(call.to)) {
+        call.result.completeExceptionally(silent(call.to));
+      }
+    }
+  }
+
+  private void heartbeat(Node node) {
+    Peer peer = peer(node);
+    peer.pulses++;
+    long sentAt = loop.elapsedMillis();
+    loop.when(
+        context
+            .network()
+            .call(node, ProxyProtocol.HEARTBEAT, own(), timeout(HEARTBEAT_CALL_MILLIS)),
+        heartbeat -> {
+          peer.pulses--;
+          peer.failed = false;
+          peer.heldMillis = heartbeat.heldMillis();
+          peer.heardAt = loop.elapsedMillis();
+          onHeartbeat(heartbeat, peer.heardAt - sentAt < SILENCE_MILLIS);
+        },
+        failure -> {
+          peer.pulses--;
+          peer.failed = true;
+        });
+  }
+
+  private Heartbeat onHeartbeat(Heartbeat heartbeat, boolean fresh) {
+    if (!Objects.equals(boots.put(heartbeat.proxy(), heartbeat.boot()), heartbeat.boot())) {
+      lastLossAt = loop.elapsedMillis();
+    }
+    clock.heard(heartbeat, fresh);
+    onTime.run();
+    return own();
+  }
+
+  private long timeout(long liveMillis) {
+    return context.settings().parameters().clock().timeoutMillis(liveMillis);
+  }
+
+  private Heartbeat own() {
+    return new Heartbeat(
+        context.self().name(), boot, clock.ownMillis(), loop.wallMillis(), heldMillis.getAsLong());
+  }
+
+  private Optional<Node> find(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+
+  private Peer peer(Node node) {
+    return peers.computeIfAbsent(node.name(), unused -> new Peer(loop.elapsedMillis()));
+  }
+
+  private static CallException silent(Node node) {
+    return new CallException(CallException.Code.LOST, node.name() + " is silent");
+  }
+
+  private static CallException unknown(String name) {
+    return new CallException(CallException.Code.UNREACHABLE, name + " is not in the catalog");
+  }
+}

@@ -1,0 +1,111 @@
+package throng.proxy.publishing;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import throng.model.Node;
+import throng.model.Placement;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+import throng.protocol.PublishProtocol;
+import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.storage.StorageClient;
+
+/**
+ * One try at putting each of a release's blocks on three servers. It walks each block's ranking,
+ * and adds the next server in line for any that fails or is slow.
+ */
+final class BlockUpload {
+  private static final long HEDGE_MILLIS = 300;
+
+  private enum State {
+    SENT,
+    SLOW,
+    STORED,
+    FAILED
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Target(byte[] block, List<Node> ranking, Map<Node, State> states) {
+    long count(State state) {
+      return states.values().stream().filter(state::equals).count();
+    }
+  }
+
+  private final Loop loop;
+  private final StorageClient storage;
+  private final List<Target> targets = new ArrayList<>();
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private String lastFailure = "";
+
+  private BlockUpload(Loop loop, StorageClient storage) {
+    this.loop = loop;
+    this.storage = storage;
+  }
+
+  static CompletableFuture<Void> start(
+      Loop loop, StorageClient storage, Placement placement, Release release) {
+    BlockUpload upload = new BlockUpload(loop, storage);
+    long span = placement.span(release.decision().epoch());
+    for (int partition = 0; partition < release.blocks().size(); partition++) {
+      List<Node> ranking = new ArrayList<>(placement.rank(partition, span));
+      ranking.sort(Comparator.comparing(storage::suspect));
+      upload.targets.add(new Target(release.blocks().get(partition), ranking, new HashMap<>()));
+    }
+    upload.advance();
+    return upload.done;
+  }
+
+  private void advance() {
+    if (done.isDone()) {
+      return;
+    }
+    Map<Node, List<Target>> shares = new LinkedHashMap<>();
+    for (Target target : targets) {
+      long missing = Placement.COPIES - target.count(State.STORED) - target.count(State.SENT);
+      for (Node server : target.ranking) {
+        if (missing > 0 && target.states.putIfAbsent(server, State.SENT) == null) {
+          shares.computeIfAbsent(server, unused -> new ArrayList<>()).add(target);
+          missing--;
+        }
+      }
+      if (missing > target.count(State.SLOW)) {
+        done.completeExceptionally(
+            new CallException(
+                CallException.Code.UNAVAILABLE,
+                "fewer than three storage servers take blocks (" + lastFailure + ")"));
+        return;
+      }
+    }
+    shares.forEach(this::send);
+    if (targets.stream().allMatch(target -> target.count(State.STORED) >= Placement.COPIES)) {
+      done.complete(null);
+    }
+  }
+
+  private void send(Node server, List<Target> sent) {
+    Runnable onSlow =
+        () -> {
+          storage.slow(server);
+          mark(server, sent, State.SLOW);
+        };
+    PublishProtocol.Blocks blocks =
+        new PublishProtocol.Blocks(sent.stream().map(Target::block).toList());
+    loop.when(
+        loop.hedged(storage.call(server, PublishProtocol.BLOCKS, blocks), HEDGE_MILLIS, onSlow),
+        stored -> mark(server, sent, State.STORED),
+        failure -> {
+          lastFailure = server.name() + ": " + failure.getMessage();
+          mark(server, sent, State.FAILED);
+        });
+  }
+
+  private void mark(Node server, List<Target> sent, State state) {
+    sent.forEach(target -> target.states.put(server, state));
+    advance();
+  }
+}

@@ -1,0 +1,174 @@
+package throng.proxy.publishing;
+
+import java.security.PrivateKey;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import throng.model.Epochs;
+import throng.model.Node;
+import throng.model.Placement;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.protocol.Notice;
+import throng.protocol.PublishProtocol;
+import throng.proxy.clock.ClusterClock;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerEntry.Published;
+import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.storage.StorageClient;
+
+/**
+ * Carries what the ledger has decided to storage, and nothing else: this is the only way out of the
+ * trusted side. The leader publishes at once. Any other proxy publishes a release that stays
+ * unpublished, since the leader may reach the ledger but not storage; both send the same bytes.
+ */
+public final class Publisher {
+  private static final long STAND_IN_MILLIS = 1000;
+  private static final long STAGGER_MILLIS = 150;
+  private static final long RETRY_MILLIS = 200;
+
+  private final NodeContext context;
+  private final Loop loop;
+  private final PrivateKey key;
+  private final ClusterClock clock;
+  private final LedgerClient ledgerClient;
+  private final StorageClient storage;
+  private final LedgerReconciler reconciler;
+  private final Epochs epochs;
+  private final CatalogPublisher catalogs;
+
+  private boolean publishing;
+  private long oldest = Epochs.NONE;
+  private long oldestSince;
+  private long notBefore = Long.MIN_VALUE;
+
+  /** Storage has every release up to this one, whether or not the ledger knows yet. */
+  private long delivered = Epochs.NONE;
+
+  /** A majority of storage has notice of every epoch up to this one. */
+  private long noticed = Epochs.NONE;
+
+  private boolean recording;
+  private @Nullable String problem;
+
+  public Publisher(
+      NodeContext context,
+      PrivateKey key,
+      ClusterClock clock,
+      LedgerClient ledgerClient,
+      StorageClient storage,
+      LedgerReconciler reconciler) {
+    this.reconciler = reconciler;
+    this.context = context;
+    this.key = key;
+    this.clock = clock;
+    this.ledgerClient = ledgerClient;
+    this.storage = storage;
+    loop = context.loop();
+    epochs = context.settings().parameters().epochs();
+    catalogs = new CatalogPublisher(ledgerClient, storage, this::sign);
+  }
+
+  public CatalogPublisher catalogs() {
+    return catalogs;
+  }
+
+  /** Why the oldest release is still unpublished, if this proxy has tried. */
+  public Optional<String> problem() {
+    return Optional.ofNullable(ledgerClient.now().unpublished().isEmpty() ? null : problem);
+  }
+
+  /** Starts whatever is due. */
+  public void poll() {
+    long now = loop.elapsedMillis();
+    List<Release> unpublished = ledgerClient.now().unpublished();
+    if (!unpublished.isEmpty() && unpublished.get(0).decision().epoch() != oldest) {
+      oldest = unpublished.get(0).decision().epoch();
+      oldestSince = now;
+    }
+    if (now < notBefore || !reconciler.caughtUp()) {
+      return;
+    }
+    loop.when(catalogs.poll(), done -> {}, this::backOff);
+    if (unpublished.isEmpty() || (!ledgerClient.ledger().leading() && now - oldestSince < turn())) {
+      return;
+    }
+    if (!recording && delivered >= oldest) {
+      recording = true;
+      long epoch = delivered;
+      loop.schedule(clock.settleMillis(), () -> recordDelivery(epoch));
+    }
+    if (!publishing) {
+      unpublished.stream()
+          .filter(release -> release.decision().epoch() > delivered)
+          .findFirst()
+          .ifPresent(this::publish);
+    }
+  }
+
+  /**
+   * How long this proxy leaves a release to the leader, and to proxies before it in the catalog.
+   */
+  private long turn() {
+    List<String> names = ledgerClient.catalog().nodes(Role.PROXY).stream().map(Node::name).toList();
+    return STAND_IN_MILLIS + STAGGER_MILLIS * names.indexOf(context.self().name());
+  }
+
+  private void publish(Release release) {
+    publishing = true;
+    Placement placement = new Placement(ledgerClient.catalog(), epochs);
+    CompletableFuture<Signed> manifest = sign(release.decision().manifest().encode());
+    loop.when(
+        giveNotice(release)
+            .thenCompose(given -> BlockUpload.start(loop, storage, placement, release))
+            .thenCompose(stored -> manifest)
+            .thenCompose(signed -> storage.toMajority(PublishProtocol.MANIFEST, signed)),
+        done -> {
+          publishing = false;
+          problem = null;
+          delivered = Math.max(delivered, release.decision().epoch());
+          poll();
+        },
+        failure -> {
+          publishing = false;
+          backOff(failure);
+        });
+  }
+
+  /** One notice covers all that is decided, so releases that queue up share it. */
+  private CompletableFuture<Void> giveNotice(Release release) {
+    if (release.decision().epoch() <= noticed) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long epoch = ledgerClient.now().lastEpoch();
+    return sign(new Notice(epoch).encode())
+        .thenCompose(signed -> storage.toMajority(PublishProtocol.NOTICE, signed))
+        .thenRun(() -> noticed = epoch);
+  }
+
+  private void recordDelivery(long epoch) {
+    loop.when(
+        ledgerClient
+            .append(new Published(epoch))
+            .thenCompose(
+                done -> ledgerClient.await(now -> now.published() >= epoch, STAND_IN_MILLIS)),
+        done -> {
+          recording = false;
+          poll();
+        },
+        failure -> recording = false);
+  }
+
+  private CompletableFuture<Signed> sign(byte[] content) {
+    return loop.offload(() -> Signed.sign(content, key));
+  }
+
+  private void backOff(CallException failure) {
+    problem = "can't publish: " + failure.getMessage();
+    notBefore = loop.elapsedMillis() + RETRY_MILLIS;
+  }
+}

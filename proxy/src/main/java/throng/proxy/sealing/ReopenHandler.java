@@ -1,0 +1,47 @@
+package throng.proxy.sealing;
+
+import java.util.concurrent.CompletableFuture;
+import throng.model.Epochs;
+import throng.net.CallException;
+import throng.protocol.AdminProtocol.Closed;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerState;
+import throng.proxy.publishing.LedgerReconciler;
+
+/**
+ * Takes the operator's word on how far a restored cluster had been fed, and makes a gap of those
+ * epochs. Until then, {@link LedgerReconciler#awaitsOperator} keeps anything else from being
+ * sealed.
+ */
+public final class ReopenHandler {
+  private final LedgerClient ledgerClient;
+  private final LedgerReconciler reconciler;
+  private final Sealer sealer;
+
+  public ReopenHandler(LedgerClient ledgerClient, LedgerReconciler reconciler, Sealer sealer) {
+    this.ledgerClient = ledgerClient;
+    this.reconciler = reconciler;
+    this.sealer = sealer;
+  }
+
+  public CompletableFuture<Closed> reopen(Closed fed) {
+    if (!Epochs.isTime(fed.epoch())) {
+      throw new CallException(CallException.Code.INVALID, "that epoch is not a time");
+    }
+    if (!ledgerClient.ledger().leading() || !reconciler.caughtUp()) {
+      throw new CallException(
+          CallException.Code.UNAVAILABLE, reconciler.problem().orElse("it does not lead"));
+    }
+    LedgerState now = ledgerClient.now();
+    if (reconciler.awaitsOperator()) {
+      // The gap is the ledger's record of the operator's word, so it has at least one epoch.
+      long through = Math.max(fed.epoch(), Math.max(reconciler.noticed(), now.lastEpoch() + 1));
+      return sealer.skip(now, through).thenCompose(done -> reopen(fed));
+    }
+    if (now.lastEpoch() < fed.epoch()) {
+      throw new CallException(
+          CallException.Code.INVALID, "this cluster is not waiting to be reopened");
+    }
+    return CompletableFuture.completedFuture(new Closed(now.lastEpoch()));
+  }
+}

@@ -1,0 +1,95 @@
+package throng.proxy.storage;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import throng.model.Node;
+import throng.model.Quorum;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
+import throng.net.rpc.RpcMethod;
+import throng.protocol.PublishProtocol;
+import throng.proxy.decisions.LedgerClient;
+
+/** A proxy's calls to storage servers, and its memory of which have let it down. */
+public final class StorageClient {
+  private final NodeContext context;
+  private final Loop loop;
+  private final LedgerClient ledgerClient;
+  private final Set<String> suspects = new HashSet<>();
+  private Consumer<Node> onReturn = server -> {};
+
+  public StorageClient(NodeContext context, LedgerClient ledgerClient) {
+    this.context = context;
+    this.ledgerClient = ledgerClient;
+    loop = context.loop();
+  }
+
+  /** Whether a server failed or was slow, and has not answered since. */
+  public boolean suspect(Node server) {
+    return suspects.contains(server.name());
+  }
+
+  /** Tells a listener when a suspect answers again. */
+  public void onReturn(Consumer<Node> listener) {
+    onReturn = listener;
+  }
+
+  public void slow(Node server) {
+    suspects.add(server.name());
+  }
+
+  public <Q, R> CompletableFuture<R> call(Node server, RpcMethod<Q, R> method, Q request) {
+    return context
+        .network()
+        .call(server, method, request, PublishProtocol.CALL_MILLIS)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                suspects.add(server.name());
+              } else if (suspects.remove(server.name())) {
+                onReturn.accept(server);
+              }
+            });
+  }
+
+  public CompletableFuture<Void> toMajority(RpcMethod<Signed, Empty> method, Signed signed) {
+    return majority(server -> call(server, method, signed));
+  }
+
+  /** Calls every server, and completes as soon as the call has succeeded on a majority. */
+  public CompletableFuture<Void> majority(Function<Node, CompletableFuture<?>> call) {
+    List<Node> servers = ledgerClient.catalog().nodes(Role.STORAGE);
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Set<String> successes = new HashSet<>();
+    Set<String> failures = new HashSet<>();
+    for (Node server : servers) {
+      loop.when(
+          call.apply(server),
+          response -> {
+            successes.add(server.name());
+            if (Quorum.reached(successes.size(), servers.size())) {
+              result.complete(null);
+            }
+          },
+          failure -> {
+            failures.add(server.name());
+            if (Quorum.blocked(failures.size(), servers.size())) {
+              result.completeExceptionally(
+                  new CallException(
+                      CallException.Code.UNAVAILABLE,
+                      "no majority of storage servers (%s: %s)"
+                          .formatted(server.name(), failure.getMessage())));
+            }
+          });
+    }
+    return result;
+  }
+}

@@ -1,0 +1,142 @@
+package throng.proxy.verdicts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Ask;
+import throng.client.wire.FeedProtocol.Ruling;
+import throng.client.wire.FeedProtocol.Rulings;
+import throng.client.wire.FeedProtocol.View;
+import throng.client.wire.FeedProtocol.Watch;
+import throng.client.wire.Shards;
+import throng.model.Node;
+import throng.net.CallException;
+import throng.net.node.NodeContext;
+import throng.net.rpc.Router;
+import throng.proxy.clock.ClusterClock;
+import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.holding.HeldShard;
+import throng.proxy.holding.RulingStore;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.wire.ProxyProtocol;
+
+/**
+ * Tells feeds when an epoch is published, and then what became of their reports. A ruling comes
+ * only from the ledger's decision together with the very parcels that it names, on this proxy or
+ * another, so a fault can delay a verdict but not make it false.
+ */
+public final class VerdictHandler {
+  /**
+   * A feed may have heard of a publication from a proxy that learned of it just before this one.
+   */
+  private static final long CATCH_UP_MILLIS = 200;
+
+  private final NodeContext context;
+  private final ClusterClock clock;
+  private final PeerClient peers;
+  private final LedgerClient ledgerClient;
+  private final RulingStore rulings;
+
+  public VerdictHandler(
+      NodeContext context,
+      ClusterClock clock,
+      PeerClient peers,
+      LedgerClient ledgerClient,
+      RulingStore rulings) {
+    this.context = context;
+    this.clock = clock;
+    this.peers = peers;
+    this.ledgerClient = ledgerClient;
+    this.rulings = rulings;
+  }
+
+  public void serve(Router router) {
+    router.on(FeedProtocol.WATCH, this::watch);
+    router.on(FeedProtocol.ASK, this::ask);
+  }
+
+  private CompletableFuture<View> watch(Watch watch) {
+    return ledgerClient
+        .await(
+            now -> watch.immediately() || now.published() > watch.published(),
+            FeedProtocol.WATCH_MILLIS)
+        .thenApply(
+            now ->
+                new View(
+                    peers.boot(),
+                    clock.nowMillis(),
+                    now.published(),
+                    ledgerClient.catalog().version(),
+                    peers.all()));
+  }
+
+  private CompletableFuture<Rulings> ask(Ask ask) {
+    if (ask.shards().size() > Shards.COUNT
+        || ask.shards().stream().anyMatch(shard -> shard < 0 || shard >= Shards.COUNT)) {
+      throw new CallException(CallException.Code.INVALID, "shards go from 0 to 127");
+    }
+    return ledgerClient
+        .await(now -> now.published() >= ask.epoch(), CATCH_UP_MILLIS)
+        .thenCompose(
+            now ->
+                now.settling(ask.epoch())
+                    .filter(decision -> decision.epoch() <= now.published())
+                    .map(decision -> new Inquiry(ask, decision).start())
+                    .orElseGet(() -> CompletableFuture.completedFuture(new Rulings(List.of()))));
+  }
+
+  /** Finds rulings in the decision itself, then here, then on the other proxies. */
+  private final class Inquiry {
+    private final Ask ask;
+    private final Map<Integer, Ruling> found = new TreeMap<>();
+    private final CompletableFuture<Rulings> done = new CompletableFuture<>();
+    private int calls;
+
+    Inquiry(Ask ask, Decision decision) {
+      this.ask = ask;
+      for (int shard : ask.shards()) {
+        if (decision.epoch() != ask.epoch() || decision.digests().get(shard) == HeldShard.EMPTY) {
+          found.put(shard, Ruling.nothing(shard));
+        }
+      }
+    }
+
+    CompletableFuture<Rulings> start() {
+      return rulings.rule(unanswered()).thenCompose(this::askOthers);
+    }
+
+    private CompletableFuture<Rulings> askOthers(Rulings own) {
+      calls = 1;
+      own.rulings().forEach(ruling -> found.put(ruling.shard(), ruling));
+      Ask rest = unanswered();
+      for (Node peer : rest.shards().isEmpty() ? List.<Node>of() : peers.others()) {
+        calls++;
+        context
+            .loop()
+            .when(
+                peers.call(peer, ProxyProtocol.RULE, rest),
+                theirs -> heard(theirs.rulings()),
+                failure -> heard(List.of()));
+      }
+      heard(List.of());
+      return done;
+    }
+
+    private void heard(List<Ruling> rulings) {
+      rulings.forEach(ruling -> found.put(ruling.shard(), ruling));
+      if (--calls == 0 || unanswered().shards().isEmpty()) {
+        done.complete(new Rulings(new ArrayList<>(found.values())));
+      }
+    }
+
+    private Ask unanswered() {
+      List<Integer> shards =
+          ask.shards().stream().filter(each -> !found.containsKey(each)).toList();
+      return new Ask(ask.feed(), ask.epoch(), shards);
+    }
+  }
+}

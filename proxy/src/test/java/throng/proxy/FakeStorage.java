@@ -1,0 +1,188 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import throng.model.Block;
+import throng.model.Digest;
+import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.Partitions;
+import throng.model.Placement;
+import throng.model.Signed;
+import throng.net.CallException;
+import throng.net.node.NodeContext;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
+import throng.net.rpc.Empty;
+import throng.protocol.AdminProtocol;
+import throng.protocol.Notice;
+import throng.protocol.PublishProtocol;
+
+/** Stands in for all storage servers, and checks everything that any of them receives. */
+public final class FakeStorage {
+  private final int servers;
+  private final Map<Key, Stored> blocks = new HashMap<>();
+  private final NavigableMap<Long, Stored> manifests = new TreeMap<>();
+  private final Map<String, Signed> tips = new HashMap<>();
+  private final Map<String, Signed> catalogs = new HashMap<>();
+  private final Map<String, Signed> notices = new HashMap<>();
+
+  private final Map<String, PublishProtocol.Tip> claims = new HashMap<>();
+  private boolean refusingNotices;
+
+  private record Key(long epoch, int partition) {}
+
+  private static final class Stored {
+    final byte[] bytes;
+    final Set<String> servers = new HashSet<>();
+
+    Stored(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    void add(String server, byte[] received) {
+      assertThat(received).as("P6: one cloak of an epoch").isEqualTo(bytes);
+      servers.add(server);
+    }
+  }
+
+  FakeStorage(int servers) {
+    this.servers = servers;
+  }
+
+  public Service serve(NodeContext context) {
+    String name = context.self().name();
+    context.router().answer(PublishProtocol.NOTICE, signed -> note(name, signed));
+    context.router().answer(PublishProtocol.BLOCKS, sent -> store(name, sent));
+    context.router().answer(PublishProtocol.MANIFEST, signed -> store(name, signed));
+    context
+        .router()
+        .answer(
+            PublishProtocol.CATALOG,
+            signed -> {
+              catalogs.put(name, signed);
+              return Empty.VALUE;
+            });
+    context
+        .router()
+        .answer(PublishProtocol.CLOCK, any -> new AdminProtocol.Time(context.loop().wallMillis()));
+    context.router().answer(PublishProtocol.TIP, any -> claims.getOrDefault(name, tip(name)));
+    return new Service() {
+      @Override
+      public NodeStatus status() {
+        return new NodeStatus(true, false, Epochs.NONE, 0, false, List.of());
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  /** Has a server give this tip from now on, whatever it has received. */
+  public void claim(String server, PublishProtocol.Tip tip) {
+    claims.put(server, tip);
+  }
+
+  /** Has every server answer notices as invalid, or stop doing so. */
+  public void refuseNotices(boolean refuse) {
+    refusingNotices = refuse;
+  }
+
+  public boolean hasBlocksOf(long epoch) {
+    return blocks.keySet().stream().anyMatch(key -> key.epoch == epoch);
+  }
+
+  public void forgetManifests(String server) {
+    tips.remove(server);
+  }
+
+  boolean onMajority(long epoch) {
+    return manifests.containsKey(epoch) && 2 * manifests.get(epoch).servers.size() > servers;
+  }
+
+  public PublishProtocol.Tip tip(String server) {
+    return new PublishProtocol.Tip(tips.get(server), catalogs.get(server), notices.get(server));
+  }
+
+  public int serversWithCatalog() {
+    return catalogs.size();
+  }
+
+  /** How many users an epoch's objects hold. */
+  public int weight(Manifest manifest) {
+    return (manifest.rest() == null ? 0 : manifest.rest().weight())
+        + blocks(manifest.epoch()).stream()
+            .flatMapToInt(block -> block.objects().weights().stream())
+            .sum();
+  }
+
+  public List<Manifest> manifests() {
+    return manifests.values().stream().map(stored -> Manifest.decode(stored.bytes)).toList();
+  }
+
+  public List<Block> blocks(long epoch) {
+    List<Block> all = new ArrayList<>();
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      all.add(Block.decode(blocks.get(new Key(epoch, partition)).bytes));
+    }
+    return all;
+  }
+
+  private Empty note(String server, Signed notice) {
+    if (refusingNotices) {
+      throw new CallException(CallException.Code.INVALID, "no such call");
+    }
+    notices.merge(server, notice, (old, next) -> epochOf(old) < epochOf(next) ? next : old);
+    return Empty.VALUE;
+  }
+
+  private static long epochOf(Signed notice) {
+    return Notice.decode(notice.content()).epoch();
+  }
+
+  private Empty store(String server, PublishProtocol.Blocks sent) {
+    for (byte[] bytes : sent.blocks()) {
+      Block block = Block.decode(bytes);
+      blocks
+          .computeIfAbsent(new Key(block.epoch(), block.partition()), key -> new Stored(bytes))
+          .add(server, bytes);
+    }
+    return Empty.VALUE;
+  }
+
+  private Empty store(String server, Signed signed) {
+    Manifest manifest = Manifest.decode(signed.content());
+    if (!manifests.containsKey(manifest.epoch())) {
+      check(manifest);
+    }
+    manifests
+        .computeIfAbsent(manifest.epoch(), epoch -> new Stored(signed.content()))
+        .add(server, signed.content());
+    tips.merge(
+        server,
+        signed,
+        (old, next) -> Manifest.decode(old.content()).epoch() < manifest.epoch() ? next : old);
+    return Empty.VALUE;
+  }
+
+  private void check(Manifest manifest) {
+    for (int partition = 0; partition < manifest.blocks().size(); partition++) {
+      Stored block = blocks.get(new Key(manifest.epoch(), partition));
+      assertThat(block.servers).as("P1: copies").hasSizeGreaterThanOrEqualTo(Placement.COPIES);
+      assertThat(Digest.of(block.bytes)).isEqualTo(manifest.blocks().get(partition));
+    }
+    long newest = manifests.isEmpty() ? Epochs.NONE : manifests.lastKey();
+    assertThat(manifest.previous()).as("P4: one unbroken chain").isEqualTo(newest);
+    if (newest != Epochs.NONE) {
+      assertThat(manifest.previousDigest()).isEqualTo(Digest.of(manifests.get(newest).bytes));
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package throng.proxy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.client.VerdictListener;
+import throng.model.Bounds;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Node;
+import throng.model.Parameters;
+import throng.model.Place;
+import throng.model.Role;
+import throng.net.node.NodeContext;
+import throng.net.rpc.Network;
+import throng.protocol.AdminProtocol;
+import throng.protocol.AdminProtocol.Closed;
+import throng.testkit.SimMachine;
+import throng.testkit.World;
+
+/** Real proxies and feeds in a simulated world, with a record of every report and its verdict. */
+public final class ProxyCluster {
+  public static final int K = 4;
+  static final int MARGIN = 2;
+  public static final int STORAGE = 5;
+  static final Bounds BOUNDS = new Bounds(10, 45, 10.02, 45.01);
+  public static final Place SQUARE =
+      new Place(
+          1,
+          "Square",
+          "POLYGON ((10.001 45.001, 10.003 45.001, 10.003 45.003, 10.001 45.003, 10.001 45.001))",
+          Place.ALWAYS,
+          Place.FOREVER);
+
+  public final World world;
+  public final Parameters parameters;
+  public final ModelLedger ledger;
+  public final FakeStorage archive = new FakeStorage(STORAGE);
+  public final List<SimMachine<ProxyService>> proxies = new ArrayList<>();
+  public final List<SimMachine<?>> storage = new ArrayList<>();
+  public final List<Sent> sent = new ArrayList<>();
+
+  /** A report, and what its feed was told. */
+  public static final class Sent {
+    public final Report report;
+    public final long epoch;
+    final long sentAt;
+    public Verdict verdict;
+    public long answeredAt;
+
+    Sent(Report report, long epoch, long sentAt) {
+      this.report = report;
+      this.epoch = epoch;
+      this.sentAt = sentAt;
+    }
+  }
+
+  public ProxyCluster(long seed, int proxyCount, long epochMillis, ClockSource clock) {
+    this(seed, proxyCount, epochMillis, clock, 1 << 24);
+  }
+
+  public ProxyCluster(
+      long seed, int proxyCount, long epochMillis, ClockSource clock, long maxHeldBytes) {
+    parameters =
+        new Parameters(
+            BOUNDS, K, MARGIN, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock);
+    List<Node> nodes = new ArrayList<>();
+    for (int i = 0; i < proxyCount + STORAGE; i++) {
+      Role role = i < proxyCount ? Role.PROXY : Role.STORAGE;
+      nodes.add(new Node(role + "-" + i, role, "host", 1000 + i, "", i < proxyCount, false));
+    }
+    world =
+        new World(seed, parameters, new Catalog(1, nodes, List.of(SQUARE), List.of(), List.of()));
+    ledger = new ModelLedger(world);
+    for (Node node : nodes) {
+      if (node.role() == Role.STORAGE) {
+        storage.add(world.start(node, archive::serve));
+      } else {
+        proxies.add(
+            world.start(
+                node,
+                context ->
+                    new ProxyService(
+                        context,
+                        world.signingKey(),
+                        maxHeldBytes,
+                        replica -> ledger.join(node.name(), replica))));
+      }
+    }
+    awaitReady();
+  }
+
+  public void awaitReady() {
+    world.runUntil(
+        () -> proxies.stream().allMatch(each -> each.service().status().ready()), 20_000);
+  }
+
+  boolean healthy() {
+    return proxies.stream()
+        .map(each -> each.service().status())
+        .allMatch(status -> status.ready() && status.problems().isEmpty());
+  }
+
+  /** Gives the operator's word to a restored cluster, and returns the last closed epoch. */
+  public long reopen(long fed) {
+    Network operator = world.client("operator-" + world.nowMillis(), Role.OPERATOR).network();
+    Node leader =
+        proxies.stream()
+            .filter(proxy -> proxy.service().status().leader())
+            .findFirst()
+            .orElseThrow()
+            .node();
+    return world.await(operator.call(leader, AdminProtocol.REOPEN, new Closed(fed), 5000)).epoch();
+  }
+
+  public Feed feed(String name) {
+    return feed(name, this::answered);
+  }
+
+  public Feed feed(String name, VerdictListener listener) {
+    NodeContext context = world.client(name, Role.FEED).context();
+    Feed feed =
+        new Feed(
+            context.random().nextLong(),
+            context.settings(),
+            new byte[16],
+            context.loop(),
+            context.network(),
+            listener);
+    world.runFor(100);
+    return feed;
+  }
+
+  /** Sends a report from a busy corner or, now and then, from anywhere. */
+  Sent sendFromAnywhere(Feed feed, int phone, long timeMillis) {
+    double reach = world.random().nextInt(8) == 0 ? 0.0099 : 0.0025;
+    double lat = BOUNDS.south() + world.random().nextDouble(reach);
+    double lon = BOUNDS.west() + world.random().nextDouble(2 * reach);
+    double speed = world.random().nextInt(2);
+    return send(feed, new Report("p" + phone, timeMillis, lat, lon, speed, 90));
+  }
+
+  /** Sends a report from each of some phones that stand together. */
+  public List<Sent> sendCrowd(Feed feed, int phones, long timeMillis) {
+    return IntStream.range(0, phones)
+        .mapToObj(phone -> send(feed, new Report("p" + phone, timeMillis, 45.0005, 10.0005, 0, 0)))
+        .toList();
+  }
+
+  public Sent send(Feed feed, Report report) {
+    Sent entry = new Sent(report, parameters.epochs().at(report.timeMillis()), world.nowMillis());
+    sent.add(entry);
+    feed.offer(sent.size() - 1, report);
+    return entry;
+  }
+
+  /** Ends the feeds, and runs until every report has its verdict. */
+  public void finish(Feed... feeds) {
+    List<CompletableFuture<Void>> ends = List.of(feeds).stream().map(Feed::finish).toList();
+    ends.forEach(world::await);
+  }
+
+  public Map<Verdict, Long> totals() {
+    return sent.stream()
+        .collect(Collectors.groupingBy(each -> each.verdict, Collectors.counting()));
+  }
+
+  private void answered(long tag, long epoch, Verdict verdict, long sentAt, long answeredAt) {
+    Sent entry = sent.get((int) tag);
+    if (entry.verdict != null) {
+      throw new AssertionError("a second verdict");
+    }
+    if ((verdict == Verdict.COUNTED || verdict == Verdict.DUPLICATE)
+        && !archive.onMajority(epoch)) {
+      throw new AssertionError("P1: acknowledged before it was stored");
+    }
+    entry.verdict = verdict;
+    entry.answeredAt = world.nowMillis();
+  }
+}

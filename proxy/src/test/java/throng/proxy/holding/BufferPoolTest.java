@@ -1,0 +1,43 @@
+package throng.proxy.holding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import throng.model.ClockSource;
+import throng.proxy.ProxyCluster;
+
+class BufferPoolTest {
+  private record Epoch(BufferPool.Arena arena, List<ByteBuffer> given, List<ByteBuffer> kept) {}
+
+  @Test
+  void bytesStayAsTheyWereWhileOtherArenasComeAndGo() {
+    Random random = new Random(1);
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    BufferPool pool = new BufferPool(cluster.proxies.get(0).loop());
+    Deque<Epoch> open = new ArrayDeque<>();
+    for (int round = 0; round < 50; round++) {
+      open.add(new Epoch(pool.arena(), new ArrayList<>(), new ArrayList<>()));
+      for (Epoch epoch : open) {
+        for (int parcel = 0; parcel < 20; parcel++) {
+          byte[] bytes =
+              new byte[random.nextInt(2 * BufferPool.SLAB_BYTES >> random.nextInt(20) | 1)];
+          random.nextBytes(bytes);
+          epoch.given.add(ByteBuffer.wrap(bytes.clone()));
+          epoch.kept.add(epoch.arena.keep(bytes));
+        }
+      }
+      cluster.world.runFor(10);
+      if (open.size() > 2) {
+        Epoch oldest = open.remove();
+        assertThat(oldest.kept).isEqualTo(oldest.given).anyMatch(ByteBuffer::isDirect);
+        oldest.arena.release();
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package throng.proxy.intake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.model.ClockSource;
+import throng.proxy.ProxyCluster;
+import throng.proxy.ProxyCluster.Sent;
+
+/** What becomes of a report's odd values in the library, and in the JSON that is handed to it. */
+class ReportValuesTest {
+  private static final String PLACE = "'lat': 45, 'lon': 10";
+
+  @ParameterizedTest
+  @CsvSource({"12, 511, 0", "12, -1, 0", "1000, 90, 0", "12, 360, 1", "12, -90, 7", "12, 270, 7"})
+  void motionIsStoredOnlyIfItIsPossible(double speed, double heading, int motion) {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    for (int i = 0; i < 3 * ProxyCluster.K; i++) {
+      cluster.send(
+          feed, new Report("p" + i, cluster.world.nowMillis(), 45.0005, 10.0005, speed, heading));
+    }
+    cluster.finish(feed);
+
+    var objects = cluster.archive.blocks(cluster.sent.get(0).epoch).get(0).objects();
+    assertThat(objects.keys().asList()).map(key -> key & 63).containsExactly(motion);
+  }
+
+  @Test
+  void mangledNamesAndPoorFixesNeitherCountNorLowerCoverage() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    long now = cluster.world.nowMillis();
+    cluster.sendCrowd(feed, ProxyCluster.K, now);
+    List<Sent> sent =
+        List.of("15550100", "15550100.0", "NULL", "1.01E+12").stream()
+            .map(name -> cluster.send(feed, new Report(name, now, 45.0005, 10.0005, 0, 0, 200)))
+            .toList();
+    Sent poor = cluster.send(feed, new Report("poor", now, 45.0005, 10.0005, 0, 0, 201));
+    feed.setMaxError(3000);
+    Sent allowed = cluster.send(feed, new Report("mast", now, 45.0005, 10.0005, 0, 0, 2200));
+    cluster.finish(feed);
+
+    assertThat(sent)
+        .map(each -> each.verdict)
+        .containsExactly(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.INVALID, Verdict.INVALID);
+    assertThat(poor.verdict).isEqualTo(Verdict.INACCURATE);
+    assertThat(allowed.verdict).isEqualTo(Verdict.COUNTED);
+    assertThat(cluster.archive.manifests())
+        .filteredOn(manifest -> manifest.epoch() == poor.epoch)
+        .singleElement()
+        .matches(manifest -> manifest.coverage() == 1);
+  }
+
+  @Test
+  void jsonTakesUsualNamesUnitsAndUnixTimes() {
+    JsonReportParser.Body body =
+        read(
+            """
+            {'reports': [
+              {'phone': 7, 'timestamp': 1799169303500, 'latitude': 45, 'lng': 10,
+               'speed_kmh': 36, 'course': 90, 'accuracy': 8},
+              {'phone': 'a', 'time': 1799169303.5, %1$s, 'speed': 1000, 'heading': null},
+              {'phone': 'null', 'time': 1799169303, %1$s},
+              [1, 2]]}"""
+                .formatted(PLACE));
+
+    assertThat(body.rows())
+        .map(JsonReportParser.Row::report)
+        .containsExactly(
+            new Report("7", 1799169303000L, 45, 10, 10, 90, 8),
+            new Report("a", 1799169303000L, 45, 10, 1000, Double.NaN),
+            null,
+            null);
+    assertThat(body.rows().get(1).problem()).contains("impossible");
+    assertThat(body.rows().get(2).problem()).contains("placeholder");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'reports': [], 'reports': []}                | reports                | line 1
+          {'reports': [{'lat': 1, 'lat': 2}]}           | lat                    | line 1
+          {'reports': [{'speed': NaN}]}                 | NaN                    | column
+          {'reports': [], 'unit': 'kmh'}                | 'unit'                 | unknown
+          {'reports': [{}, {'vel': 3}]}                 | 'vel' may be the speed | reports[1]
+          {'reports': [{'valid': false}]}               | 'valid'                | unknown
+          {'reports': [{'lat': 1, 'latitude': 2}]}      | 'lat' and 'latitude'   | reports[0]
+          """)
+  void jsonThatWouldNeedAGuessIsRefusedWithTheCause(String json, String what, String more) {
+    JsonReportParser.Body body = read(json);
+    assertThat(body.status()).isEqualTo(400);
+    assertThat(body.problem()).contains(what, more);
+  }
+
+  private static JsonReportParser.Body read(String json) {
+    return JsonReportParser.read(json.replace('\'', '"').getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,150 @@
+package throng.storage.backup;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.history.SegmentCheck;
+import throng.model.Block;
+import throng.model.Digest;
+import throng.model.Manifest;
+import throng.model.ManifestId;
+import throng.model.Partitions;
+import throng.model.Placement;
+import throng.model.Signed;
+import throng.net.loop.Loop;
+import throng.net.rpc.Empty;
+import throng.net.rpc.Router;
+import throng.protocol.BackupProtocol;
+import throng.protocol.BackupProtocol.Holding;
+import throng.storage.common.BoundedExecutor;
+import throng.storage.common.StorageErrors;
+import throng.storage.store.ChainedManifest;
+import throng.storage.store.LocalStore;
+import throng.storage.store.ManifestChain;
+import throng.storage.writes.WriteHandler;
+
+/** Takes a backup from an operator, as far as the proxies' signature vouches for it. */
+public final class RestoreHandler {
+  private final ReferenceFrame frame;
+  private final Placement spans;
+  private final LocalStore store;
+  private final ManifestChain chain;
+  private final WriteHandler intake;
+  private final BoundedExecutor workers;
+
+  public RestoreHandler(
+      Loop loop, ReferenceFrame frame, Placement spans, LocalStore store, WriteHandler intake) {
+    this.frame = frame;
+    this.spans = spans;
+    this.store = store;
+    this.chain = store.chain();
+    this.intake = intake;
+    workers = new BoundedExecutor(loop, 2);
+  }
+
+  public void serve(Router router) {
+    router.answer(BackupProtocol.HOLDING, this::holding);
+    router.on(BackupProtocol.HEAD, head -> head(head).thenApply(done -> Empty.VALUE));
+    router.on(BackupProtocol.MANIFESTS, this::manifests);
+    router.on(BackupProtocol.SEGMENT, file -> segment(file).thenApply(done -> Empty.VALUE));
+    router.on(BackupProtocol.BLOCKS, call -> blocks(call.blocks()).thenApply(done -> Empty.VALUE));
+  }
+
+  private Holding holding(ManifestId last) {
+    long span = spans.span(last.epoch());
+    ChainedManifest chained = chain.files().of(span).get(last.epoch());
+    int lacking = 0;
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      if (store.blockStore().segment(span, partition) == null
+          && !store.blockStore().logged(span, partition).lacking().isEmpty()) {
+        lacking |= 1 << partition;
+      }
+    }
+    return new Holding(
+        chained == null ? knows(last.epoch()) : !chained.digest().equals(last.digest()),
+        chain.knows(spans.firstEpoch(span), last.epoch() + 1),
+        lacking);
+  }
+
+  /** The catalog goes first, so that no history is served with its revocations undone. */
+  private CompletableFuture<?> head(BackupProtocol.Head head) {
+    ManifestId id = Manifest.decode(head.manifest().content()).id();
+    if (holding(id).contradicts()) {
+      throw StorageErrors.invalid("it holds another history");
+    }
+    Signed catalog = head.catalog();
+    CompletableFuture<?> ready =
+        catalog == null ? CompletableFuture.completedFuture(null) : intake.catalog(catalog);
+    return knows(id.epoch()) && id.epoch() <= chain.newest()
+        ? ready
+        : ready.thenCompose(done -> intake.manifest(head.manifest()));
+  }
+
+  private CompletableFuture<Holding> manifests(List<byte[]> newestFirst) {
+    if (newestFirst.isEmpty()) {
+      throw StorageErrors.invalid("there must be a manifest");
+    }
+    List<ChainedManifest> chaineds = newestFirst.stream().map(ChainedManifest::unsigned).toList();
+    ManifestId last = chaineds.get(0).manifest().id();
+    requireVouchedFor(chaineds);
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    chaineds.stream()
+        .filter(chained -> !knows(chained.epoch()))
+        .forEach(chained -> writes.add(chain.accept(chained)));
+    return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(done -> chain.seal(spans.span(last.epoch())))
+        .thenApply(done -> holding(last));
+  }
+
+  private void requireVouchedFor(List<ChainedManifest> newestFirst) {
+    Set<Digest> vouched = new HashSet<>();
+    store.catalogs().current().gaps().forEach(gap -> vouched.add(gap.previousDigest()));
+    ChainedManifest next = chain.files().from(newestFirst.get(0).epoch());
+    if (next != null) {
+      vouched.addAll(List.of(next.digest(), next.manifest().previousDigest()));
+    }
+    for (ChainedManifest chained : newestFirst) {
+      if (!vouched.contains(chained.digest())) {
+        throw StorageErrors.invalid(
+            "no later manifest vouches for that of epoch " + chained.epoch());
+      }
+      vouched.add(chained.manifest().previousDigest());
+    }
+  }
+
+  private CompletableFuture<?> segment(BackupProtocol.SegmentFile file) {
+    if (!chain.isFinished(file.span())) {
+      throw StorageErrors.unavailable("it lacks manifests of that hour");
+    }
+    List<Manifest> manifests =
+        chain.files().of(file.span()).values().stream().map(ChainedManifest::manifest).toList();
+    return workers
+        .run(
+            () -> {
+              SegmentCheck.verify(frame, file.bytes(), file.span(), file.partition(), manifests);
+              return file.bytes();
+            })
+        .thenCompose(
+            bytes -> store.blockStore().storeSegment(file.span(), file.partition(), bytes));
+  }
+
+  /** Intake refuses a block that its manifest does not name. */
+  private CompletableFuture<?> blocks(List<byte[]> blocks) {
+    return workers
+        .run(() -> blocks.stream().map(bytes -> Block.decode(bytes).epoch()).toList())
+        .thenCompose(
+            epochs -> {
+              if (!epochs.stream().allMatch(this::knows)) {
+                throw StorageErrors.unavailable("it lacks the manifests of those blocks");
+              }
+              return intake.blocks(blocks);
+            });
+  }
+
+  private boolean knows(long epoch) {
+    return chain.knows(epoch, epoch + 1);
+  }
+}

@@ -1,0 +1,239 @@
+package throng.storage.reads;
+
+import com.google.common.collect.Range;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import throng.model.FormatException;
+import throng.model.ManifestId;
+import throng.model.Placement;
+import throng.net.loop.Loop;
+import throng.net.rpc.Empty;
+import throng.protocol.EpochSummary;
+import throng.protocol.ReadProtocol;
+import throng.protocol.RepairProtocol;
+import throng.protocol.Slice;
+import throng.protocol.SliceResult;
+import throng.storage.common.BoundedExecutor;
+import throng.storage.common.StorageErrors;
+import throng.storage.store.ChainedManifest;
+import throng.storage.store.LocalStore;
+import throng.storage.store.ManifestFiles;
+import throng.storage.store.PartitionCopy;
+import throng.storage.store.Scrubber;
+import throng.storage.store.SegmentCopy;
+
+/** Answers calls for what is stored, and only for what the caller's anchor vouches for. */
+public final class ReadHandler {
+  /** An answer stops growing once it holds this many bytes of blocks. */
+  private static final int ENOUGH_BLOCK_BYTES = 2 << 20;
+
+  private static final int MAX_SEGMENT_BYTES = 8 << 20;
+
+  /** The part of a slice that the server can answer for, and the copy that does. */
+  record Part(Slice slice, PartitionCopy copy) {}
+
+  /** Answers for a part that is not empty. */
+  interface Reader<R> {
+    SliceResult<R> read(Part part) throws IOException;
+  }
+
+  private final Loop loop;
+  private final LocalStore store;
+  private final Placement spans;
+  private final Scrubber scrubber;
+  private final BoundedExecutor workers;
+
+  public ReadHandler(Loop loop, LocalStore store, Placement spans, Scrubber scrubber) {
+    this.loop = loop;
+    this.store = store;
+    this.spans = spans;
+    this.scrubber = scrubber;
+    this.workers = new BoundedExecutor(loop, 2);
+  }
+
+  List<Part> parts(ManifestId anchor, List<Slice> slices) {
+    Range<Long> vouched = store.chain().vouchedBy(anchor);
+    List<Part> parts = new ArrayList<>(slices.size());
+    for (Slice slice : slices) {
+      PartitionCopy copy = store.blockStore().copy(slice.span(), slice.partition());
+      parts.add(new Part(within(vouched, slice.within(copy.covered())), copy));
+    }
+    return parts;
+  }
+
+  /** The part of a slice that is among some epochs. */
+  private Slice within(Range<Long> epochs, Slice slice) {
+    long first = spans.firstEpoch(slice.span());
+    BitSet among = new BitSet();
+    among.set(offset(epochs.lowerEndpoint(), first), offset(epochs.upperEndpoint(), first));
+    return slice.within(among);
+  }
+
+  private static int offset(long epoch, long first) {
+    return (int) (Longs.constrainToRange(epoch, first, first + Slice.MAX_EPOCHS) - first);
+  }
+
+  /** Reads each part, on any thread. A copy that fails answers for nothing, and gets checked. */
+  <R> List<SliceResult<R>> readEach(
+      List<Part> parts, Function<Slice, R> nothing, Reader<R> reader) {
+    List<SliceResult<R>> answers = new ArrayList<>(parts.size());
+    for (Part part : parts) {
+      Slice slice = part.slice;
+      SliceResult<R> answer = null;
+      try {
+        answer = slice.isEmpty() ? null : reader.read(part);
+      } catch (IOException | UncheckedIOException | FormatException e) {
+        loop.execute(() -> scrubber.suspect(slice.span(), slice.partition(), e));
+      }
+      answers.add(
+          answer != null
+              ? answer
+              : new SliceResult<>(slice.within(new BitSet()), nothing.apply(slice)));
+    }
+    return answers;
+  }
+
+  public CompletableFuture<List<SliceResult<List<byte[]>>>> blocks(
+      ManifestId anchor, List<Slice> slices) {
+    List<Part> parts = parts(anchor, slices);
+    return workers.run(() -> readEach(parts, slice -> List.of(), new BlockCollector()));
+  }
+
+  public CompletableFuture<List<SliceResult<byte[]>>> segments(
+      ManifestId anchor, List<Slice> slices) {
+    List<Part> parts = parts(anchor, slices);
+    return workers.run(() -> readEach(parts, slice -> new byte[0], new SegmentCollector()));
+  }
+
+  /** The summaries of a range, with the counts of the places whose ids are wanted. */
+  public CompletableFuture<List<EpochSummary>> summaries(
+      ManifestId anchor, ReadProtocol.Range range, IntPredicate places) {
+    long length = range.to() - range.from();
+    if (range.from() > range.to() || length < 0 || length > ReadProtocol.MAX_SUMMARIES) {
+      throw StorageErrors.invalid(
+          "a range must hold 0 to " + ReadProtocol.MAX_SUMMARIES + " epochs");
+    }
+    if (length == 0) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    if (!store.chain().knows(range.from(), range.to())
+        || !store.chain().vouchedBy(anchor).encloses(Range.closedOpen(range.from(), range.to()))) {
+      List<Long> missing = store.chain().spansMissingFrom(range.from());
+      throw StorageErrors.unavailable(
+          "it lacks the manifests of "
+              + (missing.isEmpty() ? "some of those epochs" : Placement.hours(missing)));
+    }
+    ManifestFiles files = store.chain().files();
+    Map<Long, Callable<Collection<ChainedManifest>>> readers = new TreeMap<>();
+    files
+        .spans()
+        .subSet(spans.span(range.from()), true, spans.span(range.to() - 1), true)
+        .forEach(span -> readers.put(span, files.reader(span)));
+    return workers.run(() -> summarise(readers, range, places));
+  }
+
+  public CompletableFuture<Empty> vouch(ManifestId anchor, RepairProtocol.Spare spare) {
+    Slice slice = spare.slice();
+    requireCopy(anchor, spare);
+    return scrubber
+        .checkCopy(slice.span(), slice.partition())
+        .thenApply(
+            bytes -> {
+              requireCopy(anchor, spare);
+              return Empty.VALUE;
+            });
+  }
+
+  private void requireCopy(ManifestId anchor, RepairProtocol.Spare spare) {
+    Slice slice = spare.slice();
+    if (store.catalogs().current().version() != spare.catalog()) {
+      throw StorageErrors.unavailable("it has another catalog");
+    }
+    if (!parts(anchor, List.of(slice)).get(0).slice.equals(slice)) {
+      throw StorageErrors.unavailable("it lacks some of those blocks");
+    }
+  }
+
+  /** Decodes one span at a time, and keeps only what was asked for. */
+  private List<EpochSummary> summarise(
+      Map<Long, Callable<Collection<ChainedManifest>>> readers,
+      ReadProtocol.Range range,
+      IntPredicate places) {
+    List<EpochSummary> summaries = new ArrayList<>();
+    int counts = 0;
+    for (var span : readers.entrySet()) {
+      for (ChainedManifest chained : manifests(span.getKey(), span.getValue())) {
+        if (range.from() <= chained.epoch() && chained.epoch() < range.to()) {
+          EpochSummary summary = EpochSummary.of(chained.manifest()).withPlaces(places);
+          summaries.add(summary);
+          counts += summary.places().size();
+        }
+      }
+      if (counts > ReadProtocol.MAX_PLACE_COUNTS) {
+        throw StorageErrors.invalid(
+            "a range may hold at most " + ReadProtocol.MAX_PLACE_COUNTS + " place counts");
+      }
+    }
+    return summaries;
+  }
+
+  private Collection<ChainedManifest> manifests(
+      long span, Callable<Collection<ChainedManifest>> reader) {
+    try {
+      return reader.call();
+    } catch (Exception e) {
+      loop.execute(() -> scrubber.suspectManifests(span));
+      throw StorageErrors.unavailable("it can't read the manifests of some of those epochs");
+    }
+  }
+
+  /** Gathers the segments that fit in one answer. */
+  private static final class SegmentCollector implements Reader<byte[]> {
+    private int room = MAX_SEGMENT_BYTES;
+
+    @Override
+    public SliceResult<byte[]> read(Part part) throws IOException {
+      if (part.copy instanceof SegmentCopy segment && segment.size() <= room) {
+        room -= segment.size();
+        return new SliceResult<>(part.slice, segment.bytes());
+      }
+      return new SliceResult<>(part.slice.within(new BitSet()), new byte[0]);
+    }
+  }
+
+  /** Gathers blocks for one call, until there are enough. */
+  private static final class BlockCollector implements Reader<List<byte[]>> {
+    private int bytes;
+
+    @Override
+    public SliceResult<List<byte[]>> read(Part part) throws IOException {
+      List<byte[]> blocks = new ArrayList<>();
+      BitSet sent = new BitSet();
+      if (bytes < ENOUGH_BLOCK_BYTES) {
+        sent.set(0, Slice.MAX_EPOCHS);
+        part.copy.blocks(
+            part.slice.epochs(),
+            block -> {
+              blocks.add(block.bytes());
+              bytes += block.bytes().length;
+              if (bytes >= ENOUGH_BLOCK_BYTES) {
+                sent.clear(block.epoch() + 1, Slice.MAX_EPOCHS);
+              }
+              return bytes < ENOUGH_BLOCK_BYTES;
+            });
+      }
+      return new SliceResult<>(part.slice.within(sent), blocks);
+    }
+  }
+}

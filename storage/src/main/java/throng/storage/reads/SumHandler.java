@@ -1,0 +1,159 @@
+package throng.storage.reads;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import throng.index.area.Area;
+import throng.index.area.AreaException;
+import throng.index.counts.Counts;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.history.History;
+import throng.model.Bounds;
+import throng.model.ManifestId;
+import throng.net.loop.Loop;
+import throng.protocol.CountProtocol;
+import throng.protocol.Slice;
+import throng.protocol.SliceResult;
+import throng.storage.common.BoundedExecutor;
+import throng.storage.common.StorageErrors;
+
+/**
+ * Sums stored blocks over an area. A small question about indexes that are in memory is answered on
+ * the loop, where it costs less than handing it over would; any other is offloaded.
+ */
+public final class SumHandler {
+  /** The largest area, in cells of outline and in encoded bytes, that the loop takes on. */
+  private static final int SMALL_OUTLINE_CELLS = 256;
+
+  private static final int SMALL_AREA_BYTES = 512;
+
+  /** The most cells of outline times epochs that the loop takes on. */
+  private static final int SMALL_WORK = 50_000;
+
+  /** Areas remember how they cut the grid, which takes about this much for a cell of outline. */
+  private static final int BYTES_PER_CELL = 400;
+
+  private static final int BYTES_PER_VERTEX = 8;
+  private static final long CACHED_AREA_BYTES = 16 << 20;
+
+  /** Its outline crosses every partition of a city. */
+  private static final double WARM_UP_METRES = 8000;
+
+  /** Weighing an area cuts the grid with it, which is too slow to do under the cache's lock. */
+  private record Weighed(Area area, int bytes) {}
+
+  private final ReferenceFrame frame;
+  private final ReadHandler reads;
+  private final BoundedExecutor workers;
+  private final Cache<ByteBuffer, Weighed> areas =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(CACHED_AREA_BYTES)
+          .weigher((ByteBuffer key, Weighed area) -> area.bytes)
+          .build();
+
+  public SumHandler(Loop loop, ReferenceFrame frame, ReadHandler reads) {
+    this.frame = frame;
+    this.reads = reads;
+    this.workers = new BoundedExecutor(loop, 2);
+  }
+
+  /**
+   * Asks about a slice and drops the answer. A long question meets every server, and would
+   * otherwise wait while each loads the code for its first.
+   */
+  public void warmUp(ManifestId anchor, Slice slice, Bounds served) {
+    workers
+        .run(
+            () ->
+                Area.circle(
+                        frame,
+                        (served.west() + served.east()) / 2,
+                        (served.south() + served.north()) / 2,
+                        WARM_UP_METRES,
+                        "area")
+                    .encode())
+        .thenApply(area -> new CountProtocol.Question(area, List.of(slice)))
+        .thenCompose(question -> counts(anchor, question));
+  }
+
+  public CompletableFuture<List<SliceResult<Counts>>> counts(
+      ManifestId anchor, CountProtocol.Question question) {
+    List<ReadHandler.Part> parts = reads.parts(anchor, question.slices());
+    Function<Area, List<SliceResult<Counts>>> work =
+        area ->
+            reads.readEach(
+                parts,
+                slice -> new Counts(first(slice), 0),
+                part -> new SliceResult<>(part.slice(), count(area, part)));
+    ByteBuffer key = ByteBuffer.wrap(question.area());
+    Weighed cached = areas.getIfPresent(key);
+    if (cached == null && question.area().length > SMALL_AREA_BYTES) {
+      return workers.run(() -> work.apply(remember(key, decode(question.area()))));
+    }
+    Area area = cached != null ? cached.area : decode(question.area());
+    Supplier<List<SliceResult<Counts>>> answer =
+        () -> work.apply(cached != null ? area : remember(key, area));
+    return isSmall(area, parts)
+        ? CompletableFuture.completedFuture(answer.get())
+        : workers.run(answer::get);
+  }
+
+  private static boolean isSmall(Area area, List<ReadHandler.Part> parts) {
+    long epochs = 0;
+    for (ReadHandler.Part part : parts) {
+      BitSet asked = part.slice().epochs();
+      if (!asked.isEmpty() && !part.copy().isInMemory(asked)) {
+        return false;
+      }
+      epochs += asked.cardinality();
+    }
+    int outline = area.outlineCells();
+    return outline <= SMALL_OUTLINE_CELLS && outline * epochs <= SMALL_WORK;
+  }
+
+  private Area decode(byte[] encoded) {
+    try {
+      return Area.decode(frame, encoded);
+    } catch (AreaException e) {
+      throw StorageErrors.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Area remember(ByteBuffer key, Area area) {
+    int cells = area.outlineCells() + area.tiles() + key.capacity() / BYTES_PER_VERTEX;
+    areas.put(key, new Weighed(area, BYTES_PER_CELL * cells));
+    return area;
+  }
+
+  /** Goes run by run, because the index may hold epochs that another server is answering for. */
+  private Counts count(Area area, ReadHandler.Part part) throws IOException {
+    BitSet epochs = part.slice().epochs();
+    History history = part.copy().history(epochs);
+    long first = first(part.slice());
+    int start = epochs.nextSetBit(0);
+    Counts counts = new Counts(first + start, epochs.length() - start);
+    if (epochs.nextClearBit(start) == epochs.length()) {
+      history.count(area, counts);
+      return counts;
+    }
+    while (start >= 0) {
+      int end = epochs.nextClearBit(start);
+      Counts run = new Counts(first + start, end - start);
+      history.count(area, run);
+      counts.add(run);
+      start = epochs.nextSetBit(end);
+    }
+    return counts;
+  }
+
+  private long first(Slice slice) {
+    return slice.span() * frame.epochsPerSpan();
+  }
+}

@@ -1,0 +1,92 @@
+package throng.storage.repair;
+
+import com.google.common.collect.Range;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import throng.model.Node;
+import throng.model.Partitions;
+import throng.model.Placement;
+import throng.protocol.Slice;
+import throng.storage.store.BlockStore;
+
+/**
+ * What a server should hold of one span under one layout, and what it does hold at each moment.
+ * Declared gaps are no part of either.
+ */
+final class SpanAssignment {
+  private final BlockStore blockStore;
+  private final Placement spans;
+  private final String self;
+  private final long span;
+  private final List<List<Node>> keepers;
+  private final BitSet declared = new BitSet();
+
+  SpanAssignment(BlockStore blockStore, ReplicaAssignment assignment, String self, long span) {
+    this.blockStore = blockStore;
+    this.spans = assignment.replicas().placement();
+    this.self = self;
+    this.span = span;
+    keepers = partitions().mapToObj(partition -> assignment.keepers(partition, span)).toList();
+    long first = spans.firstEpoch(span);
+    Range<Long> epochs = Range.closedOpen(first, spans.firstEpoch(span + 1));
+    for (Range<Long> gap : assignment.catalog().gapEpochs().subRangeSet(epochs).asRanges()) {
+      declared.set((int) (gap.lowerEndpoint() - first), (int) (gap.upperEndpoint() - first));
+    }
+  }
+
+  boolean hasDeclaredGap() {
+    return !declared.isEmpty();
+  }
+
+  List<Node> keepers(int partition) {
+    return keepers.get(partition);
+  }
+
+  boolean keeps(int partition) {
+    return keepers(partition).stream().anyMatch(keeper -> keeper.name().equals(self));
+  }
+
+  /** The partitions that the server is a keeper of. */
+  IntStream kept() {
+    return partitions().filter(this::keeps);
+  }
+
+  /** The blocks that it holds, whether it should or not. No slice is empty. */
+  List<Slice> held() {
+    return partitions()
+        .mapToObj(partition -> held(partition).without(declared))
+        .filter(slice -> !slice.isEmpty())
+        .toList();
+  }
+
+  /** The blocks that it should hold, and does not. */
+  List<Slice> lacking() {
+    return kept()
+        .filter(partition -> blockStore.segment(span, partition) == null)
+        .mapToObj(
+            at -> new Slice(at, span, blockStore.logged(span, at).lacking()).without(declared))
+        .toList();
+  }
+
+  int blocksLacking() {
+    return lacking().stream().mapToInt(slice -> slice.epochs().cardinality()).sum();
+  }
+
+  private Slice held(int partition) {
+    if (blockStore.segment(span, partition) != null
+        || (blockStore.hasDamagedSegment(span, partition) && !keeps(partition))) {
+      return Slice.covering(
+              spans, 1 << partition, spans.firstEpoch(span), spans.firstEpoch(span + 1))
+          .get(0);
+    }
+    return new Slice(
+        partition,
+        span,
+        blockStore.hasLog(span) ? blockStore.logged(span, partition).held() : new BitSet());
+  }
+
+  private static IntStream partitions() {
+    return IntStream.range(0, Partitions.COUNT);
+  }
+}

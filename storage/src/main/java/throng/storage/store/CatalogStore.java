@@ -1,0 +1,129 @@
+package throng.storage.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import throng.model.Catalog;
+import throng.model.Format;
+import throng.model.FormatException;
+import throng.model.Output;
+import throng.model.Signed;
+import throng.storage.disk.DamageListener;
+import throng.storage.disk.DiskWriter;
+import throng.storage.disk.StorageFiles;
+
+/** Keeps the newest catalog. Until a newer one is published, that is the one in the settings. */
+public final class CatalogStore {
+  private static final Format FORMAT = new Format("signed catalog", "THSC", 1);
+
+  private record Published(Catalog catalog, Signed signed) {}
+
+  private final Path file;
+  private final DiskWriter disk;
+  private final DamageListener damage;
+  private final List<Consumer<Catalog>> listeners = new ArrayList<>();
+  private Catalog current;
+  private @Nullable Published stored;
+
+  /** The newest that was handed to the disk. Only it is ever written, so none overtakes it. */
+  private @Nullable Published offered;
+
+  CatalogStore(StorageFiles folder, DiskWriter disk, DamageListener damage, Catalog initial) {
+    this.file = folder.catalog();
+    this.disk = disk;
+    this.damage = damage;
+    this.current = initial;
+  }
+
+  void recover() {
+    try {
+      Signed signed = read();
+      offered = new Published(Catalog.decode(signed.content()), signed);
+      take(offered);
+    } catch (NoSuchFileException e) {
+      // None has been published to this server.
+    } catch (IOException | FormatException e) {
+      damage.found(file, e);
+    }
+  }
+
+  public void onCatalog(Consumer<Catalog> listener) {
+    listeners.add(listener);
+  }
+
+  public Catalog current() {
+    return current;
+  }
+
+  /** The newest published one, if its version is above {@code version}. */
+  public @Nullable Signed after(long version) {
+    return stored != null && stored.catalog.version() > version ? stored.signed : null;
+  }
+
+  /** The version of the newest published one, or -1. */
+  public long published() {
+    return stored == null ? -1 : stored.catalog.version();
+  }
+
+  /** Completes once this catalog, whose origin has been checked, or a newer one is on disk. */
+  public CompletableFuture<?> accept(Catalog catalog, Signed signed) {
+    if (offered == null || catalog.version() > offered.catalog.version()) {
+      offered = new Published(catalog, signed);
+    } else if (catalog.version() == offered.catalog.version() && !catalog.equals(offered.catalog)) {
+      throw new ConflictException("a catalog of version " + catalog.version());
+    }
+    Published newest = offered;
+    return disk.replace(file, encode(newest)).thenRun(() -> take(newest));
+  }
+
+  /** Takes another history's catalog, whose origin has been checked, whatever its version. */
+  public CompletableFuture<?> replace(Catalog catalog, Signed signed) {
+    if (offered == null
+        || catalog.version() > offered.catalog.version()
+        || catalog.equals(offered.catalog)) {
+      return accept(catalog, signed);
+    }
+    return disk.quarantine(file)
+        .thenCompose(
+            kept -> {
+              offered = null;
+              current = catalog;
+              return accept(catalog, signed);
+            });
+  }
+
+  Scrubber.Check check() {
+    return new Scrubber.Check(
+        () -> (long) read().content().length,
+        failure -> {
+          if (failure != null && offered != null) {
+            damage.found(file, failure);
+            disk.replace(file, encode(offered));
+          }
+        });
+  }
+
+  private void take(Published published) {
+    stored = published;
+    if (published.catalog.version() > current.version()) {
+      current = published.catalog;
+    }
+    listeners.forEach(listener -> listener.accept(current));
+  }
+
+  private Signed read() throws IOException {
+    return FORMAT.read(Files.readAllBytes(file), Signed::read);
+  }
+
+  private static byte[] encode(Published published) {
+    Output out = new Output();
+    published.signed.write(out);
+    return FORMAT.wrap(out.toByteArray());
+  }
+}

@@ -1,0 +1,86 @@
+package throng.storage.store;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import throng.model.Catalog;
+import throng.model.Gap;
+import throng.model.ManifestId;
+import throng.protocol.Ancestry;
+
+/**
+ * Knows which manifests a server has seen to chain to each other. Those on either side of a hole
+ * may be of different histories, so nothing vouches across one, unless an operator has declared it
+ * a gap. What has been seen stays true when a file is lost.
+ */
+final class ChainContinuity {
+  private final ManifestFiles files;
+  private final Supplier<Catalog> catalog;
+
+  /** Two runs meet here only if the later names the earlier's last manifest. */
+  private final RangeSet<Long> chained = TreeRangeSet.create();
+
+  ChainContinuity(ManifestFiles files, Supplier<Catalog> catalog) {
+    this.files = files;
+    this.catalog = catalog;
+  }
+
+  /** Takes manifests that fit their neighbours. */
+  void add(ManifestRun run) {
+    chained.add(run.decides());
+  }
+
+  void remove(Range<Long> epochs) {
+    chained.remove(epochs);
+  }
+
+  /** The epoch after the last that is chained to this one. */
+  long endOfRun(long epoch) {
+    Range<Long> run = chained.rangeContaining(epoch);
+    return run == null ? epoch + 1 : run.upperEndpoint();
+  }
+
+  /** The epochs that a manifest vouches for here. There are none if the server lacks it. */
+  Range<Long> vouchedBy(ManifestId anchor) {
+    long end = anchor.epoch() + 1;
+    return Range.closedOpen(files.has(anchor) ? startOfRun(anchor.epoch()) : end, end);
+  }
+
+  /** How a manifest that has not expired stands to the history that ends in {@code head}. */
+  Ancestry ancestry(ManifestId manifest, ManifestId head) {
+    ChainedManifest next = manifest.epoch() > head.epoch() ? null : files.from(manifest.epoch());
+    if (next == null
+        || next.epoch() < startOfRun(head.epoch())
+        || next.manifest().previous() > manifest.epoch()) {
+      return Ancestry.UNKNOWN;
+    }
+    return manifest.equals(next.id()) || manifest.equals(next.manifest().parent())
+        ? Ancestry.INCLUDED
+        : Ancestry.CONFLICTING;
+  }
+
+  /** The first epoch that is chained to this one. */
+  long startOfRun(long epoch) {
+    Range<Long> run = chained.rangeContaining(epoch);
+    long start = run == null ? epoch + 1 : run.lowerEndpoint();
+    Gap gap = declared(start - 1);
+    if (gap == null) {
+      return start;
+    }
+    return declared(gap.previous()) != null
+            || files.has(new ManifestId(gap.previous(), gap.previousDigest()))
+        ? startOfRun(gap.previous())
+        : gap.previous() + 1;
+  }
+
+  private @Nullable Gap declared(long epoch) {
+    for (Gap gap : catalog.get().gaps()) {
+      if (gap.epochs().contains(epoch)) {
+        return gap;
+      }
+    }
+    return null;
+  }
+}

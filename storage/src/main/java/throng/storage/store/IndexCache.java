@@ -1,0 +1,87 @@
+package throng.storage.store;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.history.LiveHistory;
+import throng.index.history.Segment;
+import throng.storage.disk.DiskWriter;
+
+/**
+ * The indexes that are in memory. All of them can be rebuilt from disk, and are built only when a
+ * question needs them, so the heap has a fixed bound and data that nobody asks about costs no CPU.
+ * Thread-safe.
+ */
+final class IndexCache {
+  private static final long LIVE_BYTES = 80 << 20;
+  private static final long SEGMENT_PIECE_BYTES = 32 << 20;
+  private static final int OPEN_SEGMENTS = 2048;
+
+  /**
+   * Names the index of a log.
+   *
+   * @param history as from {@link ManifestChain#history}, since another has other blocks for the
+   *     same epochs
+   */
+  record Key(int history, long span, int partition) {}
+
+  private final ReferenceFrame frame;
+  private final Segment.Cache pieces = new Segment.Cache(SEGMENT_PIECE_BYTES);
+  private final Cache<Key, LiveHistory> live =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(LIVE_BYTES)
+          .weigher((Key key, LiveHistory history) -> Ints.saturatedCast(history.bytes()))
+          .build();
+  private final Cache<Object, Segment> segments =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(OPEN_SEGMENTS).build();
+
+  IndexCache(ReferenceFrame frame) {
+    this.frame = frame;
+  }
+
+  ReferenceFrame frame() {
+    return frame;
+  }
+
+  @Nullable LiveHistory liveIfPresent(Key key) {
+    return live.getIfPresent(key);
+  }
+
+  LiveHistory live(Key key) {
+    return live.asMap()
+        .computeIfAbsent(key, absent -> new LiveHistory(frame, key.partition, key.span));
+  }
+
+  /** Weighs an index again, after it has grown. */
+  void grew(Key key, LiveHistory history) {
+    live.put(key, history);
+  }
+
+  void forgetLive(long span, int partition) {
+    live.asMap().keySet().removeIf(key -> key.span == span && key.partition == partition);
+  }
+
+  /** Opens a segment once for each {@code owner}, since a repaired file has the same name. */
+  Segment segment(Object owner, Path file) {
+    Segment segment = segments.getIfPresent(owner);
+    if (segment == null) {
+      segment = Segment.open(frame, (offset, length) -> read(file, offset, length), pieces);
+      segments.put(owner, segment);
+    }
+    return segment;
+  }
+
+  private static byte[] read(Path file, long offset, int length) {
+    try {
+      return DiskWriter.read(file, offset, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package throng.storage.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import throng.model.Format;
+import throng.model.FormatException;
+import throng.model.Output;
+import throng.model.Signed;
+import throng.protocol.Notice;
+import throng.storage.disk.DamageListener;
+import throng.storage.disk.DiskWriter;
+import throng.storage.disk.StorageFiles;
+
+/**
+ * Keeps the newest {@link Notice} for the proxies, who check its signature when they take it back.
+ */
+public final class NoticeStore {
+  private static final Format FORMAT = new Format("signed notice", "THSN", 1);
+
+  private final Path file;
+  private final DiskWriter disk;
+  private final DamageListener damage;
+  private @Nullable Signed newest;
+  private boolean stored;
+
+  NoticeStore(StorageFiles folder, DiskWriter disk, DamageListener damage) {
+    this.file = folder.notice();
+    this.disk = disk;
+    this.damage = damage;
+    try {
+      newest = read();
+      stored = true;
+    } catch (NoSuchFileException e) {
+      // None has been sent to this server.
+    } catch (IOException | FormatException e) {
+      damage.found(file, e);
+    }
+  }
+
+  public @Nullable Signed newest() {
+    return newest;
+  }
+
+  boolean hasFile() {
+    return stored;
+  }
+
+  /** Completes once this notice, or a newer one, is on disk. */
+  public CompletableFuture<?> accept(Signed signed) {
+    long epoch = Notice.decode(signed.content()).epoch();
+    if (newest == null || epoch > Notice.decode(newest.content()).epoch()) {
+      newest = signed;
+    }
+    return write(newest);
+  }
+
+  /** A lost file is written again from memory. */
+  Scrubber.Check check() {
+    return new Scrubber.Check(
+        () -> (long) read().content().length,
+        failure -> {
+          if (failure != null && newest != null) {
+            damage.found(file, failure);
+            write(newest);
+          }
+        });
+  }
+
+  private Signed read() throws IOException {
+    return FORMAT.read(Files.readAllBytes(file), Signed::read);
+  }
+
+  private CompletableFuture<?> write(Signed notice) {
+    Output out = new Output();
+    notice.write(out);
+    return disk.replace(file, FORMAT.wrap(out.toByteArray())).thenRun(() -> stored = true);
+  }
+}

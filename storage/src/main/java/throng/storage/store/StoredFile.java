@@ -1,0 +1,65 @@
+package throng.storage.store;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import throng.storage.disk.StorageFiles;
+
+/** One of a server's files. Only a segment has a partition, and two kinds have no span. */
+public record StoredFile(Kind kind, long span, int partition) {
+  enum Kind {
+    CATALOG,
+    NOTICE,
+    MANIFEST_LOG,
+    MANIFESTS,
+    BLOCK_LOG,
+    SEGMENT
+  }
+
+  StoredFile(Kind kind, long span) {
+    this(kind, span, 0);
+  }
+
+  /** The files that the server relies on; of each sort, the newest first. */
+  static List<StoredFile> inUse(LocalStore store) {
+    List<StoredFile> files = new ArrayList<>();
+    if (store.catalogs().published() >= 0) {
+      files.add(new StoredFile(Kind.CATALOG, 0));
+    }
+    if (store.notices().hasFile()) {
+      files.add(new StoredFile(Kind.NOTICE, 0));
+    }
+    ManifestFiles manifests = store.chain().files();
+    for (long span : manifests.spans().descendingSet()) {
+      files.add(manifests.fileOf(span));
+    }
+    files.addAll(store.blockStore().inUse());
+    return files;
+  }
+
+  public boolean isLog() {
+    return kind == Kind.MANIFEST_LOG || kind == Kind.BLOCK_LOG;
+  }
+
+  Path path(StorageFiles folder) {
+    return switch (kind) {
+      case CATALOG -> folder.catalog();
+      case NOTICE -> folder.notice();
+      case MANIFEST_LOG -> folder.manifestLog(span);
+      case MANIFESTS -> folder.manifests(span);
+      case BLOCK_LOG -> folder.blockLog(span);
+      case SEGMENT -> folder.segment(span, partition);
+    };
+  }
+
+  Scrubber.Check check(LocalStore store) {
+    return switch (kind) {
+      case CATALOG -> store.catalogs().check();
+      case NOTICE -> store.notices().check();
+      case MANIFEST_LOG -> store.chain().files().checkLog(span);
+      case MANIFESTS -> store.chain().files().checkSealed(span);
+      case BLOCK_LOG -> store.blockStore().checkLog(span);
+      case SEGMENT -> store.blockStore().checkSegment(span, partition);
+    };
+  }
+}

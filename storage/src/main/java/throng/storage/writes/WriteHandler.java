@@ -1,0 +1,242 @@
+package throng.storage.writes;
+
+import com.google.common.base.Throwables;
+import java.security.PublicKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.Block;
+import throng.model.Catalog;
+import throng.model.Digest;
+import throng.model.Format;
+import throng.model.FormatException;
+import throng.model.Grid;
+import throng.model.Manifest;
+import throng.model.ManifestId;
+import throng.model.Partitions;
+import throng.model.Signed;
+import throng.net.loop.Loop;
+import throng.protocol.ReadProtocol;
+import throng.storage.common.BoundedExecutor;
+import throng.storage.common.StorageErrors;
+import throng.storage.common.StorageMetrics;
+import throng.storage.disk.LogRecords;
+import throng.storage.disk.StorageFiles;
+import throng.storage.store.ChainedManifest;
+import throng.storage.store.ConflictException;
+import throng.storage.store.IncomingBlock;
+import throng.storage.store.LocalStore;
+
+/**
+ * Checks and stores all that a server is given, by a proxy or by a peer. Each future completes once
+ * the data is synced.
+ */
+public final class WriteHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteHandler.class);
+
+  private final ReferenceFrame frame;
+  private final PublicKey publisher;
+  private final BoundedExecutor workers;
+  private final LocalStore store;
+  private final StorageMetrics metrics;
+  private final BooleanSupplier confirmed;
+  private CompletableFuture<?> adopting = CompletableFuture.completedFuture(null);
+  private @Nullable String contradiction;
+
+  public WriteHandler(
+      Loop loop,
+      ReferenceFrame frame,
+      PublicKey publisher,
+      LocalStore store,
+      StorageMetrics metrics,
+      BooleanSupplier confirmed) {
+    this.confirmed = confirmed;
+    this.frame = frame;
+    this.publisher = publisher;
+    this.workers = new BoundedExecutor(loop, 2);
+    this.store = store;
+    this.metrics = metrics;
+  }
+
+  public CompletableFuture<?> blocks(List<byte[]> blocks) {
+    return take(() -> blocks.stream().map(this::checkBlock).toList(), this::store);
+  }
+
+  public CompletableFuture<?> manifest(Signed signed) {
+    return take(() -> checkManifest(ChainedManifest.of(verified(signed))), store.chain()::accept);
+  }
+
+  /** Checks a manifest, and does not store it. */
+  public CompletableFuture<ChainedManifest> checkedManifest(Signed signed) {
+    return workers.run(() -> checkManifest(ChainedManifest.of(verified(signed))));
+  }
+
+  /** Takes a gateway's manifest if it is known to continue this server's history. */
+  public CompletableFuture<?> relay(ReadProtocol.Relay relay) {
+    ManifestId head = store.chain().headId();
+    return adoptManifest(
+        relay.manifest(),
+        newer -> head.equals(ManifestId.NONE) || relay.ancestors().contains(head));
+  }
+
+  /** Takes a catalog whatever its version. */
+  public CompletableFuture<?> replaceCatalog(Signed signed) {
+    return take(
+        () -> Catalog.decode(verified(signed).content()),
+        catalog -> store.catalogs().replace(catalog, signed));
+  }
+
+  public CompletableFuture<?> catalog(Signed signed) {
+    return take(
+        () -> Catalog.decode(verified(signed).content()),
+        catalog -> store.catalogs().accept(catalog, signed));
+  }
+
+  /** Takes what is new in a peer's news. They go in turn, as most repeat the one before. */
+  public CompletableFuture<?> adopt(ReadProtocol.Seen asked, ReadProtocol.News news) {
+    adopting =
+        adopting
+            .handle((done, failure) -> news)
+            .thenCompose(turn -> adoptCatalog(news.catalog()))
+            .thenCompose(
+                done ->
+                    adoptManifest(
+                        news.manifest(),
+                        newer -> news.continues(newer, asked, store.chain().headId())));
+    return adopting;
+  }
+
+  /** The last contradiction. It stays until a restart, since a person has to look into it. */
+  public Optional<String> problem() {
+    return Optional.ofNullable(contradiction);
+  }
+
+  /** For when it was this server that held the wrong history. */
+  public void forgetContradiction() {
+    contradiction = null;
+  }
+
+  private CompletableFuture<?> adoptCatalog(@Nullable Signed signed) {
+    return signed != null
+            && Catalog.decode(signed.content()).version() > store.catalogs().published()
+        ? catalog(signed)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Takes a manifest only if it is newer than any here, and descends from them. */
+  private CompletableFuture<?> adoptManifest(
+      @Nullable Signed signed, Predicate<Manifest> descends) {
+    if (signed == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Manifest manifest = Manifest.decode(signed.content());
+    return manifest.epoch() > store.chain().newest() && descends.test(manifest)
+        ? manifest(signed)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private <T> CompletableFuture<?> take(Callable<T> check, Function<T, CompletableFuture<?>> keep) {
+    return workers
+        .run(check)
+        .thenCompose(keep::apply)
+        .exceptionally(
+            failure -> {
+              throw refusal(failure);
+            });
+  }
+
+  private RuntimeException refusal(Throwable failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    if (cause instanceof ConflictException && !confirmed.getAsBoolean()) {
+      return StorageErrors.unavailable("its disk may be from before a restore");
+    }
+    if (cause instanceof ConflictException) {
+      contradiction = cause.getMessage();
+      metrics.contradictions().inc();
+      LOG.error("{}", contradiction);
+    }
+    if (cause instanceof ConflictException || cause instanceof FormatException) {
+      return StorageErrors.invalid(String.valueOf(cause.getMessage()));
+    }
+    return new CompletionException(cause);
+  }
+
+  private CompletableFuture<?> store(List<IncomingBlock> blocks) {
+    Map<Long, List<IncomingBlock>> bySpan = new TreeMap<>();
+    for (IncomingBlock block : blocks) {
+      if (!store.chain().allows(block)) {
+        throw new ConflictException("a block for epoch " + block.epoch());
+      }
+      long span = Math.floorDiv(block.epoch(), frame.epochsPerSpan());
+      bySpan.computeIfAbsent(span, key -> new ArrayList<>()).add(block);
+    }
+    return CompletableFuture.allOf(
+        bySpan.entrySet().stream()
+            .map(span -> store.blockStore().store(span.getKey(), span.getValue()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Beyond the checksum, this is what lets a segment give the very same bytes back. */
+  private IncomingBlock checkBlock(byte[] bytes) {
+    require(bytes.length <= LogRecords.MAX_CONTENT_BYTES, "a block is too large");
+    Block block = Block.decode(bytes);
+    requireEpoch(block.epoch());
+    Grid grid = frame.grid();
+    for (int i = 0; i < block.objects().size(); i++) {
+      int tile = grid.tile(block.objects().region(i));
+      require(
+          tile < grid.tiles() && Partitions.ofTile(grid, tile) == block.partition(),
+          "a block has a region outside its partition");
+      require(
+          block.objects().motion(i) < frame.motions().size(),
+          "a block has an unknown motion class");
+      require(block.objects().weight(i) % frame.k() == 0, "a weight is not a multiple of k");
+    }
+    require(
+        Arrays.equals(block.encode(frame.k(), Format.versionOf(bytes)), bytes),
+        "a block is not in canonical form");
+    return new IncomingBlock(block.epoch(), block.partition(), Digest.of(bytes), bytes);
+  }
+
+  private ChainedManifest checkManifest(ChainedManifest chained) {
+    Manifest manifest = chained.manifest();
+    requireEpoch(manifest.epoch());
+    require(manifest.previous() < manifest.epoch(), "a manifest follows a later one");
+    require(
+        manifest.gap() || manifest.blocks().size() == Partitions.COUNT,
+        "a manifest has the wrong number of blocks");
+    return chained;
+  }
+
+  private Signed verified(Signed signed) {
+    require(signed.content().length < LogRecords.MAX_CONTENT_BYTES / 2, "it is too large");
+    require(signed.verify(publisher), "it is not signed with this cluster's publishing key");
+    return signed;
+  }
+
+  private void requireEpoch(long epoch) {
+    long span = Math.floorDiv(epoch, frame.epochsPerSpan());
+    require(
+        -StorageFiles.MAX_SPAN <= span && span <= StorageFiles.MAX_SPAN,
+        "an epoch is out of range");
+  }
+
+  private static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw StorageErrors.invalid(problem);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package throng.storage.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static throng.storage.StorageCluster.FIRST;
+import static throng.storage.StorageCluster.SPAN;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.rpc.Network;
+import throng.net.rpc.RpcMethod;
+import throng.protocol.BackupProtocol;
+import throng.protocol.PublishProtocol;
+import throng.storage.Releases.Release;
+import throng.storage.StorageCluster;
+
+class RestoreHandlerTest {
+  private final StorageCluster cluster = new StorageCluster(1, 4);
+  private final Network operator = cluster.world.client("operator", Role.OPERATOR).network();
+  private final long first = cluster.placement().firstEpoch(cluster.placement().span(FIRST) + 1);
+
+  @Test
+  void aServerTakesOnlyWhatTheSignedManifestVouchesFor() {
+    Release old = cluster.releases.decide(first, false);
+    Release head = cluster.releases.decide(first + SPAN, false);
+    Release other = cluster.releases.draft(first, false);
+    byte[] content = head.manifest().encode();
+
+    assertThatThrownBy(() -> call(BackupProtocol.MANIFESTS, List.of(content)))
+        .hasMessageContaining("vouches");
+    assertThatThrownBy(
+            () ->
+                call(
+                    BackupProtocol.HEAD,
+                    new BackupProtocol.Head(new Signed(content, new byte[64]), null)))
+        .hasMessageContaining("not signed");
+    call(BackupProtocol.HEAD, new BackupProtocol.Head(cluster.releases.sign(content), null));
+
+    assertThatThrownBy(() -> call(BackupProtocol.BLOCKS, blocks(old)))
+        .hasMessageContaining("lacks");
+    assertThatThrownBy(() -> call(BackupProtocol.MANIFESTS, List.of(other.manifest().encode())))
+        .hasMessageContaining("vouches");
+    assertThat(call(BackupProtocol.MANIFESTS, List.of(old.manifest().encode())).lacking())
+        .isNotZero();
+
+    BackupProtocol.SegmentFile noise =
+        new BackupProtocol.SegmentFile(cluster.placement().span(first), 0, new byte[100]);
+    assertThatThrownBy(() -> call(BackupProtocol.SEGMENT, noise)).hasMessageContaining("segment");
+    assertThatThrownBy(() -> call(BackupProtocol.BLOCKS, blocks(other)))
+        .hasMessageContaining("block");
+    call(BackupProtocol.BLOCKS, blocks(old));
+
+    assertThat(call(BackupProtocol.HOLDING, old.manifest().id()))
+        .isEqualTo(new BackupProtocol.Holding(false, true, 0));
+    assertThat(call(BackupProtocol.HOLDING, other.manifest().id()).contradicts()).isTrue();
+  }
+
+  private PublishProtocol.Blocks blocks(Release release) {
+    return new PublishProtocol.Blocks(Lists.transform(release.blocks(), cluster.releases::encode));
+  }
+
+  private <Q, R> R call(RpcMethod<Q, R> method, Q request) {
+    return cluster.world.await(operator.call(cluster.server(0).node(), method, request, 1500));
+  }
+}
