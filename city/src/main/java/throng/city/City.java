@@ -3,11 +3,11 @@ package throng.city;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.model.Bounds;
 import throng.model.Place;
-import throng.model.Wgs84;
 
 /** What no seed changes about a city: its extent, roads, railway and landmarks. */
 @SuppressWarnings("ImmutableEnumChecker") // Bounds, roads and railways never change.
@@ -28,7 +28,16 @@ public enum City {
       new WindingRoads(),
       new Railway(new Point(-900, 700), 7, 115, 170, 240, 300, 20),
       "Ansel Central",
-      "Ansel Oval");
+      "Ansel Oval"),
+
+  /**
+   * A thousand kilometres across, with 200 cities, motorways and countryside. Its capital is
+   * Halvern, whose landmarks it has.
+   */
+  COUNTRY(new Bounds(3.65, 40.5, 16.35, 49.5), HALVERN);
+
+  /** Those that are one city. */
+  public static final List<City> CITIES = List.of(HALVERN, PORT_ANSEL);
 
   /** The line that serves the stadium. */
   static final int STADIUM_LINE = 0;
@@ -51,10 +60,7 @@ public enum City {
   private final Railway railway;
   private final String stationName;
   private final String stadiumName;
-  private final double middleLongitude;
-  private final double middleLatitude;
-  private final double degreesPerMetreEast;
-  private final double degreesPerMetreNorth;
+  private final Projection projection;
 
   City(Bounds bounds, double reach, Roads roads, Railway railway, String station, String stadium) {
     this.bounds = bounds;
@@ -63,10 +69,19 @@ public enum City {
     this.railway = railway;
     stationName = station;
     stadiumName = stadium;
-    middleLongitude = (bounds.west() + bounds.east()) / 2;
-    middleLatitude = (bounds.south() + bounds.north()) / 2;
-    degreesPerMetreEast = 1 / Wgs84.metresPerDegreeOfLongitude(middleLatitude);
-    degreesPerMetreNorth = 1 / Wgs84.metresPerDegreeOfLatitude(middleLatitude);
+    projection =
+        Projection.around(
+            (bounds.west() + bounds.east()) / 2, (bounds.south() + bounds.north()) / 2);
+  }
+
+  City(Bounds bounds, City capital) {
+    this(
+        bounds,
+        capital.reach,
+        capital.roads,
+        capital.railway,
+        capital.stationName,
+        capital.stadiumName);
   }
 
   /** A service area that no phone leaves. */
@@ -76,6 +91,10 @@ public enum City {
 
   /** The main station, 300 by 200 metres. */
   public Landmark station() {
+    return landmark(stationName, stationCorners(), projection);
+  }
+
+  List<Point> stationCorners() {
     List<Point> corners = new ArrayList<>();
     double x = Railway.HALL_X;
     double y = Railway.HALL_Y;
@@ -85,7 +104,7 @@ public enum City {
     corners.add(railway.hub().plus(x - CUT_CORNER, y));
     corners.add(railway.hub().plus(CUT_CORNER - x, y));
     corners.add(railway.hub().plus(-x, y - CUT_CORNER));
-    return landmark(stationName, corners);
+    return corners;
   }
 
   /** The stadium, an oval of 320 by 260 metres. */
@@ -96,12 +115,16 @@ public enum City {
       corners.add(
           ground().plus(GROUND_X * StrictMath.cos(angle), GROUND_Y * StrictMath.sin(angle)));
     }
-    return landmark(stadiumName, corners);
+    return landmark(stadiumName, corners, projection);
   }
 
-  /** The station and the stadium, for a new cluster's catalog. */
+  /** For a new cluster's catalog: the station, the stadium, and in the country 9,998 more. */
   public List<Place> places() {
-    return List.of(station().toPlace(1), stadium().toPlace(2));
+    List<Landmark> landmarks =
+        this == COUNTRY ? new CountryMap().landmarks() : List.of(station(), stadium());
+    return IntStream.range(0, landmarks.size())
+        .mapToObj(i -> landmarks.get(i).toPlace(i + 1))
+        .toList();
   }
 
   /** The name that users type. */
@@ -128,21 +151,17 @@ public enum City {
     return railway.station(STADIUM_LINE, STADIUM_STOP).plus(420, -480);
   }
 
-  double longitude(double metresEast) {
-    return middleLongitude + metresEast * degreesPerMetreEast;
+  Projection projection() {
+    return projection;
   }
 
-  double latitude(double metresNorth) {
-    return middleLatitude + metresNorth * degreesPerMetreNorth;
-  }
-
-  private Landmark landmark(String name, List<Point> corners) {
+  Landmark landmark(String name, List<Point> corners, Projection at) {
     Coordinate[] ring = new Coordinate[corners.size() + 1];
     Trace trace = new Trace();
     for (int i = 0; i < ring.length; i++) {
       trace.stay(corners.get(i % corners.size()));
       roads.lay(trace);
-      ring[i] = new Coordinate(sixPlaces(longitude(trace.x)), sixPlaces(latitude(trace.y)));
+      ring[i] = new Coordinate(sixPlaces(at.longitude(trace.x)), sixPlaces(at.latitude(trace.y)));
     }
     return new Landmark(name, new GeometryFactory().createPolygon(ring));
   }

@@ -15,9 +15,9 @@ final class Commuters implements Routine {
   private final Railway railway;
   private final Buildings buildings;
 
-  Commuters(City city, Buildings buildings) {
-    roads = city.roads();
-    railway = city.railway();
+  Commuters(Roads roads, Railway railway, Buildings buildings) {
+    this.roads = roads;
+    this.railway = railway;
     this.buildings = buildings;
   }
 

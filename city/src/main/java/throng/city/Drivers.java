@@ -23,18 +23,26 @@ final class Drivers implements Routine {
             + StatelessRandom.between(person, 5, 5, 12) * HOUR
             + StatelessRandom.unit(today, 3) * HOUR;
     Point home = buildings.home(person);
-    shuttle(home, buildings.near(home, 10_000, today), today, start, 10 * HOUR, now, trace);
+    shuttle(roads, home, buildings.near(home, 10_000, today), today, start, 10 * HOUR, now, trace);
   }
 
   /** One car that goes between the far country and the inner suburbs, day and night. */
   void followLoneDriver(long person, double now, Trace trace) {
     double opening = Scenario.NIGHT.opening().toSecondOfDay();
-    shuttle(country, suburb, person, Routine.midnight(now - opening) + opening, DAY, now, trace);
+    shuttle(
+        roads, country, suburb, person, Routine.midnight(now - opening) + opening, DAY, now, trace);
   }
 
   /** Makes as many round trips as fit in the shift. */
-  private void shuttle(
-      Point base, Point far, long way, double start, double shift, double now, Trace trace) {
+  static void shuttle(
+      Roads roads,
+      Point base,
+      Point far,
+      long way,
+      double start,
+      double shift,
+      double now,
+      Trace trace) {
     if (now < start || now > start + shift) {
       trace.stay(base);
       return;

@@ -34,6 +34,17 @@ final class Railway {
     }
   }
 
+  private Railway(Point hub, int stops, Point[] directions) {
+    this.hub = hub;
+    this.stops = stops;
+    this.directions = directions;
+  }
+
+  /** The same lines at another length. */
+  Railway withStops(int count) {
+    return new Railway(hub, count, directions);
+  }
+
   Point hub() {
     return hub;
   }

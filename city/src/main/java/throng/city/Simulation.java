@@ -8,15 +8,13 @@ import throng.model.Epochs;
  *
  * <p>Where a phone is depends only on the constructor's arguments, its number and the time, which
  * may be before the start. So any process can carry any slice of the phones, and {@link Truth} can
- * work out afterwards what they reported. A simulation holds about a megabyte however many phones
- * it has, never changes, and may be shared by threads.
+ * work out afterwards what they reported. A simulation holds a few megabytes however many phones it
+ * has, never changes, and may be shared by threads.
  */
 public final class Simulation {
   /** In {@link Scenario#NIGHT}, the phone that drives through the outskirts. */
   public static final int LONE_DRIVER = 0;
 
-  private static final double COMMUTERS = 0.60;
-  private static final double DRIVERS = 0.11;
   private static final int JITTER_MILLIS = 400;
 
   /** A phone's error in metres: a steady part, as from the walls around it, and a fresh part. */
@@ -30,15 +28,10 @@ public final class Simulation {
   private static final double BAD_ERROR = 30;
 
   private final City city;
-  private final Scenario scenario;
   private final int phones;
   private final long people;
   private final long midnightMillis;
-  private final Commuters commuters;
-  private final Errands errands;
-  private final Fans fans;
-  private final Drivers drivers;
-  private final Routine loneDriver;
+  private final Population population;
 
   /** A simulation whose scenario opens at {@code startMillis}. */
   public Simulation(City city, Scenario scenario, long seed, int phones, long startMillis) {
@@ -52,16 +45,14 @@ public final class Simulation {
       throw new IllegalArgumentException("phones must be at least 1, not " + phones);
     }
     this.city = city;
-    this.scenario = scenario;
     this.phones = phones;
     people = StatelessRandom.roll(seed, 0);
     midnightMillis = startMillis - timeOfDay.toSecondOfDay() * 1000L;
-    Buildings buildings = new Buildings(city.reach(), city.ground(), StatelessRandom.roll(seed, 1));
-    commuters = new Commuters(city, buildings);
-    errands = new Errands(city, buildings);
-    fans = new Fans(city, buildings);
-    drivers = new Drivers(city, buildings);
-    loneDriver = drivers::followLoneDriver;
+    long dice = StatelessRandom.roll(seed, 1);
+    population =
+        city == City.COUNTRY
+            ? new CountryPopulation(scenario, dice)
+            : new Residents(city, scenario, dice);
   }
 
   public City city() {
@@ -79,7 +70,8 @@ public final class Simulation {
 
   /** Fills in where a phone really is. */
   public void locate(int phone, long timeMillis, Fix fix) {
-    follow(phone, StatelessRandom.roll(people, phone), timeMillis, fix);
+    follow(phone, person(phone), timeMillis, fix);
+    fix.accuracy = 0;
     place(0, 0, fix);
   }
 
@@ -88,13 +80,25 @@ public final class Simulation {
    * fires, but within the epoch.
    */
   public void report(int phone, Epochs epochs, long epoch, Fix fix) {
-    long person = StatelessRandom.roll(people, phone);
-    long noise = StatelessRandom.roll(person ^ people, epoch);
-    long fired = dueMillis(phone, epochs, epoch) - StatelessRandom.below(noise, 0, JITTER_MILLIS);
-    follow(phone, person, Math.max(fired, epochs.startMillis(epoch)), fix);
+    long fired =
+        dueMillis(phone, epochs, epoch)
+            - StatelessRandom.below(noise(phone, epoch), 0, JITTER_MILLIS);
+    measure(phone, epoch, Math.max(fired, epochs.startMillis(epoch)), 0, fix);
+  }
+
+  long person(int phone) {
+    return StatelessRandom.roll(people, phone);
+  }
+
+  /** Takes a fix, whose fresh error is {@code leastError} metres or that of GPS, if more. */
+  void measure(int phone, long tick, long timeMillis, double leastError, Fix fix) {
+    long person = person(phone);
+    long noise = noise(phone, tick);
+    follow(phone, person, timeMillis, fix);
     boolean bad = (noise & (BAD_FIX_ONE_IN - 1)) == 0;
-    double error = bad ? BAD_ERROR : FRESH_ERROR;
+    double error = Math.max(leastError, bad ? BAD_ERROR : FRESH_ERROR);
     double drift = bad ? 0.25 : 0.1;
+    fix.accuracy = 1.5 * (error + STEADY_ERROR);
     fix.trace.vx += drift * StatelessRandom.bell(noise, 1);
     fix.trace.vy += drift * StatelessRandom.bell(noise, 2);
     place(
@@ -103,27 +107,20 @@ public final class Simulation {
         fix);
   }
 
+  private long noise(int phone, long tick) {
+    return StatelessRandom.roll(person(phone) ^ people, tick);
+  }
+
   private void follow(int phone, long person, long timeMillis, Fix fix) {
-    routine(phone, person).follow(person, (timeMillis - midnightMillis) * 1e-3, fix.trace);
-    city.roads().lay(fix.trace);
+    fix.projection =
+        population.follow(phone, person, (timeMillis - midnightMillis) * 1e-3, fix.trace);
     fix.timeMillis = timeMillis;
   }
 
-  private Routine routine(int phone, long person) {
-    if (scenario == Scenario.STADIUM && phone % 200 < 3) {
-      return fans;
-    }
-    if (scenario == Scenario.NIGHT && phone == LONE_DRIVER) {
-      return loneDriver;
-    }
-    double kind = StatelessRandom.unit(person, -4);
-    return kind < COMMUTERS ? commuters : kind < COMMUTERS + DRIVERS ? drivers : errands;
-  }
-
-  private void place(double errorEast, double errorNorth, Fix fix) {
+  private static void place(double errorEast, double errorNorth, Fix fix) {
     Trace trace = fix.trace;
-    fix.longitude = city.longitude(trace.x + errorEast);
-    fix.latitude = city.latitude(trace.y + errorNorth);
+    fix.longitude = fix.projection.longitude(trace.x + errorEast);
+    fix.latitude = fix.projection.latitude(trace.y + errorNorth);
     fix.speed = Math.sqrt(trace.vx * trace.vx + trace.vy * trace.vy);
     fix.heading = heading(trace.vx, trace.vy);
   }

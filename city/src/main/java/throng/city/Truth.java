@@ -52,7 +52,6 @@ public record Truth(Simulation simulation, Epochs epochs) {
 
   private Visitors replay(int first, TruthArea area, long from, int length) {
     double metresAnEpoch = TOP_SPEED * epochs.lengthMillis() / 1000;
-    City city = simulation.city();
     Fix fix = new Fix();
     long different = 0;
     long visits = 0;
@@ -67,7 +66,9 @@ public record Truth(Simulation simulation, Epochs epochs) {
         boolean reportedInside = area.contains(fix.longitude(), fix.latitude());
         present[i] += reportedInside ? 1 : 0;
         seen |= reportedInside;
-        boolean inside = area.contains(city.longitude(fix.trace.x), city.latitude(fix.trace.y));
+        boolean inside =
+            area.contains(
+                fix.projection.longitude(fix.trace.x), fix.projection.latitude(fix.trace.y));
         visits += inside && !wasInside ? 1 : 0;
         wasInside = inside;
         double away = area.metresAway(fix.longitude(), fix.latitude()) - SLACK_METRES;

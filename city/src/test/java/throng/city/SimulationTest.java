@@ -95,7 +95,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"HALVERN", "PORT_ANSEL"})
   void theStadiumFillsAndThenEmptiesInTwentyMinutes(City city) {
     Truth match =
         new Truth(

@@ -22,7 +22,7 @@ record Cohort(City city, int phones, long firstSeed, int seeds) {
       }
       int slash = size.indexOf('/');
       int phones = Integer.parseInt(size.substring(0, slash));
-      for (City city : City.values()) {
+      for (City city : City.CITIES) {
         cohorts.add(
             new Cohort(city, phones, firstSeed, Integer.parseInt(size.substring(slash + 1))));
       }
