@@ -1,0 +1,96 @@
+package throng.cloak;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
+import org.apache.commons.numbers.gamma.InverseErfc;
+
+/**
+ * Independent standard normal numbers that only the holders of the secret can work out. Each is the
+ * normal quantile of one AES block. Not for sharing between threads.
+ *
+ * <pre>
+ * key (64 bits) | stream (4) | part (20) | scale (3) | index (37)
+ * </pre>
+ */
+public final class Knots {
+  public static final int PARTS = 1 << 20;
+
+  private static final int INDEX_BITS = 37;
+  private static final int PART_SHIFT = 40;
+  private static final int STREAM_SHIFT = 60;
+  private static final int SCALES = 1 << PART_SHIFT - INDEX_BITS;
+  private static final int BLOCK = 16;
+  private static final int MAX_BLENDED = 16;
+
+  /** Quantiles are interpolated, to within 0.00001, except in the tails. */
+  private static final int STEPS = 1 << 12;
+
+  private static final int TAIL = STEPS / 32;
+  private static final double[] QUANTILES =
+      IntStream.rangeClosed(0, STEPS).mapToDouble(i -> quantile((double) i / STEPS)).toArray();
+
+  private final Cipher cipher;
+  private final long stream;
+  private final ByteBuffer plain = ByteBuffer.allocate(MAX_BLENDED * BLOCK);
+  private final ByteBuffer random = ByteBuffer.allocate(MAX_BLENDED * BLOCK);
+
+  @SuppressWarnings("InsecureCryptoUsage") // AES is a keyed function of distinct blocks here.
+  Knots(SecretKeySpec key, int stream) {
+    this.stream = (long) stream << STREAM_SHIFT;
+    try {
+      cipher = Cipher.getInstance("AES/ECB/NoPadding");
+      cipher.init(Cipher.ENCRYPT_MODE, key);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /**
+   * One knot.
+   *
+   * @param part under {@link #PARTS}
+   * @param scale under 8
+   * @param index told apart by its low 37 bits
+   */
+  public double gaussian(long key, int part, int scale, long index) {
+    return blend(key, part, new long[] {name(scale, index)}, new double[] {1});
+  }
+
+  static long name(int scale, long index) {
+    return (long) Objects.checkIndex(scale, SCALES) << INDEX_BITS | index & (1L << INDEX_BITS) - 1;
+  }
+
+  /** The weighted sum of the knots with some {@linkplain #name names}. */
+  double blend(long key, int part, long[] names, double[] weights) {
+    long prefix = stream | (long) Objects.checkIndex(part, PARTS) << PART_SHIFT;
+    for (int i = 0; i < names.length; i++) {
+      plain.putLong(i * BLOCK, key).putLong(i * BLOCK + Long.BYTES, prefix | names[i]);
+    }
+    try {
+      cipher.update(plain.array(), 0, names.length * BLOCK, random.array());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+    double sum = 0;
+    for (int i = 0; i < names.length; i++) {
+      sum += weights[i] * normal(((random.getLong(i * BLOCK) >>> 12) + 0.5) * 0x1p-52);
+    }
+    return sum;
+  }
+
+  private static double normal(double uniform) {
+    int step = (int) (uniform * STEPS);
+    if (step < TAIL || step >= STEPS - TAIL) {
+      return quantile(uniform);
+    }
+    return QUANTILES[step] + (uniform * STEPS - step) * (QUANTILES[step + 1] - QUANTILES[step]);
+  }
+
+  private static double quantile(double probability) {
+    return -Math.sqrt(2) * InverseErfc.value(2 * probability);
+  }
+}
