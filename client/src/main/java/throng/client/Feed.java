@@ -162,8 +162,25 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * As {@link #send(long, Report)}, with no allocation. Naming the epoch lets a phone on a timer
-   * report once in each, however its timer jitters near a boundary.
+   * As {@link #send(long, Report)}, with no allocation.
+   *
+   * @param phone from {@link #phone}
+   */
+  public void sendAt(
+      long tag,
+      long phone,
+      long timeMillis,
+      double lat,
+      double lon,
+      double speed,
+      double heading,
+      double accuracy) {
+    awaitRoom();
+    add(tag, phone, timeMillis, lat, lon, speed, heading, accuracy);
+  }
+
+  /**
+   * As {@link #sendAt}, for a report from the middle of an epoch.
    *
    * @param phone from {@link #phone}
    */
@@ -182,8 +199,8 @@ public final class Feed implements AutoCloseable {
       double speed,
       double heading,
       double accuracy) {
-    awaitRoom();
-    add(tag, phone, epoch, lat, lon, speed, heading, accuracy);
+    long middle = Epochs.isTime(epoch) ? epochs.referenceMillis(epoch) : Long.MAX_VALUE;
+    sendAt(tag, phone, middle, lat, lon, speed, heading, accuracy);
   }
 
   /** Whether {@link #send} would not wait. */
@@ -196,7 +213,7 @@ public final class Feed implements AutoCloseable {
     add(
         tag,
         phone(report.phone()),
-        epochs.at(report.timeMillis()),
+        report.timeMillis(),
         report.lat(),
         report.lon(),
         report.speed(),
@@ -252,13 +269,14 @@ public final class Feed implements AutoCloseable {
   private void add(
       long tag,
       long phone,
-      long epoch,
+      long timeMillis,
       double lat,
       double lon,
       double speed,
       double heading,
       double accuracy) {
     checkListener();
+    long epoch = epochs.at(timeMillis);
     int latitude = units(lat);
     int longitude = units(lon);
     Verdict refusal;
@@ -278,7 +296,15 @@ public final class Feed implements AutoCloseable {
       int speedCm = moving ? (int) (speed * 100 + 0.5) : 0;
       int hundredths = moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0;
       refusal =
-          session.accumulator.add(tag, phone, epoch, latitude, longitude, speedCm, hundredths);
+          session.accumulator.add(
+              tag,
+              phone,
+              epoch,
+              latitude,
+              longitude,
+              speedCm,
+              hundredths,
+              (int) (timeMillis - epochs.startMillis(epoch)));
     }
     if (refusal != null) {
       long now = loop.wallMillis();

@@ -4,13 +4,15 @@ import java.util.Arrays;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 
-/** A parcel from its first row to its verdicts. The outbox fills it, then hands it to the loop. */
+/**
+ * A parcel from its first row to its verdicts. The accumulator fills it, then hands it to the loop.
+ */
 final class PendingParcel {
   final long epoch;
   final int shard;
   final long sentMillis;
 
-  /** Set when the parcel leaves the outbox. */
+  /** Set when the parcel leaves the accumulator. */
   int sequence;
 
   /** When the loop last began to seek a receipt for it. */
@@ -45,11 +47,11 @@ final class PendingParcel {
     tags = new long[capacity];
   }
 
-  void add(long tag, long phone, int latitude, int longitude, int speed, int heading) {
+  void add(long tag, long phone, int latitude, int longitude, int speed, int heading, int time) {
     if (size == tags.length) {
       resize(Math.min(Parcel.MAX_ROWS, 2 * size));
     }
-    rows.set(size, phone, latitude, longitude, speed, heading);
+    rows.set(size, phone, latitude, longitude, speed, heading, time);
     tags[size++] = tag;
   }
 

@@ -21,7 +21,7 @@ final class ReportAccumulator {
 
   private static final int MAX_UNRECEIPTED_ROWS = 1024 * 1024;
 
-  /** Rows are kept until their verdicts, at 28 bytes each, in up to about half of the heap. */
+  /** Rows are kept until their verdicts, at 32 bytes each, in up to about half of the heap. */
   private static final long MAX_UNANSWERED_ROWS = Runtime.getRuntime().maxMemory() / 64;
 
   /** Under the feed clock, how many finished epochs may wait for verdicts. */
@@ -65,7 +65,14 @@ final class ReportAccumulator {
 
   /** Adds a row and returns null, or returns why the feed clock refuses it. */
   synchronized @Nullable Verdict add(
-      long tag, long phone, long epoch, int latitude, int longitude, int speed, int heading) {
+      long tag,
+      long phone,
+      long epoch,
+      int latitude,
+      int longitude,
+      int speed,
+      int heading,
+      int time) {
     if (ended) {
       throw new IllegalStateException("the feed is closed");
     }
@@ -88,7 +95,7 @@ final class ReportAccumulator {
       parcels.add(parcel);
       unansweredParcels.merge(epoch, 1, Integer::sum);
     }
-    parcel.add(tag, phone, latitude, longitude, speed, heading);
+    parcel.add(tag, phone, latitude, longitude, speed, heading, time);
     unreceipted++;
     unanswered++;
     if (++buffered == FLUSH_ROWS) {

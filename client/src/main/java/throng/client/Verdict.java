@@ -2,7 +2,7 @@ package throng.client;
 
 import java.util.Locale;
 
-/** What became of a report. The order is the number on the wire. */
+/** What became of a report. The order is the number on the wire, so new ones go last. */
 public enum Verdict {
   /** The acknowledgement: the report is stored and in counts. */
   COUNTED,

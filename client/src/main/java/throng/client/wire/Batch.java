@@ -9,6 +9,21 @@ import throng.net.rpc.Codec;
  * Parcels of one epoch. On the wire: the epoch (8 bytes, little-endian), then parcels to the end.
  */
 public record Batch(long epoch, List<Parcel> parcels) {
+  /** This batch of untimed rows, with a time for them all. */
+  public Batch widen(int time) {
+    return new Batch(
+        epoch,
+        parcels.stream()
+            .map(
+                each ->
+                    new Parcel(
+                        each.feed(),
+                        each.sequence(),
+                        each.shard(),
+                        Rows.widen(each.rows(), time).bytes()))
+            .toList());
+  }
+
   /** For parcels whose rows are {@code rowBytes} long. */
   public static Codec<Batch> codec(int rowBytes) {
     return new Codec<>() {

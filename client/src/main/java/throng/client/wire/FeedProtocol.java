@@ -25,7 +25,11 @@ public final class FeedProtocol {
   private static final Set<Role> FEEDS = Set.of(Role.FEED, Role.PROXY);
 
   public static final RpcMethod<Batch, Receipt> SUBMIT =
-      new RpcMethod<>(100, "submit", Batch.codec(Rows.BYTES), Receipt.CODEC, FEEDS);
+      new RpcMethod<>(104, "submit-timed", Batch.codec(Rows.BYTES), Receipt.CODEC, FEEDS);
+
+  /** As {@link #SUBMIT}, for rows without a time. Each is taken to be from its epoch's middle. */
+  public static final RpcMethod<Batch, Receipt> SUBMIT_UNTIMED =
+      new RpcMethod<>(100, "submit", Batch.codec(Rows.UNTIMED_BYTES), Receipt.CODEC, FEEDS);
 
   /** Asks for a {@link View}: at once, or as soon as an epoch after {@code published} is. */
   public record Watch(long published, boolean immediately) {}

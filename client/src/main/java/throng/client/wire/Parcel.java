@@ -11,7 +11,7 @@ import throng.model.FormatException;
  * feed (8 bytes) | sequence (4) | shard (1) | length of rows (4) | rows      all little-endian
  * </pre>
  *
- * @param feed a random number that names one run of a feed
+ * @param feed a random number that names one run of a feed; it starts with its {@link #source}
  * @param sequence counts the feed's parcels of this epoch and shard from 0
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -19,6 +19,14 @@ public record Parcel(long feed, int sequence, int shard, byte[] rows) {
   public static final int MAX_ROWS = 4096;
 
   private static final int HEADER = 17;
+
+  /**
+   * Who vouches for a feed's phones: they are missing while it is silent. All JSON requests with
+   * one certificate have the same source.
+   */
+  public static int source(long feed) {
+    return (int) (feed >>> Integer.SIZE);
+  }
 
   public void write(ByteBuf out) {
     out.writeLongLE(feed).writeIntLE(sequence).writeByte(shard);

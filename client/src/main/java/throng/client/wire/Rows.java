@@ -9,24 +9,43 @@ import static throng.client.wire.LittleEndian.LONG;
  *
  * <pre>
  *  0  phone      8 bytes  keyed hash
- *  8  latitude   4 bytes  1e-7 degree, rounded down
+ *  8  latitude   4 bytes  1e-7 degree, rounded down; or {@link #NO_POSITION}
  * 12  longitude  4 bytes  1e-7 degree, rounded down
  * 16  speed      2 bytes  cm/s, unsigned
  * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned
+ * 20  time       4 bytes  ms from the start of the batch's epoch; negative for a late report
  * </pre>
  */
 public final class Rows {
-  public static final int BYTES = 20;
+  public static final int BYTES = 24;
 
-  private static final int LATITUDE = 8;
-  private static final int LONGITUDE = 12;
-  private static final int SPEED = 16;
-  private static final int HEADING = 18;
+  public static final int LATITUDE = 8;
+  public static final int LONGITUDE = 12;
+  public static final int SPEED = 16;
+  public static final int HEADING = 18;
+  public static final int TIME = 20;
+
+  /** A row of {@link FeedProtocol#SUBMIT_UNTIMED} ends before its time. */
+  public static final int UNTIMED_BYTES = TIME;
+
+  /** The latitude of a report whose position is withheld. Its phone is nowhere. */
+  public static final int NO_POSITION = Integer.MIN_VALUE;
 
   private final byte[] bytes;
 
   public Rows(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  /** Gives every row of {@link #UNTIMED_BYTES} the same time. */
+  public static Rows widen(byte[] untimed, int time) {
+    int size = untimed.length / UNTIMED_BYTES;
+    byte[] timed = new byte[size * BYTES];
+    for (int row = 0; row < size; row++) {
+      System.arraycopy(untimed, row * UNTIMED_BYTES, timed, row * BYTES, UNTIMED_BYTES);
+      INT.set(timed, row * BYTES + TIME, time);
+    }
+    return new Rows(timed);
   }
 
   public byte[] bytes() {
@@ -37,13 +56,15 @@ public final class Rows {
     return bytes.length / BYTES;
   }
 
-  public void set(int row, long phone, int latitude, int longitude, int speed, int heading) {
+  public void set(
+      int row, long phone, int latitude, int longitude, int speed, int heading, int time) {
     int at = row * BYTES;
     LONG.set(bytes, at, phone);
     INT.set(bytes, at + LATITUDE, latitude);
     INT.set(bytes, at + LONGITUDE, longitude);
     CHAR.set(bytes, at + SPEED, (char) speed);
     CHAR.set(bytes, at + HEADING, (char) heading);
+    INT.set(bytes, at + TIME, time);
   }
 
   public long phone(int row) {
@@ -64,5 +85,9 @@ public final class Rows {
 
   public int heading(int row) {
     return (char) CHAR.get(bytes, row * BYTES + HEADING);
+  }
+
+  public int time(int row) {
+    return (int) INT.get(bytes, row * BYTES + TIME);
   }
 }

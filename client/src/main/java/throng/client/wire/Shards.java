@@ -12,9 +12,9 @@ import throng.model.Node;
  * it cost time, never a report.
  */
 public final class Shards {
-  private static final int BITS = 7;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
+  public static final int BITS = 7;
   public static final int COUNT = 1 << BITS;
 
   private final List<List<Node>> preferences;
@@ -27,7 +27,12 @@ public final class Shards {
   }
 
   public static int of(long phone) {
-    return (int) ((phone * GOLDEN_RATIO) >>> (Long.SIZE - BITS));
+    return (int) (mix(phone) >>> (Long.SIZE - BITS));
+  }
+
+  /** A one-to-one scramble of a phone, whose top bits are its shard. */
+  public static long mix(long phone) {
+    return phone * GOLDEN_RATIO;
   }
 
   /** Every proxy, best first. A shard's holders are the first two that are up. */

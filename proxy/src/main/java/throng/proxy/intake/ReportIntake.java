@@ -58,13 +58,17 @@ public final class ReportIntake {
     parameters = context.settings().parameters();
     reducer = new ReportReducer(parameters);
     places = new PlaceFinder(parameters.grid(), List.of());
-    context
-        .router()
-        .on(FeedProtocol.SUBMIT, batch -> submit(batch).thenApply(each -> count(batch, each)));
+    int middle = (int) (parameters.epochMillis() / 2);
+    context.router().on(FeedProtocol.SUBMIT, this::receive);
+    context.router().on(FeedProtocol.SUBMIT_UNTIMED, batch -> receive(batch.widen(middle)));
   }
 
   public void adopt(List<Place> named) {
     places = new PlaceFinder(parameters.grid(), named);
+  }
+
+  private CompletableFuture<Receipt> receive(Batch batch) {
+    return submit(batch).thenApply(receipt -> count(batch, receipt));
   }
 
   private CompletableFuture<Receipt> submit(Batch batch) {

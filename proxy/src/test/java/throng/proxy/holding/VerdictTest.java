@@ -152,9 +152,9 @@ class VerdictTest {
     Network raw = cluster.world.client("raw", Role.FEED).network();
     long[] phones = LongStream.range(0, 9999).filter(p -> Shards.of(p) == 7).limit(5).toArray();
     Rows rows = new Rows(new byte[7 * Rows.BYTES]);
-    IntStream.range(0, 5).forEach(i -> rows.set(i, phones[i], 450_005_000, 100_005_000, 0, 0));
-    rows.set(5, phones[0], 0, 0, 0, 0);
-    rows.set(6, phones[0] + 1, 450_005_000, 100_005_000, 0, 0);
+    IntStream.range(0, 5).forEach(i -> rows.set(i, phones[i], 450_005_000, 100_005_000, 0, 0, 0));
+    rows.set(5, phones[0], 0, 0, 0, 0, 0);
+    rows.set(6, phones[0] + 1, 450_005_000, 100_005_000, 0, 0, 0);
     long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
     Batch batch = new Batch(epoch, List.of(new Parcel(42, 0, 7, rows.bytes())));
     for (var proxy : cluster.proxies) {
