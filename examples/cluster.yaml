@@ -11,6 +11,8 @@ max-cell: 1600
 speeds: [1.4, 5, 12, 24]
 epoch: 10s
 grace: 1s
+carry: 30s
+holdback: 1
 retention: 92d
 clock: wall
 

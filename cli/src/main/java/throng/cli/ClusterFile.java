@@ -1,6 +1,7 @@
 package throng.cli;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -40,6 +41,8 @@ final class ClusterFile {
           "speeds",
           "epoch",
           "grace",
+          "carry",
+          "holdback",
           "retention",
           "clock",
           "places",
@@ -120,7 +123,9 @@ final class ClusterFile {
           top.get("epoch", millis, usual.epochMillis()),
           top.get("grace", millis, usual.graceMillis()),
           top.get("retention", millis, usual.retentionMillis()),
-          top.get("clock", ClusterFile::clock, usual.clock()));
+          top.get("clock", ClusterFile::clock, usual.clock()),
+          top.get("carry", millis, usual.carryMillis()),
+          top.get("holdback", ClusterFile::number, usual.holdback()));
     } catch (IllegalArgumentException e) {
       String.valueOf(e.getMessage()).lines().forEach(line -> top.problem(settingIn(line), line));
       return usual;
@@ -190,6 +195,14 @@ final class ClusterFile {
     Integer number = Ints.tryParse(text);
     if (number == null) {
       throw new IllegalArgumentException("'" + text + "' is not a whole number");
+    }
+    return number;
+  }
+
+  private static double number(String text) {
+    Double number = Doubles.tryParse(text);
+    if (number == null) {
+      throw new IllegalArgumentException("'" + text + "' is not a number");
     }
     return number;
   }

@@ -82,6 +82,20 @@ final class UpCommand extends ClusterCommand {
       description = "How long after its end an epoch takes reports. Default: 1s.")
   private @Nullable Duration grace;
 
+  @Option(
+      names = "--carry",
+      paramLabel = "T",
+      description = "How long a report stands for its phone, up to 5m. Default: 30s.")
+  private @Nullable Duration carry;
+
+  @Option(
+      names = "--holdback",
+      paramLabel = "X",
+      description =
+          "Scales the secret number of phones that each region holds back. 0 is plain"
+              + " k-anonymity, for trials with small crowds. Default: 1.")
+  private @Nullable Double holdback;
+
   @Option(names = "--retention", paramLabel = "T", description = "Default: 92d.")
   private @Nullable Duration retention;
 
@@ -128,7 +142,9 @@ final class UpCommand extends ClusterCommand {
                 epoch == null ? usual.epochMillis() : epoch.toMillis(),
                 grace == null ? usual.graceMillis() : grace.toMillis(),
                 retention == null ? usual.retentionMillis() : retention.toMillis(),
-                requireNonNullElse(clock, usual.clock())));
+                requireNonNullElse(clock, usual.clock()),
+                carry == null ? usual.carryMillis() : carry.toMillis(),
+                requireNonNullElse(holdback, usual.holdback())));
     return spec.withNodes(
             requireNonNullElse(proxies, spec.proxies()),
             requireNonNullElse(storage, spec.storage()),
@@ -152,6 +168,8 @@ final class UpCommand extends ClusterCommand {
     check("--max-cell", maxCell, fixed.maxCell(), String::valueOf);
     check("--epoch", epoch, Duration.ofMillis(fixed.epochMillis()), time);
     check("--grace", grace, Duration.ofMillis(fixed.graceMillis()), time);
+    check("--carry", carry, Duration.ofMillis(fixed.carryMillis()), time);
+    check("--holdback", holdback, fixed.holdback(), String::valueOf);
     check("--retention", retention, Duration.ofMillis(fixed.retentionMillis()), time);
     check("--clock", clock, fixed.clock(), source -> Ascii.toLowerCase(source.name()));
     if (places != null) {

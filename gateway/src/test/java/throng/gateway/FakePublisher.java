@@ -153,7 +153,15 @@ public final class FakePublisher {
   }
 
   private void change(List<Node> nodes, List<Place> places, List<PartnerKey> keys) {
-    publish(new Catalog(catalog.version() + 1, nodes, places, keys, List.of(), catalog.gaps()));
+    publish(
+        new Catalog(
+            catalog.version() + 1,
+            nodes,
+            places,
+            keys,
+            List.of(),
+            catalog.gaps(),
+            catalog.changes()));
   }
 
   /** Declares the epochs from one that was published up to {@code to} a gap. */
@@ -168,7 +176,8 @@ public final class FakePublisher {
             catalog.places(),
             catalog.keys(),
             List.of(),
-            gaps));
+            gaps,
+            catalog.changes()));
   }
 
   private void publish(Catalog next) {

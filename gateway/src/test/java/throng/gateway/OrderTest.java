@@ -114,17 +114,17 @@ class OrderTest {
     double wide = tile * random.nextDouble(1.1, 3) / Math.cos(Math.toRadians(Math.abs(south) + 1));
     double tall = tile * random.nextDouble(1.1, 3);
     return new Parameters(
-        new Bounds(
-            10, south, 10 + Math.ceil(wide * 1e5) / 1e5, south + Math.ceil(tall * 1e5) / 1e5),
-        k,
-        random.nextInt(k),
-        minCell,
-        maxCell,
-        Parameters.DEFAULT_SPEEDS,
-        Parameters.DEFAULT_EPOCH_MILLIS,
-        Parameters.DEFAULT_GRACE_MILLIS,
-        Parameters.DEFAULT_RETENTION_MILLIS,
-        ClockSource.FEED);
+            new Bounds(
+                10, south, 10 + Math.ceil(wide * 1e5) / 1e5, south + Math.ceil(tall * 1e5) / 1e5),
+            k,
+            minCell,
+            maxCell,
+            Parameters.DEFAULT_SPEEDS,
+            Parameters.DEFAULT_EPOCH_MILLIS,
+            Parameters.DEFAULT_GRACE_MILLIS,
+            Parameters.DEFAULT_RETENTION_MILLIS,
+            ClockSource.FEED)
+        .withMargin(random.nextInt(k));
   }
 
   private static CloakedObjects oneInEachTile(Parameters parameters, RandomGenerator random) {

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param version rises by one with each change
  * @param revoked names of certificates that no node accepts
  * @param gaps lost epochs that were declared gaps; none is ever taken back
+ * @param changes of the parameters, in order of time
  */
 public record Catalog(
     long version,
@@ -24,13 +25,11 @@ public record Catalog(
     List<Place> places,
     List<PartnerKey> keys,
     List<String> revoked,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Gap> gaps,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Gap> gaps) {
-  /** Version 2 adds {@code gaps}. */
-  private static final Format FORMAT = new Format("catalog", "THCA", 1, 2);
-
-  /** A catalog with no gap is written so, and a node that has yet to be upgraded can read it. */
-  private static final Format WITHOUT_GAPS = new Format(FORMAT.name(), FORMAT.magic(), 1);
+        List<RuleChange> changes) {
+  /** Version 2 adds {@code gaps}, and version 3 {@code changes}. */
+  private static final Format FORMAT = new Format("catalog", "THCA", 1, 3);
 
   public Catalog {
     nodes = List.copyOf(nodes);
@@ -38,16 +37,17 @@ public record Catalog(
     keys = List.copyOf(keys);
     revoked = List.copyOf(revoked);
     gaps = List.copyOf(gaps);
+    changes = List.copyOf(changes);
   }
 
-  /** A catalog with no gap. */
+  /** A catalog with no gap and no change. */
   public Catalog(
       long version,
       List<Node> nodes,
       List<Place> places,
       List<PartnerKey> keys,
       List<String> revoked) {
-    this(version, nodes, places, keys, revoked, List.of());
+    this(version, nodes, places, keys, revoked, List.of(), List.of());
   }
 
   public List<Node> nodes(Role role) {
@@ -68,9 +68,28 @@ public record Catalog(
     return List.copyOf(gapEpochs().complement().subRangeSet(Range.closedOpen(from, to)).asRanges());
   }
 
+  /** The last change at or before an epoch, or else what the cluster was created with. */
+  public RuleChange changeAt(Parameters parameters, long epoch) {
+    return Lists.reverse(changes).stream()
+        .filter(change -> change.from() <= epoch)
+        .findFirst()
+        .orElseGet(() -> RuleChange.initial(parameters));
+  }
+
+  /** What a new epoch must be made under. For a stored one, ask its manifest. */
+  public Rules rulesAt(Parameters parameters, long epoch) {
+    return changeAt(parameters, epoch).rules(parameters);
+  }
+
+  /** How long data is kept, in milliseconds, when this epoch is sealed. */
+  public long retentionAt(Parameters parameters, long epoch) {
+    return changeAt(parameters, epoch).retentionMillis();
+  }
+
+  /** In the oldest version that can hold it, so that nodes yet to be upgraded can read it. */
   public byte[] encode() {
-    return (gaps.isEmpty() ? WITHOUT_GAPS : FORMAT)
-        .wrap(new Output().bytes(Json.write(this)).toByteArray());
+    int format = !changes.isEmpty() ? 3 : !gaps.isEmpty() ? 2 : 1;
+    return FORMAT.wrap(new Output().bytes(Json.write(this)).toByteArray(), format);
   }
 
   public static Catalog decode(byte[] bytes) {

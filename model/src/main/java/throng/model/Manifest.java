@@ -1,9 +1,14 @@
 package throng.model;
 
 import com.google.common.base.Suppliers;
-import java.util.ArrayList;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,23 +19,18 @@ import org.jspecify.annotations.Nullable;
  * @param previous the epoch of the manifest before, or {@link Epochs#NONE}; those between are gaps
  * @param previousDigest the digest of that manifest's encoding
  * @param blocks the digest of each partition's block; none if this epoch is a gap
- * @param wholeShards of {@code shards}, how many shards' worth of its reports were tallied
  * @param expiredBefore epochs before this one have expired; it never falls
- * @param places in a slot's last epoch, that slot's counts
  * @param encoding the bytes that it was first given, which are what is signed and chained to
  */
 public record Manifest(
     long epoch,
     long previous,
     Digest previousDigest,
-    List<Digest> blocks,
-    @Nullable Rest rest,
-    int wholeShards,
-    int shards,
+    SortedMap<Integer, Digest> blocks,
+    EpochTotals totals,
     long expiredBefore,
-    List<PlaceCount> places,
     Encoding encoding) {
-  private static final Format FORMAT = new Format("manifest", "THMA", 1);
+  private static final Format FORMAT = new Format("manifest", "THMA", 1, 2);
 
   /** Bytes that are never changed, with their digest. */
   public static final class Encoding {
@@ -59,11 +59,31 @@ public record Manifest(
   }
 
   public Manifest {
-    blocks = List.copyOf(blocks);
-    places = List.copyOf(places);
+    blocks = ImmutableSortedMap.copyOf(blocks);
   }
 
   /** A new manifest, in the current format. */
+  public static Manifest of(
+      long epoch,
+      ManifestId parent,
+      Map<Integer, Digest> blocks,
+      EpochTotals.V2 totals,
+      long expiredBefore) {
+    Output out = new Output().signed(epoch);
+    parent.write(out);
+    out.unsigned(blocks.size());
+    int last = -1;
+    for (Map.Entry<Integer, Digest> block : ImmutableSortedMap.copyOf(blocks).entrySet()) {
+      block.getValue().write(out.unsigned(block.getKey() - last - 1L));
+      last = block.getKey();
+    }
+    totals.rules().write(out);
+    out.unsigned(totals.secretVersion()).unsigned(totals.restWeight());
+    totals.coverage().write(out.unsigned(totals.releasingTiles()));
+    return decode(FORMAT.wrap(out.signed(expiredBefore).toByteArray()));
+  }
+
+  /** A new manifest of version 1. */
   public Manifest(
       long epoch,
       long previous,
@@ -78,12 +98,9 @@ public record Manifest(
         epoch,
         previous,
         previousDigest,
-        blocks,
-        rest,
-        wholeShards,
-        shards,
+        new TreeMap<>(Maps.toMap(ContiguousSet.closedOpen(0, blocks.size()), blocks::get)),
+        new EpochTotals.V1(rest, wholeShards, shards, places),
         expiredBefore,
-        places,
         write(
             new ManifestId(previous, previousDigest),
             epoch,
@@ -109,8 +126,33 @@ public record Manifest(
     return blocks.isEmpty();
   }
 
+  public Rules rules(Parameters parameters) {
+    return totals.rules(parameters);
+  }
+
+  /** The coverage of the whole service area. */
   public double coverage() {
-    return (double) wholeShards / shards;
+    return totals.overallCoverage();
+  }
+
+  /** Of version 1 alone. */
+  public @Nullable Rest rest() {
+    return ((EpochTotals.V1) totals).rest();
+  }
+
+  /** Of version 1 alone. */
+  public int wholeShards() {
+    return ((EpochTotals.V1) totals).wholeShards();
+  }
+
+  /** Of version 1 alone. */
+  public int shards() {
+    return ((EpochTotals.V1) totals).shards();
+  }
+
+  /** Version 1's place counts. Later versions have theirs in blocks. */
+  public List<PlaceCount> places() {
+    return totals instanceof EpochTotals.V1 first ? first.places() : List.of();
   }
 
   /** Its original bytes, in whatever version they are. The caller must not change them. */
@@ -137,39 +179,40 @@ public record Manifest(
     }
     out.unsigned(wholeShards).unsigned(shards).signed(expiredBefore);
     PlaceCount.writeAll(places, out);
-    return new Encoding(FORMAT.wrap(out.toByteArray()));
+    return new Encoding(FORMAT.wrap(out.toByteArray(), 1));
   }
 
   /** It keeps {@code bytes}, so the caller must not change them. */
   public static Manifest decode(byte[] bytes) {
-    return FORMAT.read(bytes, in -> read(in, new Encoding(bytes)));
+    return FORMAT.readVersioned(bytes, (in, version) -> read(in, version, new Encoding(bytes)));
   }
 
-  private static Manifest read(Input in, Encoding encoding) {
+  private static Manifest read(Input in, int version, Encoding encoding) {
     long epoch = in.signed();
     long previous = in.signed();
     Digest previousDigest = Digest.read(in);
-    List<Digest> blocks = new ArrayList<>();
+    SortedMap<Integer, Digest> blocks = new TreeMap<>();
+    int partition = -1;
     for (int left = in.length(); left > 0; left--) {
-      blocks.add(Digest.read(in));
+      partition += 1 + (version == 1 ? 0 : in.upTo(Integer.MAX_VALUE - 2 - Math.max(0, partition)));
+      blocks.put(partition, Digest.read(in));
     }
-    int weight = number(in);
-    Rest rest = weight == 0 ? null : new Rest(Box.read(in), weight);
-    int wholeShards = number(in);
-    int shards = number(in);
-    long expiredBefore = in.signed();
-    List<PlaceCount> places = PlaceCount.readAll(in);
-    return new Manifest(
-        epoch,
-        previous,
-        previousDigest,
-        blocks,
-        rest,
-        wholeShards,
-        shards,
-        expiredBefore,
-        places,
-        encoding);
+    EpochTotals totals;
+    long expiredBefore;
+    if (version == 1) {
+      int weight = number(in);
+      Rest rest = weight == 0 ? null : new Rest(Box.read(in), weight);
+      int wholeShards = number(in);
+      int shards = number(in);
+      expiredBefore = in.signed();
+      totals = new EpochTotals.V1(rest, wholeShards, shards, PlaceCount.readAll(in));
+    } else {
+      totals =
+          new EpochTotals.V2(
+              Rules.read(in), number(in), number(in), number(in), EpochCoverage.read(in));
+      expiredBefore = in.signed();
+    }
+    return new Manifest(epoch, previous, previousDigest, blocks, totals, expiredBefore, encoding);
   }
 
   private static int number(Input in) {

@@ -5,13 +5,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What is fixed when a cluster is created. Stored data has no meaning without it.
+ * What a cluster is created with. Stored data has no meaning without it. The catalog holds later
+ * {@linkplain RuleChange changes} of the bounds, k, carry and retention.
  *
  * @param k the fewest users in a cloaked object
- * @param margin the users to spare that a still group needs, if the epoch before lacked it
+ * @param margin the users to spare that a new still group needed in version 1
  * @param minCell the side of the minimum area, in metres
  * @param maxCell the side of a tile, in metres: {@code minCell} doubled up to six times
  * @param speeds the speeds of the motion table, rising, in metres a second
+ * @param carryMillis how long a report stands for its phone
+ * @param holdback scales every holdback; 0 is plain k-anonymity
  */
 public record Parameters(
     Bounds bounds,
@@ -23,7 +26,9 @@ public record Parameters(
     long epochMillis,
     long graceMillis,
     long retentionMillis,
-    ClockSource clock) {
+    ClockSource clock,
+    long carryMillis,
+    double holdback) {
   public static final int DEFAULT_K = 20;
   public static final int DEFAULT_MIN_CELL = 100;
   public static final int DEFAULT_MAX_CELL = 1600;
@@ -31,8 +36,13 @@ public record Parameters(
   public static final long DEFAULT_EPOCH_MILLIS = 10_000;
   public static final long DEFAULT_GRACE_MILLIS = 1_000;
   public static final long DEFAULT_RETENTION_MILLIS = Duration.ofDays(92).toMillis();
+  public static final long DEFAULT_CARRY_MILLIS = 30_000;
+  public static final long MAX_CARRY_MILLIS = 300_000;
+  public static final double DEFAULT_HOLDBACK = 1;
 
-  private static final int MAX_K = 100_000;
+  static final int MAX_K = 100_000;
+
+  private static final int MAX_HOLDBACK = 10;
   private static final int MAX_DOUBLINGS = 6;
 
   /** Throws an {@link IllegalArgumentException} that lists every problem, a line each. */
@@ -67,12 +77,18 @@ public record Parameters(
     if (retentionMillis < epochMillis) {
       problems.add("retention must be at least one epoch");
     }
+    if (carryMillis < 0 || carryMillis > MAX_CARRY_MILLIS) {
+      problems.add("carry must be from 0s to 5m");
+    }
+    if (!(holdback >= 0 && holdback <= MAX_HOLDBACK)) {
+      problems.add("holdback must be from 0 to " + MAX_HOLDBACK + ", not " + holdback);
+    }
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", problems));
     }
   }
 
-  /** Parameters with the default margin. */
+  /** Parameters with the default carry and holdback. */
   public Parameters(
       Bounds bounds,
       int k,
@@ -93,7 +109,9 @@ public record Parameters(
         epochMillis,
         graceMillis,
         retentionMillis,
-        clock);
+        clock,
+        DEFAULT_CARRY_MILLIS,
+        DEFAULT_HOLDBACK);
   }
 
   /** The margin unless another is asked for: a fifth of k, rounded down. */
@@ -116,17 +134,46 @@ public record Parameters(
   }
 
   public Parameters withMargin(int margin) {
+    return with(RuleChange.initial(this), margin, holdback);
+  }
+
+  public Parameters withHoldback(double holdback) {
+    return with(RuleChange.initial(this), margin, holdback);
+  }
+
+  public Parameters withCarry(long carryMillis) {
+    return after(new RuleChange(Epochs.NONE, bounds, k, carryMillis, retentionMillis));
+  }
+
+  /** These, as a change leaves them. It throws, as the constructor does, if they can't be used. */
+  public Parameters after(RuleChange change) {
+    return with(change, margin, holdback);
+  }
+
+  private Parameters with(RuleChange change, int margin, double holdback) {
     return new Parameters(
-        bounds,
-        k,
+        change.bounds(),
+        change.k(),
         margin,
         minCell,
         maxCell,
         speeds,
         epochMillis,
         graceMillis,
-        retentionMillis,
-        clock);
+        change.retentionMillis(),
+        clock,
+        change.carryMillis(),
+        holdback);
+  }
+
+  /** The rules of new epochs until the catalog changes them. */
+  public Rules initialRules() {
+    return RuleChange.initial(this).rules(this);
+  }
+
+  /** The rules of every epoch of version 1, which had no holdback, no carry and no changes. */
+  public Rules versionOneRules() {
+    return new Rules(1, bounds, k, 0, 0);
   }
 
   /** The most users that one tile leaves to the rest object, unless that takes a group back. */

@@ -12,7 +12,7 @@ class CatalogGapsTest {
   private static final Format FIRST_VERSION = new Format("catalog", "THCA", 1);
 
   private static Catalog with(Gap... gaps) {
-    return new Catalog(7, List.of(), List.of(), List.of(), List.of(), List.of(gaps));
+    return new Catalog(7, List.of(), List.of(), List.of(), List.of(), List.of(gaps), List.of());
   }
 
   @Test

@@ -1,6 +1,10 @@
 package throng.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -21,6 +25,41 @@ final class FormatSamples {
   }
 
   static Manifest manifest(RandomGenerator random) {
+    if (random.nextBoolean()) {
+      return firstManifest(random);
+    }
+    Map<Integer, Digest> blocks = new HashMap<>();
+    random.ints(random.nextInt(20), 16, 1100).forEach(each -> blocks.put(each, digest(random)));
+    List<EpochCoverage.District> districts =
+        random
+            .ints(random.nextInt(4), 0, 50_000)
+            .distinct()
+            .mapToObj(each -> new EpochCoverage.District(each, number(random), number(random)))
+            .toList();
+    EpochTotals.V2 totals =
+        new EpochTotals.V2(
+            new Rules(2, bounds(random), K, random.nextDouble(), number(random)),
+            random.nextInt(3),
+            number(random),
+            number(random),
+            new EpochCoverage(random.nextInt(10_001), random.nextInt(10_001), districts));
+    Manifest manifest =
+        Manifest.of(
+            epoch(random),
+            new ManifestId(epoch(random), digest(random)),
+            blocks,
+            totals,
+            epoch(random));
+    assertThat(manifest.blocks()).isEqualTo(blocks);
+    assertThat(manifest.totals()).isEqualTo(totals);
+    return manifest;
+  }
+
+  private static Bounds bounds(RandomGenerator random) {
+    return new Bounds(-random.nextDouble(), 0, random.nextInt(180), random.nextDouble(85));
+  }
+
+  private static Manifest firstManifest(RandomGenerator random) {
     Box box = new Box(number(random), number(random), number(random), number(random));
     int blocks = random.nextBoolean() ? 0 : Partitions.COUNT;
     return new Manifest(
@@ -43,7 +82,8 @@ final class FormatSamples {
         List.of(new Place(1, "Gare \"Côté\" 港", "POLYGON EMPTY", Place.ALWAYS, Place.FOREVER)),
         List.of(new PartnerKey("p", PartnerKey.hashOf("key"), random.nextDouble(), 1, false)),
         List.of("feed-" + number(random)),
-        List.of(new Gap(5, 6L + number(random), 3, digest(random))));
+        List.of(new Gap(5, 6L + number(random), 3, digest(random))),
+        List.of(new RuleChange(epoch(random), bounds(random), K, number(random), number(random))));
   }
 
   private static PlaceCount placeCount(RandomGenerator random) {

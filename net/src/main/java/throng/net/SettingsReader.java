@@ -54,10 +54,14 @@ final class SettingsReader {
     if (unread.get("parameters") instanceof ObjectNode fixed) {
       // Folders that 0.3.0 wrote hold this. It has no effect.
       fixed.remove("revisedFrom");
+      // And they lack these.
+      fixed.putIfAbsent("carryMillis", fixed.numberNode(Parameters.DEFAULT_CARRY_MILLIS));
+      fixed.putIfAbsent("holdback", fixed.numberNode(Parameters.DEFAULT_HOLDBACK));
     }
     Optional<Parameters> parameters = required("parameters", new TypeReference<Parameters>() {});
     if (unread.get("catalog") instanceof ObjectNode fields) {
-      // It is left out while it is empty.
+      // These are left out while they are empty.
+      fields.putIfAbsent("changes", fields.arrayNode());
       fields.putIfAbsent("gaps", fields.arrayNode());
     }
     Optional<Catalog> catalog = required("catalog", new TypeReference<Catalog>() {});

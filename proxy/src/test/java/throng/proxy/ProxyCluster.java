@@ -68,8 +68,8 @@ public final class ProxyCluster {
   public ProxyCluster(
       long seed, int proxyCount, long epochMillis, ClockSource clock, long maxHeldBytes) {
     parameters =
-        new Parameters(
-            BOUNDS, K, MARGIN, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock);
+        new Parameters(BOUNDS, K, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock)
+            .withMargin(MARGIN);
     List<Node> nodes = new ArrayList<>();
     for (int i = 0; i < proxyCount + STORAGE; i++) {
       Role role = i < proxyCount ? Role.PROXY : Role.STORAGE;

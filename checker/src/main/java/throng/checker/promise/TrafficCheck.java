@@ -239,7 +239,7 @@ public final class TrafficCheck implements Consumer<Message> {
             read.epoch(),
             read.previous(),
             read.previousDigest(),
-            read.blocks(),
+            List.copyOf(read.blocks().values()),
             read.rest(),
             read.wholeShards(),
             read.shards(),

@@ -10,6 +10,7 @@ import throng.model.Gap;
 import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Place;
+import throng.model.RuleChange;
 
 /** The next version of a catalog, with lists that can be changed. */
 public record CatalogDraft(
@@ -18,7 +19,8 @@ public record CatalogDraft(
     List<Place> places,
     List<PartnerKey> keys,
     List<String> revoked,
-    List<Gap> gaps) {
+    List<Gap> gaps,
+    List<RuleChange> changes) {
   public static CatalogDraft after(Catalog catalog) {
     return new CatalogDraft(
         catalog.version() + 1,
@@ -26,7 +28,8 @@ public record CatalogDraft(
         new ArrayList<>(catalog.places()),
         new ArrayList<>(catalog.keys()),
         new ArrayList<>(catalog.revoked()),
-        new ArrayList<>(catalog.gaps()));
+        new ArrayList<>(catalog.gaps()),
+        new ArrayList<>(catalog.changes()));
   }
 
   public void chooseVoters() {
@@ -43,6 +46,6 @@ public record CatalogDraft(
   }
 
   Catalog build() {
-    return new Catalog(version, nodes, places, keys, revoked, gaps);
+    return new Catalog(version, nodes, places, keys, revoked, gaps, changes);
   }
 }

@@ -1,0 +1,69 @@
+package throng.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Manifest} says of its epoch as a whole, beside the blocks, in either version. */
+public sealed interface EpochTotals {
+  Rules rules(Parameters parameters);
+
+  /** The rest object's weight, or 0 if there is none. */
+  int restWeight();
+
+  /** The coverage of the whole service area. */
+  double overallCoverage();
+
+  /**
+   * An epoch of release 0.3.0 or before, whose rules are those that the cluster was created with.
+   *
+   * @param wholeShards of {@code shards}, how many shards' worth of its reports were tallied
+   * @param places in a slot's last epoch, that slot's counts
+   */
+  record V1(@Nullable Rest rest, int wholeShards, int shards, List<PlaceCount> places)
+      implements EpochTotals {
+    public V1 {
+      places = List.copyOf(places);
+    }
+
+    @Override
+    public Rules rules(Parameters parameters) {
+      return parameters.versionOneRules();
+    }
+
+    @Override
+    public int restWeight() {
+      return rest == null ? 0 : rest.weight();
+    }
+
+    @Override
+    public double overallCoverage() {
+      return (double) wholeShards / shards;
+    }
+  }
+
+  /**
+   * An epoch that states its own rules.
+   *
+   * @param secretVersion which of the proxies' secrets drew its holdback
+   * @param restWeight the phones that are in no region; its own is the whole service area
+   * @param releasingTiles how many tiles have an object in the epoch's blocks
+   */
+  record V2(
+      Rules rules, int secretVersion, int restWeight, int releasingTiles, EpochCoverage coverage)
+      implements EpochTotals {
+    /** The totals of an epoch that no report reached. */
+    public static V2 ofGap(Rules rules) {
+      return new V2(rules, 0, 0, 0, new EpochCoverage(EpochCoverage.WHOLE, 0, List.of()));
+    }
+
+    @Override
+    public Rules rules(Parameters parameters) {
+      return rules;
+    }
+
+    @Override
+    public double overallCoverage() {
+      return coverage.of(district -> 1);
+    }
+  }
+}

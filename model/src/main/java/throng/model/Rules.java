@@ -1,0 +1,42 @@
+package throng.model;
+
+/**
+ * What an epoch was made under. Its manifest says, so no later change alters what stored data
+ * means.
+ *
+ * @param version of the grid, the partitions and the cloak: 1 or 2
+ * @param bounds the service area
+ * @param k the fewest users in a cloaked object
+ * @param holdback scales every holdback; 0 is plain k-anonymity
+ * @param carryMillis how long a report stands for its phone
+ */
+public record Rules(int version, Bounds bounds, int k, double holdback, long carryMillis) {
+  /** The version of all new epochs. */
+  public static final int CURRENT = 2;
+
+  public static Rules read(Input in) {
+    int version = in.upTo(CURRENT);
+    Bounds bounds = new Bounds(number(in), number(in), number(in), number(in));
+    return new Rules(
+        version, bounds, in.upTo(Parameters.MAX_K), number(in), in.upTo(Integer.MAX_VALUE));
+  }
+
+  public void write(Output out) {
+    out.unsigned(version);
+    for (double edge :
+        new double[] {bounds.west(), bounds.south(), bounds.east(), bounds.north()}) {
+      write(edge, out);
+    }
+    write(holdback, out.unsigned(k));
+    out.unsigned(carryMillis);
+  }
+
+  private static void write(double number, Output out) {
+    // Round numbers end in zeros, which take no room at the front.
+    out.unsigned(Long.reverse(Double.doubleToLongBits(number)));
+  }
+
+  private static double number(Input in) {
+    return Double.longBitsToDouble(Long.reverse(in.unsigned()));
+  }
+}
