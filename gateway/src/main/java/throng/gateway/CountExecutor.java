@@ -7,13 +7,13 @@ import static throng.gateway.question.Footprint.PAGE_EPOCHS;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.DistinctVisitors;
-import throng.gateway.answer.Forecaster;
+import throng.gateway.answer.EpochEstimator;
 import throng.gateway.answer.Prediction;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
@@ -24,6 +24,7 @@ import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Where;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SpanCounts;
 import throng.gateway.read.StorageReaders;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
@@ -76,21 +77,21 @@ public final class CountExecutor {
   /** Answers a plan, for work that has already been charged and has its turn. */
   public <T> CompletableFuture<T> answer(
       QuestionPlan plan, QuestionWorker worker, Function<Answer, T> finish) {
-    AnswerBuilder builder = new AnswerBuilder(plan, frame);
+    AnswerBuilder builder = new AnswerBuilder(plan, frame, EpochEstimator.FROM_CELLS);
     return readPast(plan, builder, worker)
         .thenCompose(done -> newest(plan.window()))
         .thenCompose(
             newest ->
                 distinct(plan)
                     .thenCombine(
-                        forecaster(plan, builder, worker, newest),
-                        (distinct, forecaster) ->
+                        history(plan, worker, newest),
+                        (distinct, history) ->
                             predict(
                                 plan,
                                 newest,
-                                builder,
+                                whole -> builder.add(newest.orElseThrow(), whole, history),
                                 worker,
-                                () -> finish.apply(forecaster.apply(builder.answer(distinct))))))
+                                () -> finish.apply(builder.answer(distinct)))))
         .thenCompose(Function.identity());
   }
 
@@ -102,7 +103,7 @@ public final class CountExecutor {
   private static <T> CompletableFuture<T> predict(
       QuestionPlan plan,
       Optional<EpochSnapshot> newest,
-      AnswerBuilder builder,
+      Consumer<Prediction> add,
       QuestionWorker worker,
       Supplier<T> last) {
     if (newest.isEmpty()) {
@@ -113,7 +114,7 @@ public final class CountExecutor {
         newest.get().index().split(plan.area(), window.split(), window.predicted(), MAX_PARTS);
     Function<Prediction, T> then =
         whole -> {
-          builder.add(newest.get().summary(), whole);
+          add.accept(whole);
           return last.get();
         };
     if (parts.size() == 1) {
@@ -187,21 +188,13 @@ public final class CountExecutor {
         : readers.snapshots().read(window.newest());
   }
 
-  /** What adds the forecast to an exact answer, if the plan has one. */
-  private CompletableFuture<UnaryOperator<Answer>> forecaster(
-      QuestionPlan plan,
-      AnswerBuilder builder,
-      QuestionWorker worker,
-      Optional<EpochSnapshot> newest) {
-    if (!plan.forecast()) {
-      return completedFuture(UnaryOperator.identity());
-    }
-    return cover(plan.area(), worker)
-        .thenCompose(done -> readers.forecastInputs().read(plan, worker))
-        .thenApply(
-            forecastInputs ->
-                exact ->
-                    new Forecaster(plan, forecastInputs).addTo(exact, newest, builder.predicted()));
+  /** What a forecast needs of the past, if there is a newest epoch to make one from. */
+  private CompletableFuture<Optional<List<SpanCounts>>> history(
+      QuestionPlan plan, QuestionWorker worker, Optional<EpochSnapshot> newest) {
+    return newest.isEmpty()
+        ? completedFuture(Optional.empty())
+        : cover(plan.area(), worker)
+            .thenCompose(done -> readers.forecastInputs().read(plan, worker));
   }
 
   private CompletableFuture<Optional<Answer.People>> distinct(QuestionPlan plan) {

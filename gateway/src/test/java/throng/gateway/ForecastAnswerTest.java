@@ -1,12 +1,14 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,7 +119,26 @@ class ForecastAnswerTest {
     assertThat(cluster.count(NEXT.formatted("")).status()).isEqualTo(200);
     cluster.servers.forEach(server -> server.pause());
 
-    assertExactOnly(cluster.count(BY_STEPS).json());
+    JsonNode answer = cluster.count(BY_STEPS).json();
+    assertExactOnly(answer);
+    assertThat(answer.at("/mean/estimate").isNull()).isTrue();
+  }
+
+  @Test
+  void theForecastIsTheEstimateOfTheFutureWhetherOrNotItIsAskedFor() {
+    grow(0);
+
+    JsonNode forecast = cluster.count(BY_STEPS).json().get("forecast");
+    JsonNode answer = cluster.count(NEXT.formatted("")).json();
+
+    for (String field : List.of("peak", "mean")) {
+      JsonNode estimate = answer.get(field).get("estimate");
+      assertThat(estimate.get("value").asDouble())
+          .isCloseTo(forecast.get(field).asDouble(), within(0.51))
+          .isStrictlyBetween(estimate.get("low").asDouble(), estimate.get("high").asDouble());
+    }
+    assertThat(answer.at("/people/estimate/value").asLong())
+        .isGreaterThanOrEqualTo(answer.at("/peak/estimate/value").asLong());
   }
 
   private static void assertExactOnly(JsonNode answer) {

@@ -41,15 +41,26 @@ class SeriesTest {
   /** A point's fields, and where an answer about its step alone has them. */
   private static final Map<String, String> ALONE =
       Map.of(
-          "time", "/from",
-          "count", "/mean/count",
-          "min", "/mean/min",
-          "max", "/mean/max",
-          "peak", "/peak/count",
-          "forecast", "/forecast/mean",
-          "coverage", "/coverage",
-          "withheld_at_most", "/withheld_at_most",
-          "data_share", "/data_share");
+          "time",
+          "/from",
+          "count",
+          "/mean/count",
+          "estimate",
+          "/mean/estimate",
+          "min",
+          "/mean/min",
+          "max",
+          "/mean/max",
+          "peak",
+          "/peak/count",
+          "forecast",
+          "/forecast/mean",
+          "coverage",
+          "/coverage",
+          "withheld_at_most",
+          "/withheld_at_most",
+          "data_share",
+          "/data_share");
 
   private static GatewayCluster cluster;
 
@@ -127,8 +138,8 @@ class SeriesTest {
 
     List<String> rows = cluster.post("/v1/count?format=csv", body).text().lines().toList();
 
-    assertThat(rows.get(1)).endsWith("Z,,,,,false,,,,0");
-    assertThat(rows.get(2)).matches(".*,false,,1\\.0,\\d+,0\\.0138888");
+    assertThat(rows.get(1)).endsWith("Z,,,,,false,,,,0,,,");
+    assertThat(rows.get(2)).matches(".*,false,,1\\.0,\\d+,0\\.0138888,,,");
     assertThat(cluster.count(body).json().get("data_share").asText()).isEqualTo("0.00694444");
   }
 

@@ -23,7 +23,9 @@ import throng.model.Json;
  */
 public final class RouteCheck {
   private static final String HEADER =
-      "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share";
+      "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high";
+  private static final Map<String, String> NESTED =
+      Map.of("estimate", "estimate/value", "low", "estimate/low", "high", "estimate/high");
   private static final Splitter COMMAS = Splitter.on(',');
 
   private final StoredObjects history;
@@ -82,7 +84,7 @@ public final class RouteCheck {
       rows.add(
           COMMAS
               .splitToStream(HEADER)
-              .map(point::path)
+              .map(column -> point.at("/" + NESTED.getOrDefault(column, column)))
               .map(node -> value(node.isNull() ? "" : node.asText()))
               .toList());
     }

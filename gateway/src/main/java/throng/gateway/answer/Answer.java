@@ -29,14 +29,14 @@ public record Answer(
     Peak peak,
     Mean mean,
     @JsonInclude(Include.NON_NULL) @Nullable List<Point> series,
-    @JsonInclude(Include.NON_NULL) @Nullable Estimate forecast,
+    @JsonInclude(Include.NON_NULL) @Nullable Outlook forecast,
     List<Gap> gaps,
     @Nullable Double coverage,
     @JsonProperty("withheld_at_most") @Nullable Long withheldAtMost,
     @JsonProperty("data_share") BigDecimal dataShare,
     boolean clipped) {
 
-  Answer with(Estimate estimate, @Nullable List<Point> points) {
+  Answer with(Outlook outlook, @Nullable List<Point> points) {
     return new Answer(
         from,
         to,
@@ -46,7 +46,7 @@ public record Answer(
         peak,
         mean,
         points,
-        estimate,
+        outlook,
         gaps,
         coverage,
         withheldAtMost,
@@ -71,15 +71,20 @@ public record Answer(
       @Nullable BigDecimal count,
       @Nullable BigDecimal min,
       @Nullable BigDecimal max,
-      Method method) {
+      Method method,
+      @JsonInclude(Include.NON_NULL) @Nullable Estimate estimate) {
     static People of(double count, long min, long max, Method method) {
       return new People(
-          Decimals.of(count), BigDecimal.valueOf(min), BigDecimal.valueOf(max), method);
+          Decimals.of(count), BigDecimal.valueOf(min), BigDecimal.valueOf(max), method, null);
+    }
+
+    People with(@Nullable Estimate itsEstimate) {
+      return new People(count, min, max, method, itsEstimate);
     }
   }
 
   /**
-   * The highest count and its time, the highest min and the highest max.
+   * The highest count and its time, the highest min, the highest max and the highest estimate.
    *
    * @param over the length of an epoch
    */
@@ -88,11 +93,15 @@ public record Answer(
       String over,
       @Nullable BigDecimal count,
       @Nullable BigDecimal min,
-      @Nullable BigDecimal max) {}
+      @Nullable BigDecimal max,
+      @JsonInclude(Include.NON_NULL) @Nullable Estimate estimate) {}
 
   /** The mean over the epochs that are not gaps. */
   public record Mean(
-      @Nullable BigDecimal count, @Nullable BigDecimal min, @Nullable BigDecimal max) {}
+      @Nullable BigDecimal count,
+      @Nullable BigDecimal min,
+      @Nullable BigDecimal max,
+      @JsonInclude(Include.NON_NULL) @Nullable Estimate estimate) {}
 
   /**
    * One step of the series: the means, highest count and caveats of an answer about it alone.
@@ -110,20 +119,31 @@ public record Answer(
       @Nullable BigDecimal forecast,
       @Nullable Double coverage,
       @Nullable Long withheldAtMost,
-      BigDecimal dataShare) {
-    Point with(BigDecimal estimate) {
+      BigDecimal dataShare,
+      @Nullable Estimate estimate) {
+    Point with(BigDecimal mean) {
       return new Point(
-          time, count, min, max, peak, predicted, estimate, coverage, withheldAtMost, dataShare);
+          time,
+          count,
+          min,
+          max,
+          peak,
+          predicted,
+          mean,
+          coverage,
+          withheldAtMost,
+          dataShare,
+          estimate);
     }
   }
 
   /**
-   * The forecast of people present, over the predicted epochs. Unlike the rest, it has no bounds.
+   * The forecast of people present, over the predicted epochs.
    *
    * @param from the first of those epochs
    * @param earlierDays how many were compared with today
    */
-  public record Estimate(
+  public record Outlook(
       Instant from,
       @Nullable BigDecimal peak,
       @JsonProperty("peak_time") @Nullable Instant peakTime,

@@ -8,14 +8,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.answer.EpochEstimate.Basis;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
+import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
+import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
 import throng.index.counts.Visits;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.Forecast;
 import throng.model.Durations;
 import throng.protocol.EpochSummary;
 
@@ -25,15 +29,19 @@ import throng.protocol.EpochSummary;
  * epoch.
  */
 public final class AnswerBuilder {
+  private static final Approximation NOBODY = new Approximation(0, 0);
+
   private final QuestionPlan plan;
   private final Window window;
   private final ReferenceFrame frame;
+  private final EpochEstimator estimator;
   private final PartialSum[] steps;
   private final List<Answer.Gap> gaps = new ArrayList<>();
   private long next;
   private @Nullable Total firstEpoch;
   private Total lastStoredEpoch = Total.ZERO;
-  private Counts predicted = new Counts(0, 0);
+  private Approximation firstEstimate = NOBODY;
+  private Optional<Forecast> forecast = Optional.empty();
 
   /** The sum of the stored epochs, if predicted ones have followed them. */
   private @Nullable Total stored;
@@ -41,7 +49,8 @@ public final class AnswerBuilder {
   /** Those who meet the area in the predicted part; in a mixed window, from the newest epoch on. */
   private @Nullable Total passing;
 
-  public AnswerBuilder(QuestionPlan plan, ReferenceFrame frame) {
+  public AnswerBuilder(QuestionPlan plan, ReferenceFrame frame, EpochEstimator estimator) {
+    this.estimator = estimator;
     this.plan = plan;
     this.frame = frame;
     window = plan.window();
@@ -55,55 +64,66 @@ public final class AnswerBuilder {
     Counts counts = spanCounts.counts().get();
     Area area = plan.areaAt(counts.first());
     for (EpochSummary summary : spanCounts.present()) {
-      lastStoredEpoch = addEpoch(summary.epoch(), counts, area, summary);
+      EpochEstimate estimate = estimator.estimate(area, counts, summary);
+      lastStoredEpoch = addEpoch(summary.epoch(), counts, estimate, area, summary);
     }
   }
 
-  /** Adds the epochs after the {@code newest}, from all its objects but the rest object. */
-  public AnswerBuilder add(EpochSummary newest, Prediction prediction) {
+  /**
+   * Adds the epochs after the {@code newest}.
+   *
+   * @param prediction from all its objects but the rest object
+   * @param history what {@link throng.gateway.read.ForecastInputs} read for the plan
+   */
+  public AnswerBuilder add(
+      EpochSnapshot newest, Prediction prediction, Optional<List<SpanCounts>> history) {
     stored = whole().total();
-    predicted = prediction.counts();
+    forecast = new Forecaster(plan, estimator, history).forecast(newest, prediction.counts());
     for (long epoch = window.split(); epoch < window.end(); epoch++) {
-      addEpoch(epoch, predicted, plan.area(), newest);
+      EpochEstimate estimate =
+          forecast.isPresent()
+              ? new EpochEstimate(forecast.get().estimate(epoch), Basis.RELEASED)
+              : new EpochEstimate(NOBODY, Basis.UNFORESEEN);
+      addEpoch(epoch, prediction.counts(), estimate, plan.area(), newest.summary());
     }
-    passing = prediction.passing().plus(plan.area().rest(newest.rest()));
+    passing = prediction.passing().plus(plan.area().rest(newest.summary().rest()));
     return this;
-  }
-
-  /** The predicted epochs that were added, without the rest object. */
-  public Counts predicted() {
-    return predicted;
   }
 
   /** Ends the timeline. */
   public Answer answer(Optional<Answer.People> distinct) {
     skipTo(window.end());
     PartialSum whole = whole();
-    return new Answer(
-        time(window.first()),
-        time(window.end()),
-        window.closed(),
-        window.closed() ? null : time(window.newest()),
-        people(whole, distinct),
-        peak(whole),
-        whole.mean(),
-        plan.step() == 0 ? null : series(),
-        null,
-        List.copyOf(gaps),
-        whole.coverage(),
-        whole.withheldAtMost(frame.k()),
-        whole.dataShare(window.length()),
-        plan.clipped());
+    Answer answer =
+        new Answer(
+            time(window.first()),
+            time(window.end()),
+            window.closed(),
+            window.closed() ? null : time(window.newest()),
+            people(whole, distinct),
+            peak(whole),
+            whole.mean(),
+            plan.step() == 0 ? null : series(),
+            null,
+            List.copyOf(gaps),
+            whole.coverage(),
+            whole.withheldAtMost(frame.k()),
+            whole.dataShare(window.length()),
+            plan.clipped());
+    return plan.forecast() ? new ForecastFields(plan).addTo(answer, forecast) : answer;
   }
 
-  private Total addEpoch(long epoch, Counts counts, Area area, EpochSummary source) {
+  private Total addEpoch(
+      long epoch, Counts counts, EpochEstimate estimate, Area area, EpochSummary source) {
     skipTo(epoch);
     next = epoch + 1;
     Total total = counts.total(epoch).plus(area.rest(source.rest()));
     if (firstEpoch == null) {
       firstEpoch = total;
+      firstEstimate = estimate.present();
     }
-    steps[(int) plan.pointOf(epoch)].add(epoch, total, source.coverage(), counts.blankTiles(epoch));
+    steps[(int) plan.pointOf(epoch)].add(
+        epoch, total, estimate, source.coverage(), counts.blankTiles(epoch));
     return total;
   }
 
@@ -131,13 +151,13 @@ public final class AnswerBuilder {
       method = distinct.isPresent() ? Answer.Method.DISTINCT : Answer.Method.VISITS;
     }
     if (whole.isEmpty()) {
-      return new Answer.People(null, null, null, method);
+      return new Answer.People(null, null, null, method, null);
     }
     return switch (method) {
-      case SNAPSHOT -> people(whole.total(), method);
-      case PREDICTED -> people(requireNonNull(passing), method);
+      case SNAPSHOT -> people(whole.total(), method).with(whole.estimates().statedPeak());
+      case PREDICTED -> people(requireNonNull(passing), method).with(visitors(whole));
       case DISTINCT -> distinct.orElseThrow();
-      case VISITS -> visits(whole);
+      case VISITS -> visits(whole).with(visitors(whole));
     };
   }
 
@@ -159,16 +179,38 @@ public final class AnswerBuilder {
         Math.min((double) max, count), whole.peakMin(), max, Answer.Method.VISITS);
   }
 
+  /** Those at the start and those who enter, and no fewer than were there at once. */
+  private @Nullable Estimate visitors(PartialSum whole) {
+    Approximation visits = firstEstimate;
+    if (window.first() <= window.newest()) {
+      visits =
+          visits.plus(Visits.entries(lastStoredEpoch, stored == null ? whole.total() : stored));
+    }
+    if (passing != null) {
+      Total before =
+          window.first() <= window.newest() ? lastStoredEpoch : requireNonNull(firstEpoch);
+      visits = visits.plus(Visits.coming(passing.count() - before.count()));
+    }
+    Approximation peak = whole.estimates().peak();
+    return whole
+        .estimates()
+        .basis()
+        .state(
+            new Approximation(
+                Math.max(visits.value(), peak.value()), Math.max(visits.sd(), peak.sd())));
+  }
+
   private Answer.Peak peak(PartialSum whole) {
     String over = Durations.text(plan.epochs().lengthMillis());
     return whole.isEmpty()
-        ? new Answer.Peak(null, over, null, null, null)
+        ? new Answer.Peak(null, over, null, null, null, null)
         : new Answer.Peak(
             time(whole.peakEpoch()),
             over,
             Decimals.of(whole.peak()),
             Decimals.of((double) whole.peakMin()),
-            Decimals.of((double) whole.peakMax()));
+            Decimals.of((double) whole.peakMax()),
+            whole.estimates().statedPeak());
   }
 
   private List<Answer.Point> series() {
@@ -188,7 +230,8 @@ public final class AnswerBuilder {
               null,
               step.coverage(),
               step.withheldAtMost(frame.k()),
-              step.dataShare(end - first)));
+              step.dataShare(end - first),
+              mean.estimate()));
       first = end;
     }
     return series;

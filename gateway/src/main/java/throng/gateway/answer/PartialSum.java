@@ -9,6 +9,7 @@ import throng.index.counts.Total;
  * whole window both get their numbers from here, so a step has those of the same window alone.
  */
 final class PartialSum {
+  private final EstimateSum estimates = new EstimateSum();
   private Total total = Total.ZERO;
   private long present;
   private double peak = -1;
@@ -19,15 +20,18 @@ final class PartialSum {
   private int blankTiles;
 
   /** Adds an epoch that is not a gap. */
-  void add(long epoch, Total numbers, double itsCoverage, int itsBlankTiles) {
+  void add(
+      long epoch, Total numbers, EpochEstimate estimate, double itsCoverage, int itsBlankTiles) {
     total = total.plus(numbers);
     present++;
+    estimates.add(estimate);
     addExtremes(numbers.count(), epoch, numbers.min(), numbers.max(), itsCoverage, itsBlankTiles);
   }
 
   void add(PartialSum later) {
     total = total.plus(later.total);
     present += later.present;
+    estimates.add(later.estimates);
     addExtremes(
         later.peak,
         later.peakEpoch,
@@ -56,6 +60,10 @@ final class PartialSum {
     return total;
   }
 
+  EstimateSum estimates() {
+    return estimates;
+  }
+
   double peak() {
     return peak;
   }
@@ -75,11 +83,12 @@ final class PartialSum {
 
   Answer.Mean mean() {
     return isEmpty()
-        ? new Answer.Mean(null, null, null)
+        ? new Answer.Mean(null, null, null, null)
         : new Answer.Mean(
             Decimals.of(total.count() / present),
             Decimals.of((double) total.min() / present),
-            Decimals.of((double) total.max() / present));
+            Decimals.of((double) total.max() / present),
+            estimates.statedMean());
   }
 
   @Nullable Double coverage() {

@@ -2,6 +2,7 @@ package throng.gateway.answer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
 
@@ -15,8 +16,10 @@ public final class SeriesCsv {
   public static byte[] write(Answer answer) {
     StringBuilder csv =
         new StringBuilder(
-            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share\r\n");
+            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,"
+                + "estimate,low,high\r\n");
     for (Answer.Point point : requireNonNull(answer.series())) {
+      Estimate estimate = requireNonNullElse(point.estimate(), Estimate.UNKNOWN);
       ROW.appendTo(
               csv,
               point.time(),
@@ -28,7 +31,8 @@ public final class SeriesCsv {
               point.forecast(),
               point.coverage(),
               point.withheldAtMost(),
-              point.dataShare().toPlainString())
+              point.dataShare().toPlainString(),
+              estimate.known() ? ROW.join(estimate.value(), estimate.low(), estimate.high()) : ",,")
           .append("\r\n");
     }
     return csv.toString().getBytes(UTF_8);

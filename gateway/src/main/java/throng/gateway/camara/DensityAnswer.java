@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
+import throng.gateway.answer.Estimate;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 
@@ -44,24 +45,29 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
       return new Value(geohash, reason, null, null, null);
     }
 
-    /** The answer has no field for those withheld, so they go into the maximum. */
+    /** The estimate and its range. Version 1 has none: its withheld go into the maximum. */
     static Value of(String geohash, Area served, Answer answer, ReferenceFrame frame) {
       BigDecimal mean = answer.mean().count();
-      if (mean == null || !CoverageThreshold.suffices(answer)) {
+      if (mean == null || !CoverageThreshold.suffices(answer, frame.k())) {
         return without(geohash, DataType.NO_DATA);
       }
-      if (mean.doubleValue() < frame.k()) {
+      Estimate estimate = answer.mean().estimate();
+      double people = estimate == null ? mean.doubleValue() : estimate.value();
+      if (people < frame.k()) {
         return without(geohash, DataType.LOW_DENSITY);
       }
       double km2 = CamaraShapes.squareMetres(served) / SQUARE_METRES_PER_KM2;
-      double min = requireNonNull(answer.mean().min()).doubleValue();
+      double min =
+          estimate == null ? requireNonNull(answer.mean().min()).doubleValue() : estimate.low();
       double max =
-          requireNonNull(answer.mean().max()).doubleValue()
-              + requireNonNull(answer.withheldAtMost());
+          estimate == null
+              ? requireNonNull(answer.mean().max()).doubleValue()
+                  + requireNonNull(answer.withheldAtMost())
+              : estimate.high();
       return new Value(
           geohash,
           DataType.DENSITY_ESTIMATION,
-          Math.max(1, Math.round(mean.doubleValue() / km2)),
+          Math.max(1, Math.round(people / km2)),
           (long) Math.floor(min / km2),
           (long) Math.ceil(max / km2));
     }

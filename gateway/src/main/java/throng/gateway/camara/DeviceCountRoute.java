@@ -10,6 +10,7 @@ import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerJson;
+import throng.gateway.answer.Estimate;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
@@ -69,10 +70,11 @@ record DeviceCountRoute(ReferenceFrame frame, WindowResolver resolver, CountExec
 
   private Devices devices(Answer answer) {
     BigDecimal people = answer.people().count();
-    if (people == null || !CoverageThreshold.suffices(answer)) {
+    if (people == null || !CoverageThreshold.suffices(answer, frame.k())) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
-    double devices = people.doubleValue();
+    Estimate estimate = answer.people().estimate();
+    double devices = estimate == null ? people.doubleValue() : estimate.value();
     if (devices < frame.k()) {
       return new Devices(Status.DENSITY_BELOW_PRIVACY_THRESHOLD, null);
     }

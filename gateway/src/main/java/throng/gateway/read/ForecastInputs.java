@@ -2,6 +2,7 @@ package throng.gateway.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
@@ -30,8 +31,9 @@ public final class ForecastInputs {
     this.past = past;
   }
 
-  /** The stretches for an open window whose area has worked out its partitions, or none. */
-  public CompletableFuture<List<SpanCounts>> read(QuestionPlan plan, QuestionWorker worker) {
+  /** The stretches for an open window whose area has worked out its partitions, or nothing. */
+  public CompletableFuture<Optional<List<SpanCounts>>> read(
+      QuestionPlan plan, QuestionWorker worker) {
     long trendStart = plan.window().newest() - Forecast.trendEpochs(plan.epochs());
     List<CompletableFuture<List<SpanCounts>>> reads = new ArrayList<>();
     reads.add(read(plan, trendStart, trendStart + 1, worker));
@@ -39,15 +41,16 @@ public final class ForecastInputs {
       long ago = back * Forecast.dayEpochs(plan.epochs());
       reads.add(read(plan, trendStart - ago, plan.window().end() - ago, worker));
     }
-    CompletableFuture<List<SpanCounts>> all =
+    CompletableFuture<Optional<List<SpanCounts>>> all =
         CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-            .thenApply(done -> reads.stream().flatMap(read -> read.join().stream()).toList())
-            .exceptionally(failure -> List.of());
+            .thenApply(
+                done -> Optional.of(reads.stream().flatMap(read -> read.join().stream()).toList()))
+            .exceptionally(failure -> Optional.empty());
     if (all.isDone()) {
       return all;
     }
-    Loop.Timer timer = loop.schedule(WAIT_MILLIS, () -> all.complete(List.of()));
-    return all.whenComplete((spanCountses, never) -> timer.cancel());
+    Loop.Timer timer = loop.schedule(WAIT_MILLIS, () -> all.complete(Optional.empty()));
+    return all.whenComplete((read, never) -> timer.cancel());
   }
 
   private CompletableFuture<List<SpanCounts>> read(

@@ -21,7 +21,17 @@ class PointWriterTest {
   void aTimeAlwaysHasItsSecondsAndZone(String time) {
     Answer.Point point =
         new Answer.Point(
-            Instant.parse(time), null, null, null, null, false, null, null, null, BigDecimal.ZERO);
+            Instant.parse(time),
+            null,
+            null,
+            null,
+            null,
+            false,
+            null,
+            null,
+            null,
+            BigDecimal.ZERO,
+            null);
 
     assertThat(new String(AnswerJson.write(point), UTF_8))
         .startsWith("{\"time\":\"" + time + "\",");

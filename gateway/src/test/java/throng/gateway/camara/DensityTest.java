@@ -78,14 +78,18 @@ class DensityTest extends OperationTest {
   }
 
   private void assertAgrees(JsonNode cell, JsonNode count, double km2) {
-    double mean = count.at("/mean/count").asDouble();
+    JsonNode estimate = count.at("/mean/estimate");
+    double mean = estimate.path("value").asDouble(count.at("/mean/count").asDouble());
     if (mean < cluster.world.parameters().k()) {
       assertThat(cell.get("dataType").asText()).isEqualTo("LOW_DENSITY");
       assertThat(cell.size()).isEqualTo(2);
       return;
     }
-    double min = count.at("/mean/min").asDouble();
-    double max = count.at("/mean/max").asDouble() + count.get("withheld_at_most").asDouble();
+    double min = estimate.path("low").asDouble(count.at("/mean/min").asDouble());
+    double max =
+        estimate
+            .path("high")
+            .asDouble(count.at("/mean/max").asDouble() + count.get("withheld_at_most").asDouble());
     assertThat(cell.get("dataType").asText()).isEqualTo("DENSITY_ESTIMATION");
     assertThat(cell.get("pplDensity").doubleValue()).isCloseTo(mean / km2, within(0.51));
     assertThat(cell.get("minPplDensity").doubleValue()).isCloseTo(min / km2 - 0.5, within(0.51));
@@ -93,7 +97,7 @@ class DensityTest extends OperationTest {
   }
 
   @Test
-  void scenario01TheFutureIsThePredictedCountOfEachCell() {
+  void scenario01TheFutureIsTheEstimateOfEachCell() {
     JsonNode answer = answer(valid(""));
 
     assertThat(answer.get("status").asText()).isEqualTo("SUPPORTED_AREA");

@@ -3,8 +3,8 @@ package throng.index.prediction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongToDoubleFunction;
+import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
 /**
@@ -49,6 +49,12 @@ public final class Forecast {
 
   private static final double EXODUS_EVIDENCE = 0.1;
 
+  // What the error grows by: a variance for each person, once people have had time to come and go;
+  // a share of the change foreseen; and a share of the crowd, by the root of the trends ahead.
+  private static final double CHURN = 1;
+  private static final double CHANGE_ERROR = 0.4;
+  private static final double DRIFT_ERROR = 0.01;
+
   /**
    * The change to expect for each person of the recent trend, and of the straight lines' change.
    */
@@ -71,20 +77,37 @@ public final class Forecast {
   private final long near;
   private final LongToDoubleFunction stored;
   private final double now;
+  private final double nowSd;
+  private final boolean hasTrend;
   private final double nearChange;
   private final double farChange;
   private final List<Day> days = new ArrayList<>();
 
-  private Forecast(
-      Epochs epochs, long newest, LongToDoubleFunction stored, LongToDoubleFunction straight) {
+  /**
+   * A forecast from the newest epoch.
+   *
+   * @param present the area's estimate in that epoch
+   * @param stored its estimate in an earlier one, or NaN. It is asked about the epoch {@link
+   *     #trendEpochs} before the newest, and about that, the newest and the forecast epochs on each
+   *     of the {@link #DAYS_BACK}.
+   * @param straight how much straight lines change its count by a later epoch
+   */
+  public Forecast(
+      Epochs epochs,
+      long newest,
+      Approximation present,
+      LongToDoubleFunction stored,
+      LongToDoubleFunction straight) {
     this.newest = newest;
     this.stored = stored;
     near = trendEpochs(epochs);
-    now = straight.applyAsDouble(newest);
+    now = present.value();
+    nowSd = present.sd();
     double before = stored.applyAsDouble(newest - near);
-    double trend = now - before;
-    double flow = straight.applyAsDouble(newest + near) - now;
-    double farFlow = straight.applyAsDouble(newest + FAR * near) - now;
+    hasTrend = !Double.isNaN(before);
+    double trend = hasTrend ? now - before : 0;
+    double flow = straight.applyAsDouble(newest + near);
+    double farFlow = straight.applyAsDouble(newest + FAR * near);
     double exodus = trend > 0 ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
     double evidence =
         square(trend) + FLOW_EVIDENCE * square(flow) + EXODUS_EVIDENCE * square(exodus);
@@ -104,19 +127,9 @@ public final class Forecast {
     }
   }
 
-  /**
-   * The forecast, unless the epoch that the trend starts from is missing.
-   *
-   * @param stored an area's count in a stored epoch, or NaN. It is asked about the epoch {@link
-   *     #trendEpochs} before the newest, and about that, the newest and the forecast epochs on each
-   *     of the {@link #DAYS_BACK}.
-   * @param straight its count in the newest epoch or, by straight lines, in a later one
-   */
-  public static Optional<Forecast> of(
-      Epochs epochs, long newest, LongToDoubleFunction stored, LongToDoubleFunction straight) {
-    return Double.isNaN(stored.applyAsDouble(newest - trendEpochs(epochs)))
-        ? Optional.empty()
-        : Optional.of(new Forecast(epochs, newest, stored, straight));
+  /** Whether the epoch that the trend starts from was there. Without it only vectors have a say. */
+  public boolean hasTrend() {
+    return hasTrend;
   }
 
   /** The length of the trend. */
@@ -145,6 +158,18 @@ public final class Forecast {
       }
     }
     return Math.max(0, weight >= 1 ? sum / weight : sum + (1 - weight) * byTrend(epoch));
+  }
+
+  /** As {@link #count}, with an error that grows with time and with the change foreseen. */
+  public Approximation estimate(long epoch) {
+    double count = count(epoch);
+    double ahead = (double) (epoch - newest) / near;
+    double variance =
+        square(nowSd)
+            + Math.min(ahead, 1) * CHURN * now
+            + square(CHANGE_ERROR * (count - now))
+            + ahead * square(DRIFT_ERROR * now);
+    return new Approximation(count, Math.sqrt(variance));
   }
 
   private double byTrend(long epoch) {

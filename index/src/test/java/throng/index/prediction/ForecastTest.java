@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.function.LongToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
 /** The newest epoch is 0. Five minutes are 30 epochs, and a day is 8,640. */
@@ -13,8 +14,20 @@ class ForecastTest {
   private static final int DAY = 8640;
 
   @Test
-  void thereIsNoneWithoutTheStartOfTheTrend() {
-    assertThat(Forecast.of(EPOCHS, 0, epoch -> Double.NaN, epoch -> 1000)).isEmpty();
+  void withoutTheStartOfTheTrendACrowdStaysAsItIs() {
+    Forecast forecast = forecast(epoch -> Double.NaN, epoch -> 1000);
+
+    assertThat(forecast.hasTrend()).isFalse();
+    assertThat(forecast.count(90)).isEqualTo(1000);
+  }
+
+  @Test
+  void theErrorGrowsWithTimeAndWithTheChangeForeseen() {
+    Forecast steady = forecast(epoch -> epoch == -30 ? 5000 : Double.NaN, epoch -> 5000);
+    Forecast growing = forecast(epoch -> epoch == -30 ? 4000 : Double.NaN, epoch -> 5000);
+
+    assertThat(steady.estimate(1).sd()).isGreaterThan(20).isLessThan(steady.estimate(90).sd());
+    assertThat(growing.estimate(90).sd()).isGreaterThan(2 * steady.estimate(90).sd());
   }
 
   @Test
@@ -88,6 +101,12 @@ class ForecastTest {
   }
 
   private static Forecast forecast(LongToDoubleFunction stored, LongToDoubleFunction straight) {
-    return Forecast.of(EPOCHS, 0, stored, straight).orElseThrow();
+    double now = straight.applyAsDouble(0);
+    return new Forecast(
+        EPOCHS,
+        0,
+        new Approximation(now, 20),
+        stored,
+        epoch -> straight.applyAsDouble(epoch) - now);
   }
 }

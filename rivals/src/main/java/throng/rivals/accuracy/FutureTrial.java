@@ -15,7 +15,7 @@ import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
-import throng.gateway.answer.Forecaster;
+import throng.gateway.answer.EpochEstimator;
 import throng.gateway.answer.Prediction;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.EpochSnapshot;
@@ -165,8 +165,8 @@ final class FutureTrial {
     for (int minutes : MINUTES_AHEAD) {
       long then = now + (long) minutes * Population.EPOCHS_A_MINUTE;
       QuestionPlan plan = Pipeline.plan(areas.get(zone), then, then + 1, now).withForecast(true);
-      AnswerBuilder builder = new AnswerBuilder(plan, frame);
-      newest.ifPresent(it -> builder.add(it.summary(), Prediction.of(plan, it.index())));
+      AnswerBuilder builder = new AnswerBuilder(plan, frame, EpochEstimator.FROM_CELLS);
+      newest.ifPresent(it -> builder.add(it, Prediction.of(plan, it.index()), Optional.empty()));
       Answer straight = builder.answer(Optional.empty());
       SpanCounts trend = like.apply(now - TREND).stored.get(zone);
       Map<Method, List<SpanCounts>> histories =
@@ -182,7 +182,12 @@ final class FutureTrial {
       histories.forEach(
           (method, history) -> {
             Answer answer =
-                new Forecaster(plan, history).addTo(straight, newest, builder.predicted());
+                new AnswerBuilder(plan, frame, EpochEstimator.FROM_CELLS)
+                    .add(
+                        newest.get(),
+                        Prediction.of(plan, newest.get().index()),
+                        Optional.of(history))
+                    .answer(Optional.empty());
             samples.add(group, method, miss(requireNonNull(answer.forecast()).mean(), truth));
           });
     }
@@ -190,7 +195,7 @@ final class FutureTrial {
 
   private @Nullable BigDecimal present(Moment moment, int zone, long now) {
     QuestionPlan plan = Pipeline.plan(areas.get(zone), now, now + 1, now);
-    AnswerBuilder builder = new AnswerBuilder(plan, frame);
+    AnswerBuilder builder = new AnswerBuilder(plan, frame, EpochEstimator.FROM_CELLS);
     builder.add(moment.stored.get(zone));
     return builder.answer(Optional.empty()).people().count();
   }

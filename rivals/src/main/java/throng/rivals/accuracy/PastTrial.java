@@ -11,6 +11,7 @@ import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
+import throng.gateway.answer.EpochEstimator;
 import throng.gateway.answer.Prediction;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.EpochSnapshot;
@@ -89,8 +90,8 @@ final class PastTrial {
         BigDecimal visits = stored.people(area, START, end).count();
         QuestionPlan plan = Pipeline.plan(area, end - 1, end, START);
         Answer ahead =
-            new AnswerBuilder(plan, stored.pipeline.frame)
-                .add(opening.summary(), Prediction.of(plan, opening.index()))
+            new AnswerBuilder(plan, stored.pipeline.frame, EpochEstimator.FROM_CELLS)
+                .add(opening, Prediction.of(plan, opening.index()), Optional.empty())
                 .answer(Optional.empty());
         stored.samples.add(
             group, AccuracyMeasure.VISITS, Samples.error(visits, entries.visits(zone)));
@@ -161,7 +162,8 @@ final class PastTrial {
               .map(release -> release.summary(List.of()))
               .toList();
       AnswerBuilder builder =
-          new AnswerBuilder(Pipeline.plan(area, first, end, end), pipeline.frame);
+          new AnswerBuilder(
+              Pipeline.plan(area, first, end, end), pipeline.frame, EpochEstimator.FROM_CELLS);
       builder.add(new SpanCounts(summaries, () -> counts));
       return builder.answer(Optional.empty()).people();
     }

@@ -1,0 +1,48 @@
+package throng.gateway.answer;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import java.io.IOException;
+import throng.index.counts.Approximation;
+
+/**
+ * The number to use, in whole phones. Nine times in ten the true one is from {@code low} to {@code
+ * high}. An answer about nothing but version 1's epochs has no such field.
+ */
+@JsonSerialize(using = Estimate.Writer.class)
+public record Estimate(long value, long low, long high) {
+  /** Too few were released to say. Partners get it as null. */
+  public static final Estimate UNKNOWN = new Estimate(-1, -1, -1);
+
+  /** The normal distribution's 95th percentile. */
+  private static final double REACH = 1.645;
+
+  public static Estimate of(Approximation number) {
+    double value = Math.max(0, number.value());
+    double reach = REACH * number.sd();
+    return new Estimate(
+        Math.round(value), Math.round(Math.max(0, value - reach)), Math.round(value + reach));
+  }
+
+  public boolean known() {
+    return value >= 0;
+  }
+
+  static final class Writer extends JsonSerializer<Estimate> {
+    @Override
+    public void serialize(Estimate estimate, JsonGenerator json, SerializerProvider others)
+        throws IOException {
+      if (estimate.known()) {
+        json.writeStartObject();
+        json.writeNumberField("value", estimate.value);
+        json.writeNumberField("low", estimate.low);
+        json.writeNumberField("high", estimate.high);
+        json.writeEndObject();
+      } else {
+        json.writeNull();
+      }
+    }
+  }
+}

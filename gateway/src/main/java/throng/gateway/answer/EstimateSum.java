@@ -1,0 +1,56 @@
+package throng.gateway.answer;
+
+import org.jspecify.annotations.Nullable;
+import throng.gateway.answer.EpochEstimate.Basis;
+import throng.index.counts.Approximation;
+
+/**
+ * The mean and the highest of some epochs' estimates. The sums are of integers, so they are the
+ * same however the epochs are cut into steps. An area's error comes mostly from where its buildings
+ * stand, and so does not average away: a mean has its epochs' mean deviation.
+ */
+final class EstimateSum {
+  private static final double PARTS = 1024;
+
+  private long epochs;
+  private long values;
+  private long deviations;
+  private Approximation peak = new Approximation(0, 0);
+  private Basis basis = Basis.COUNT;
+
+  void add(EpochEstimate estimate) {
+    epochs++;
+    values += Math.round(estimate.present().value() * PARTS);
+    deviations += Math.round(estimate.present().sd() * PARTS);
+    addExtremes(estimate.present(), estimate.basis());
+  }
+
+  void add(EstimateSum later) {
+    epochs += later.epochs;
+    values += later.values;
+    deviations += later.deviations;
+    addExtremes(later.peak, later.basis);
+  }
+
+  private void addExtremes(Approximation present, Basis itsBasis) {
+    peak = present.value() > peak.value() ? present : peak;
+    basis = basis.or(itsBasis);
+  }
+
+  Basis basis() {
+    return basis;
+  }
+
+  Approximation peak() {
+    return peak;
+  }
+
+  @Nullable Estimate statedPeak() {
+    return basis.state(peak);
+  }
+
+  @Nullable Estimate statedMean() {
+    double parts = PARTS * Math.max(1, epochs);
+    return basis.state(new Approximation(values / parts, deviations / parts));
+  }
+}
