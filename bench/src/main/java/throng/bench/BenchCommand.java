@@ -179,7 +179,10 @@ public final class BenchCommand implements Callable<Integer> {
     AnswerAudit audit = new AnswerAudit(history, run.countableMillis());
     audit.repeat(answerLog, Math.min(MAX_REPEATS, options.samples), gateways.get(0));
     audit.scan(answerLog, options.samples, done -> say("%,d answers checked".formatted(done)));
-    run.outcomes().forEach(audit::weigh);
+    if (!options.questionsOnly) {
+      EpochSchedule schedule = run.schedule();
+      audit.weigh(schedule.first(), schedule.end(), run.total(schedule.first()), options.phones);
+    }
     audit.wrong().forEach(wrong -> say("WRONG: " + wrong));
     run.meter().crashed().forEach(name -> say("CRASHED: " + name));
     Result result = new Result(describe(catalog, run.schedule()), run, answers, history, audit);
@@ -213,6 +216,7 @@ public final class BenchCommand implements Callable<Integer> {
         .put("city", phones.city.toString())
         .put("scenario", phones.scenario.toString())
         .put("time_of_day", phones.timeOfDay().toString())
+        .put("rough", phones.rough)
         .put("seed", phones.seed)
         .put("warmup_s", schedule.seconds(schedule.first(), schedule.measured()))
         .put("duration_s", schedule.seconds(schedule.measured(), schedule.end()))

@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import throng.bench.phones.PhoneDriver;
 import throng.bench.phones.PhoneSlice;
+import throng.bench.phones.SimulationSpec;
 import throng.bench.questions.FreshnessProbe;
 import throng.bench.questions.Shapes;
 import throng.bench.servers.ScratchCluster;
@@ -53,6 +54,9 @@ public final class DemoCommand implements Callable<Integer> {
       new LaunchOptions(List.of("-XX:TieredStopAtLevel=1"), List.of());
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  /** By then nearly every phone has got a report through. */
+  private static final Duration LEAD_IN = Duration.ofSeconds(30);
+
   @Spec private CommandSpec spec;
 
   @Option(names = "--exit", description = "Stop after the answers.")
@@ -60,6 +64,9 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Option(names = "--phones", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int phones = 200_000;
+
+  @Option(names = "--clean", description = "Phones are always on, and no report is late or lost.")
+  private boolean clean;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
   private long seed = 1;
@@ -78,8 +85,16 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Simulation simulation =
-        new Simulation(CITY, Scenario.STADIUM, seed, phones, at(START).toEpochMilli(), START);
+    SimulationSpec city =
+        new SimulationSpec(
+            CITY,
+            Scenario.STADIUM,
+            seed,
+            phones,
+            at(START).toEpochMilli(),
+            START.toSecondOfDay(),
+            !clean);
+    Simulation simulation = city.simulation();
     Truth truth = new Truth(simulation, epochs);
     TruthArea near = TruthArea.circle(stadium.longitude(), stadium.latitude(), NEAR_METRES);
     var atStation =
@@ -101,7 +116,7 @@ public final class DemoCommand implements Callable<Integer> {
           "Replaying %,d phones from %s to %s on a match day.".formatted(phones, START, NOW));
       try (PhoneDriver driver =
           new PhoneDriver(cluster.feedFolder(), PhoneSlice.all(seed, phones), (e, o) -> {})) {
-        replay(driver, simulation, ProgressThrottle.throttled(say));
+        replay(driver, city, ProgressThrottle.throttled(say));
         new FreshnessProbe(CITY, epochs)
             .await(partner, epoch(NOW) - 1, System.currentTimeMillis() + TIMEOUT.toMillis());
         printStation(out, partner, atStation.join());
@@ -114,26 +129,28 @@ public final class DemoCommand implements Callable<Integer> {
               partner.url(), cluster.partnerKey());
           out.println("The city now runs in real time. Ctrl-C stops it and removes its files.");
           out.flush();
-          runLive(driver, simulation);
+          runLive(driver);
         }
       }
     }
     return 0;
   }
 
-  private void replay(PhoneDriver driver, Simulation simulation, Consumer<String> progress) {
-    for (long epoch = epoch(START); epoch < epoch(NOW); epoch++) {
-      driver.replay(simulation, epoch);
+  private void replay(PhoneDriver driver, SimulationSpec city, Consumer<String> progress) {
+    long first = epoch(START.minus(LEAD_IN));
+    driver.start(city, first);
+    for (long epoch = first; epoch < epoch(NOW); epoch++) {
+      driver.replay();
       Instant reached = Instant.ofEpochMilli(epochs.endMillis(epoch));
       progress.accept("  at " + LocalTime.ofInstant(reached, ZoneOffset.UTC).withSecond(0));
     }
   }
 
   /** Ends only with the process, or an interrupt. */
-  private void runLive(PhoneDriver driver, Simulation simulation) throws InterruptedException {
+  private void runLive(PhoneDriver driver) throws InterruptedException {
     long shift = System.currentTimeMillis() - at(NOW).toEpochMilli();
-    for (long epoch = epoch(NOW); ; epoch++) {
-      driver.live(simulation, epoch, shift);
+    while (true) {
+      driver.live(shift);
     }
   }
 

@@ -177,6 +177,17 @@ final class MeasuredRun {
     return outcomes;
   }
 
+  /** What became of the reports that were due from an epoch on. */
+  FeedOutcome total(long from) {
+    FeedOutcome total = new FeedOutcome();
+    outcomes.tailMap(from).values().forEach(total::add);
+    return total;
+  }
+
+  SimulationSpec phones() {
+    return story;
+  }
+
   /** When each measured epoch became countable. */
   Map<Long, Long> countableMillis() {
     return countableMillis;
@@ -194,12 +205,12 @@ final class MeasuredRun {
   private void finished(long epoch, FeedOutcome outcome) {
     outcomes.put(epoch, outcome);
     say.accept(
-        "%s epoch %d of %d: %,d of %,d counted, the slowest acknowledged after %.1f s"
+        "%s epoch %d of %d: %,d of %,d served, the slowest acknowledged after %.1f s"
             .formatted(
                 epoch < schedule.measured() ? "warm-up " : "measured",
                 epoch - schedule.first() + 1,
                 schedule.end() - schedule.first(),
-                outcome.count(Verdict.COUNTED),
+                outcome.count(Verdict.COUNTED) + outcome.count(Verdict.DUPLICATE),
                 outcome.offered(),
                 outcome.acknowledged().getMaxValue() / 1e3));
   }

@@ -32,6 +32,11 @@ final class PhoneOptions {
   City city = City.HALVERN;
 
   @Option(
+      names = "--rough",
+      description = "Reports come late and unevenly, some are lost or poor, and phones switch off.")
+  boolean rough;
+
+  @Option(
       names = "--seed",
       paramLabel = "S",
       description = "Decides the towns, the people and the noise (default: ${DEFAULT-VALUE}).")
@@ -68,7 +73,7 @@ final class PhoneOptions {
 
   SimulationSpec story(int phones, long startMillis) {
     return new SimulationSpec(
-        city, scenario, seed, phones, startMillis, timeOfDay().toSecondOfDay());
+        city, scenario, seed, phones, startMillis, timeOfDay().toSecondOfDay(), rough);
   }
 
   /** Refuses a cluster that would refuse every report. */

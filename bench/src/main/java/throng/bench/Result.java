@@ -1,12 +1,12 @@
 package throng.bench;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Multiset;
 import java.io.PrintWriter;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import throng.bench.phones.FeedOutcome;
@@ -27,7 +27,8 @@ final class Result {
 
   static final double MAX_COUNT_P99_MILLIS = 20;
 
-  private static final double MIN_COUNTED_SHARE = 0.995;
+  private static final double MIN_SERVED_SHARE = 0.995;
+  private static final double MIN_PHONES_SHARE = 0.99;
   private static final double MAX_COUNTABLE_SECONDS = 15;
 
   private final ObjectNode json = Json.MAPPER.createObjectNode();
@@ -46,9 +47,12 @@ final class Result {
     json.set("warmup_count_ms", run.coldAnswers().latencies().get("all"));
     json.put("warmup_counts_failed", run.coldAnswers().failures().size());
     addHistory(run.schedule(), history);
+    addPhonesCounted(run, history);
     json.set("checked", audit.totals());
     json.putObject("gates")
-        .put("counted", json.path("counted_share").asDouble() >= MIN_COUNTED_SHARE)
+        .put("counted", json.path("served_share").asDouble() >= MIN_SERVED_SHARE)
+        .put(
+            "phones_counted", json.at("/phones_counted_share/worst").asDouble() >= MIN_PHONES_SHARE)
         .put("countable", atMost("/send_to_countable_s/worst", MAX_COUNTABLE_SECONDS))
         .put("count_p99", atMost("/count_ms/all/p99", MAX_COUNT_P99_MILLIS))
         .put("no_failed_count", atMost("/counts_failed", 0))
@@ -82,6 +86,13 @@ final class Result {
           at + "/total_mb");
     }
     line(out, "Share of reports counted", "%s of %s", "/counted_share", "/reports/offered");
+    line(out, "Share of reports served", "%s", "/served_share");
+    line(
+        out,
+        "Share of phones counted",
+        "mean %s, worst epoch %s",
+        "/phones_counted_share/mean",
+        "/phones_counted_share/worst");
     spread(out, "Send to countable, s", "/send_to_countable_s");
     spread(out, "Send to acknowledged, s", "/send_to_acknowledged_s");
     line(
@@ -132,23 +143,34 @@ final class Result {
 
   private void addReports(MeasuredRun run) {
     EpochSchedule schedule = run.schedule();
-    FeedOutcome total = new FeedOutcome();
+    FeedOutcome total = run.total(schedule.measured());
     Histogram countable = Figures.histogram();
     run.outcomes()
         .tailMap(schedule.measured())
         .forEach(
-            (epoch, outcome) -> {
-              total.add(outcome);
-              long at = requireNonNull(run.countableMillis().get(epoch));
-              countable.add(outcome.countable(at - schedule.millis(epoch)));
-            });
+            (epoch, outcome) ->
+                countable.add(outcome.countable(schedule.millis(epoch), run.countableMillis())));
     double offered = total.offered();
     json.set("reports", total.totals());
     json.put("counted_share", Figures.round(total.count(Verdict.COUNTED) / offered, 6));
+    json.put("served_share", Figures.round(total.servedShare(), 6));
     json.set("send_to_countable_s", Figures.spread(countable));
     json.set("send_to_acknowledged_s", Figures.spread(total.acknowledged()));
     json.set("mover_lag_s", Figures.spread(total.lag()));
     json.put("mover_late_share", Figures.round(total.sentLate() / offered, 6));
+  }
+
+  /** Each epoch's stored total, as a share of the phones that were switched on in its middle. */
+  private void addPhonesCounted(MeasuredRun run, StoredObjects history) {
+    EpochSchedule schedule = run.schedule();
+    LongToDoubleFunction on = run.phones().switchedOn(schedule.parameters().epochs());
+    DoubleSummaryStatistics shares =
+        LongStream.range(schedule.measured(), schedule.end())
+            .mapToDouble(epoch -> history.weight(epoch) / on.applyAsDouble(epoch))
+            .summaryStatistics();
+    json.putObject("phones_counted_share")
+        .put("mean", Figures.round(shares.getAverage(), 4))
+        .put("worst", Figures.round(shares.getMin(), 4));
   }
 
   private void addCounts(Answers answers) {

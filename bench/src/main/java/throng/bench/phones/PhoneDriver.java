@@ -6,26 +6,27 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import throng.city.Fix;
-import throng.city.Simulation;
+import throng.city.Arrivals;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
-/** Carries a slice of the phones on one feed and one thread, at 8 bytes a phone. */
+/**
+ * Carries a slice of the phones on one feed and one thread, at 8 bytes a phone, or 16 if they are
+ * rough. A report is <em>due</em> when it reaches the feed, and its outcome is of that epoch.
+ */
 public final class PhoneDriver implements AutoCloseable {
-  /** The clock is read, and the mover may sleep, once for this many reports or fewer. */
-  private static final int MAX_BURST = 512;
-
-  private static final int MIN_BURSTS_AN_EPOCH = 2000;
-
   /** An epoch whose verdicts have not all come. */
   private static final class Open {
     final long epoch;
     final FeedOutcome outcome = new FeedOutcome();
-    int verdicts;
+    int sent;
+
+    /** The verdicts still to come, once {@link #sent} is added. Until then it is negative. */
+    final AtomicInteger waiting = new AtomicInteger();
 
     Open(long epoch) {
       this.epoch = epoch;
@@ -35,10 +36,12 @@ public final class PhoneDriver implements AutoCloseable {
   private final PhoneSlice slice;
   private final BiConsumer<Long, FeedOutcome> finished;
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
-  private final Fix fix = new Fix();
   private final Feed feed;
   private final Epochs epochs;
   private final long[] ids;
+
+  private @Nullable Traffic traffic;
+  private long nextEpoch;
 
   /** Verdicts come in long runs of one epoch. */
   private @Nullable Open lastAnswered;
@@ -54,27 +57,36 @@ public final class PhoneDriver implements AutoCloseable {
     Arrays.setAll(ids, i -> feed.phone(slice.name(i)));
   }
 
-  /** Sends an epoch as fast as the cluster takes it, and lets the feed clock pass it. */
-  public void replay(Simulation simulation, long epoch) {
-    begin(epoch);
-    send(simulation, epoch, 0, ids.length);
-    feed.advanceTo(epoch + 1);
+  /** Takes its reports from a simulation, beginning with an epoch. */
+  public void start(SimulationSpec spec, long firstEpoch) {
+    traffic =
+        spec.rough()
+            ? Traffic.rough(spec.simulation(), slice, epochs, firstEpoch)
+            : Traffic.clean(spec.simulation(), slice, epochs, firstEpoch);
+    nextEpoch = firstEpoch;
   }
 
-  /** Sends each report of an epoch {@code shiftMillis} after it is due by the wall clock. */
-  public void live(Simulation simulation, long epoch, long shiftMillis)
-      throws InterruptedException {
-    FeedOutcome outcome = begin(epoch);
-    int burst = Math.min(MAX_BURST, 1 + ids.length / MIN_BURSTS_AN_EPOCH);
-    for (int from = 0; from < ids.length; from += burst) {
-      int to = Math.min(ids.length, from + burst);
-      DriverClock.sleepUntil(
-          simulation.dueMillis(slice.phone(to - 1), epochs, epoch) + shiftMillis);
-      long due = simulation.dueMillis(slice.phone(from), epochs, epoch) + shiftMillis;
-      outcome.lag.recordValueWithCount(Math.max(0, System.currentTimeMillis() - due), to - from);
-      send(simulation, epoch, from, to);
+  /** Sends the next epoch as fast as the cluster takes it, and lets the feed clock pass it. */
+  public void replay() {
+    Open epoch = begin();
+    send(epoch, epochs.endMillis(epoch.epoch));
+    end(epoch);
+  }
+
+  /** Sends each report of the next epoch {@code shiftMillis} after it is due by the wall clock. */
+  public void live(long shiftMillis) throws InterruptedException {
+    Open epoch = begin();
+    long end = epochs.endMillis(epoch.epoch);
+    for (long from = epochs.startMillis(epoch.epoch); from < end; from += Arrivals.STEP_MILLIS) {
+      DriverClock.sleepUntil(from + Arrivals.STEP_MILLIS + shiftMillis);
+      long lag = Math.max(0, System.currentTimeMillis() - from - shiftMillis);
+      int before = epoch.sent;
+      send(epoch, from + Arrivals.STEP_MILLIS);
+      if (epoch.sent > before) {
+        epoch.outcome.lag.recordValueWithCount(lag, epoch.sent - before);
+      }
     }
-    feed.advanceTo(epoch + 1);
+    end(epoch);
   }
 
   /** Waits for every verdict. */
@@ -83,38 +95,56 @@ public final class PhoneDriver implements AutoCloseable {
     feed.close();
   }
 
-  private FeedOutcome begin(long epoch) {
-    Open next = new Open(epoch);
-    open.put(epoch, next);
-    feed.advanceTo(epoch);
-    return next.outcome;
+  private Open begin() {
+    Open next = new Open(nextEpoch++);
+    open.put(next.epoch, next);
+    feed.advanceTo(next.epoch);
+    return next;
   }
 
   /** A report's tag is the time at which it was due. */
-  private void send(Simulation simulation, long epoch, int from, int to) {
-    for (int i = from; i < to; i++) {
-      int phone = slice.phone(i);
-      simulation.report(phone, epochs, epoch, fix);
-      long due = simulation.dueMillis(phone, epochs, epoch);
-      feed.send(due, ids[i], epoch, fix.latitude(), fix.longitude(), fix.speed(), fix.heading());
-    }
+  private void send(Open epoch, long untilMillis) {
+    Objects.requireNonNull(traffic, "the driver was not started")
+        .advanceTo(
+            untilMillis,
+            (index, due, fix, accuracy) -> {
+              epoch.sent++;
+              feed.sendAt(
+                  due,
+                  ids[index],
+                  fix.timeMillis(),
+                  fix.latitude(),
+                  fix.longitude(),
+                  fix.speed(),
+                  fix.heading(),
+                  accuracy);
+            });
+  }
+
+  private void end(Open epoch) {
+    feed.advanceTo(epoch.epoch + 1);
+    await(epoch, epoch.sent);
   }
 
   private void onVerdict(long due, long epoch, Verdict verdict, long sent, long answered) {
     Open pending = lastAnswered;
-    if (pending == null || pending.epoch != epoch) {
-      pending = Objects.requireNonNull(open.get(epoch), "a verdict too many");
+    if (pending == null
+        || due < epochs.startMillis(pending.epoch)
+        || due >= epochs.endMillis(pending.epoch)) {
+      pending = Objects.requireNonNull(open.get(epochs.at(due)), "a verdict too many");
       lastAnswered = pending;
     }
-    pending.outcome.record(verdict);
+    pending.outcome.record(verdict, epoch, due - epochs.startMillis(pending.epoch));
     if (verdict == Verdict.COUNTED) {
-      pending.outcome.due.recordValue(due - epochs.startMillis(epoch));
       pending.outcome.acknowledged.recordValue(Math.max(0, answered - due));
     }
-    if (++pending.verdicts == ids.length) {
-      open.remove(epoch);
-      lastAnswered = null;
-      finished.accept(epoch, pending.outcome);
+    await(pending, -1);
+  }
+
+  private void await(Open epoch, int moreVerdicts) {
+    if (epoch.waiting.addAndGet(moreVerdicts) == 0) {
+      open.remove(epoch.epoch);
+      finished.accept(epoch.epoch, epoch.outcome);
     }
   }
 }

@@ -6,7 +6,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
-import throng.city.Simulation;
 import throng.model.Json;
 
 /**
@@ -42,12 +41,12 @@ public final class PhoneDriverMain {
     try (PhoneDriver driver = new PhoneDriver(folder, slice, PhoneDriverMain::tell)) {
       System.out.println(JOINED);
       Orders orders = Json.MAPPER.readValue(parent.readLine(), Orders.class);
-      Simulation simulation = orders.story().simulation();
+      driver.start(orders.story(), orders.first());
       for (long epoch = orders.first(); epoch < orders.end(); epoch++) {
         if (orders.live()) {
-          driver.live(simulation, epoch, 0);
+          driver.live(0);
         } else {
-          driver.replay(simulation, epoch);
+          driver.replay();
         }
       }
     }

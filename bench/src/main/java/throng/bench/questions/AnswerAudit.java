@@ -8,13 +8,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.IntConsumer;
@@ -27,6 +27,7 @@ import throng.client.Verdict;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Epochs;
 import throng.model.Json;
+import throng.model.Parameters;
 
 /** Holds a run's answers and verdicts against what storage has. It runs after the measurement. */
 public final class AnswerAudit {
@@ -36,6 +37,10 @@ public final class AnswerAudit {
   private static final int BATCH = 60_000;
 
   private static final int MAX_DESCRIBED = 10;
+
+  private static final Set<Verdict> PLACED = Set.of(Verdict.COUNTED, Verdict.SPARSE);
+  private static final Set<Verdict> TAKEN =
+      Set.of(Verdict.COUNTED, Verdict.SPARSE, Verdict.UNKNOWN, Verdict.INACCURATE, Verdict.OUTSIDE);
 
   private final StoredObjects history;
   private final Map<Long, Long> countableMillis;
@@ -119,18 +124,29 @@ public final class AnswerAudit {
     }
   }
 
-  /** Expects an epoch's objects to hold every counted report, and no refused one. */
-  public void weigh(long epoch, FeedOutcome outcome) {
-    long stored = history.weight(epoch);
-    long counted = outcome.count(Verdict.COUNTED);
-    long unknown = outcome.count(Verdict.UNKNOWN);
-    if (stored < counted || stored > counted + unknown) {
-      Instant start = history.parameters().epochs().start(epoch);
-      found(
-          "epoch %s stores %d people, but %d reports were counted and %d unknown"
-              .formatted(start, stored, counted, unknown));
+  /**
+   * Expects each epoch's weights to hold a phone for every counted or sparse report, and no more
+   * phones than there are, or than the reports taken within the carry could be from.
+   *
+   * @param first the first epoch that was fed; phones from before may be carried into it
+   */
+  public void weigh(long first, long end, FeedOutcome outcome, int phones) {
+    Parameters parameters = history.parameters();
+    Epochs epochs = parameters.epochs();
+    for (long epoch = first; epoch < end; epoch++) {
+      long oldest = epochs.at(epochs.referenceMillis(epoch) - parameters.carryMillis());
+      long placed = outcome.count(epoch, epoch, PLACED);
+      long least = placed < parameters.k() ? 0 : placed;
+      long most =
+          oldest < first ? Long.MAX_VALUE : Math.min(phones, outcome.count(oldest, epoch, TAKEN));
+      long stored = history.weight(epoch);
+      if (stored < least || stored > most) {
+        found(
+            "epoch %s stores %d people, but the verdicts allow %d to %d"
+                .formatted(epochs.start(epoch), stored, least, most));
+      }
+      weighed++;
     }
-    weighed++;
   }
 
   /** What was wrong with the first few answers or epochs that were. */

@@ -2,6 +2,7 @@ package throng.bench.phones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import throng.client.Verdict;
@@ -11,9 +12,9 @@ class FeedOutcomeTest {
   @Test
   void outcomesFromOtherProcessesAddUp() throws Exception {
     FeedOutcome part = new FeedOutcome();
-    part.record(Verdict.COUNTED);
-    part.record(Verdict.SPARSE);
-    part.record(Verdict.LATE);
+    part.record(Verdict.COUNTED, 7, 0);
+    part.record(Verdict.SPARSE, 7, 0);
+    part.record(Verdict.LATE, 6, 0);
     part.acknowledged.recordValue(1500);
     part.lag.recordValueWithCount(100, 2);
     part.lag.recordValue(101);
@@ -30,13 +31,32 @@ class FeedOutcomeTest {
   }
 
   @Test
+  void aDuplicateIsServedAndTheSparseAndInaccurateAreLeftAside() {
+    FeedOutcome outcome = new FeedOutcome();
+    for (Verdict verdict : Verdict.values()) {
+      outcome.record(verdict, 7, 0);
+    }
+
+    assertThat(outcome.servedShare()).isEqualTo(2.0 / (Verdict.values().length - 2));
+  }
+
+  @Test
+  void aReportThatSlipsIntoALaterEpochWaitsForThatOne() {
+    FeedOutcome outcome = new FeedOutcome();
+    outcome.record(Verdict.COUNTED, 8, 1000);
+
+    assertThat(outcome.countable(70_000, Map.of(7L, 81_000L, 8L, 91_000L)).getMaxValue())
+        .isBetween(20_000L, 20_020L);
+  }
+
+  @Test
   void theFirstReportOfAnEpochWaitsLongestToBeCountable() {
     FeedOutcome outcome = new FeedOutcome();
     for (int due = 0; due < 10_000; due++) {
-      outcome.due.recordValue(due);
+      outcome.record(Verdict.COUNTED, 7, due);
     }
 
-    Histogram waits = outcome.countable(11_300);
+    Histogram waits = outcome.countable(70_000, Map.of(7L, 81_300L));
 
     assertThat(waits.getTotalCount()).isEqualTo(10_000);
     assertThat(waits.getMaxValue()).isBetween(11_300L, 11_310L);

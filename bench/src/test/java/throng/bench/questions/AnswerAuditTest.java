@@ -91,8 +91,7 @@ class AnswerAuditTest {
 
   @Test
   void storedPeopleWithoutAVerdictAreWrong() {
-    audit.weigh(1, new FeedOutcome());
-    audit.weigh(0, new FeedOutcome());
+    audit.weigh(-10, 2, new FeedOutcome(), 1000);
 
     assertThat(audit.wrong()).singleElement().asString().contains("stores 40 people");
   }
