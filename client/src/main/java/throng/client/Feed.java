@@ -15,9 +15,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import throng.client.wire.Parcel;
+import throng.client.wire.Rows;
+import throng.model.Bounds;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Parameters;
+import throng.model.Rules;
 import throng.net.Settings;
 import throng.net.loop.Loop;
 import throng.net.node.ClientEndpoint;
@@ -44,7 +48,6 @@ public final class Feed implements AutoCloseable {
   private static final int MAX_ERROR_CELLS = 2;
 
   private final Parameters parameters;
-  private final Grid grid;
   private final Epochs epochs;
   private final Loop loop;
   private final HashFunction phoneHash;
@@ -67,22 +70,50 @@ public final class Feed implements AutoCloseable {
       Loop loop,
       Network network,
       VerdictListener verdicts) {
+    this(id, true, settings, phoneKey, loop, network, verdicts);
+  }
+
+  @SuppressWarnings("NullAway.Init") // The listener first runs once the session exists.
+  private Feed(
+      long id,
+      boolean wholeSource,
+      Settings settings,
+      byte[] phoneKey,
+      Loop loop,
+      Network network,
+      VerdictListener verdicts) {
     this.loop = loop;
     parameters = settings.parameters();
-    grid = parameters.grid();
     epochs = parameters.epochs();
     maxError = (double) MAX_ERROR_CELLS * parameters.minCell();
     ByteBuffer key = ByteBuffer.wrap(phoneKey);
     phoneHash = Hashing.sipHash24(key.getLong(), key.getLong());
     listener =
         (tag, epoch, verdict, sentMillis, answeredMillis) -> {
+          if (verdict == Verdict.LATE) {
+            noteLate();
+          }
           try {
             verdicts.onVerdict(tag, epoch, verdict, sentMillis, answeredMillis);
           } catch (RuntimeException e) {
             listenerFailure = e;
           }
         };
-    session = new FeedSession(id, settings, loop, network, listener);
+    session = new FeedSession(id, wholeSource, settings, loop, network, listener);
+  }
+
+  /**
+   * One of many short-lived feeds with the same {@linkplain Parcel#source source}, under the wall
+   * clock. Its end does not close the source. Otherwise it is as the constructor's.
+   */
+  public static Feed partOfSource(
+      long id,
+      Settings settings,
+      byte[] phoneKey,
+      Loop loop,
+      Network network,
+      VerdictListener verdicts) {
+    return new Feed(id, false, settings, phoneKey, loop, network, verdicts);
   }
 
   /**
@@ -115,8 +146,14 @@ public final class Feed implements AutoCloseable {
     return session.connected().copy();
   }
 
+  /** What the cluster was created with. */
   public Parameters parameters() {
     return parameters;
+  }
+
+  /** The service area, k and carry that are in force. */
+  public Rules rules() {
+    return session.proxies.rules();
   }
 
   /** The cluster's current epoch; {@link Epochs#NONE} if it has no time yet. */
@@ -126,7 +163,8 @@ public final class Feed implements AutoCloseable {
 
   /** Whether a position is in the service area. */
   public boolean serves(double lat, double lon) {
-    return grid.holds(units(lon), units(lat));
+    Bounds area = rules().bounds();
+    return lon >= area.west() && lon <= area.east() && lat >= area.south() && lat <= area.north();
   }
 
   /** Sets the worst accuracy to take, in metres. It starts as twice the minimum area's side. */
@@ -203,6 +241,11 @@ public final class Feed implements AutoCloseable {
     sendAt(tag, phone, middle, lat, lon, speed, heading, accuracy);
   }
 
+  /** As {@link #sendAt}, for a phone that has no usable fix. Its verdict is {@code inaccurate}. */
+  public void sendWithoutPosition(long tag, long phone, long timeMillis) {
+    sendAt(tag, phone, timeMillis, 0, 0, Double.NaN, Double.NaN, Double.POSITIVE_INFINITY);
+  }
+
   /** Whether {@link #send} would not wait. */
   public boolean hasRoom() {
     return session.accumulator.hasRoom();
@@ -222,9 +265,9 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Under the feed clock, lets time move to an epoch: this feed will send nothing earlier. It may
-   * send that epoch and the next. Until it first advances or sends, it holds time still. Under the
-   * wall clock, this only sends what is buffered.
+   * Under the feed clock, lets time move to an epoch: any earlier report is late. It may send that
+   * epoch and the next. Until it first advances or sends, it holds time still. Under the wall
+   * clock, this only sends what is buffered.
    */
   public void advanceTo(long epoch) {
     session.accumulator.advanceTo(Math.min(epoch, Epochs.MAX));
@@ -277,41 +320,42 @@ public final class Feed implements AutoCloseable {
       double accuracy) {
     checkListener();
     long epoch = epochs.at(timeMillis);
-    int latitude = units(lat);
-    int longitude = units(lon);
-    Verdict refusal;
     if (phone == NO_PHONE
         || !(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)
         || !Epochs.isTime(epoch)) {
-      refusal = Verdict.INVALID;
-    } else if (!serves(lat, lon)) {
-      refusal = Verdict.OUTSIDE;
-    } else if (!accurateEnough(accuracy)) {
-      refusal = Verdict.INACCURATE;
-    } else {
-      refusal = session.untimely(epoch);
+      refuse(tag, epoch, Verdict.INVALID);
+      return;
     }
-    if (refusal == null) {
-      boolean moving = Report.knownMotion(speed, heading);
-      int speedCm = moving ? (int) (speed * 100 + 0.5) : 0;
-      int hundredths = moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0;
-      refusal =
-          session.accumulator.add(
-              tag,
-              phone,
-              epoch,
-              latitude,
-              longitude,
-              speedCm,
-              hundredths,
-              (int) (timeMillis - epochs.startMillis(epoch)));
-    }
+    boolean placed = accurateEnough(accuracy);
+    boolean moving = placed && Report.knownMotion(speed, heading);
+    Verdict refusal =
+        session.future(epoch) || (!placed && rules().version() == 1)
+            ? Verdict.FUTURE
+            : session.accumulator.add(
+                tag,
+                phone,
+                epoch,
+                timeMillis,
+                placed ? units(lat) : Rows.NO_POSITION,
+                placed ? units(lon) : 0,
+                moving ? (int) (speed * 100 + 0.5) : 0,
+                moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0);
     if (refusal != null) {
-      long now = loop.wallMillis();
-      synchronized (listener) {
-        listener.onVerdict(tag, epoch, refusal, now, now);
-      }
+      // A report that could not have counted at any time is no loss, and its verdict says so.
+      refuse(
+          tag, epoch, !placed ? Verdict.INACCURATE : serves(lat, lon) ? refusal : Verdict.OUTSIDE);
     }
+  }
+
+  private void refuse(long tag, long epoch, Verdict verdict) {
+    long now = loop.wallMillis();
+    synchronized (listener) {
+      listener.onVerdict(tag, epoch, verdict, now, now);
+    }
+  }
+
+  private void noteLate() {
+    session.lateness.noteRefused();
   }
 
   /** Rounds down, so that a position stays in its cell, but not past a decimal's own error. */

@@ -2,7 +2,6 @@ package throng.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.View;
 import throng.model.ClockSource;
@@ -13,7 +12,9 @@ import throng.net.loop.Loop;
 import throng.net.loop.StallDetector;
 import throng.net.rpc.Network;
 
-/** The part of a {@link Feed} that runs on its loop: it drives sending, pacing and collecting. */
+/**
+ * The part of a {@link Feed} that runs on its loop: it sends, tells progress and fetches verdicts.
+ */
 final class FeedSession {
   private static final long TICK_MILLIS = 100;
 
@@ -23,11 +24,15 @@ final class FeedSession {
    */
   private static final long LINGER_MILLIS = 500;
 
+  /** Rows that come this long before their epoch closes, or later, go into the next. */
+  private static final long DELIVERY_MILLIS = 300;
+
   /** A feed that stands still this long may miss reports. */
   private static final long STALL_MILLIS = 1000;
 
   final ReportAccumulator accumulator;
   final ProxyMetadata proxies;
+  final LatenessReporter lateness;
 
   private final Loop loop;
   private final Parameters parameters;
@@ -35,45 +40,54 @@ final class FeedSession {
   private final Sender sender;
   private final VerdictFetcher fetcher;
   private final ProgressReporter progressReporter;
-  private final Docket docket = new Docket();
+  private final SentCounts sentCounts = new SentCounts();
   private final boolean feedClock;
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
+  private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private ReportAccumulator.Contents taken =
-      new ReportAccumulator.Contents(List.of(), Epochs.NONE, false);
+      new ReportAccumulator.Contents(List.of(), 0, Epochs.NONE, false);
   private long takenAt;
   private final StallDetector stalls;
 
-  /** Under the wall clock, a feed that ends with its first rows never tells its progress. */
+  /** Whether the feed is all of its source, and so tells its progress and its end. */
+  private final boolean wholeSource;
+
   private boolean reporting;
 
   /** The newest epoch that is known to take no more reports. */
   private volatile long closedThrough = Epochs.NONE;
 
   @SuppressWarnings("NullAway.Init") // The callbacks first run on the loop, after start().
-  FeedSession(long feed, Settings settings, Loop loop, Network network, VerdictListener listener) {
+  FeedSession(
+      long feed,
+      boolean wholeSource,
+      Settings settings,
+      Loop loop,
+      Network network,
+      VerdictListener listener) {
     this.loop = loop;
     stalls = new StallDetector(loop, STALL_MILLIS);
     parameters = settings.parameters();
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
-    accumulator = new ReportAccumulator(loop, feedClock, this::flush);
+    accumulator = new ReportAccumulator(loop, epochs, feedClock, this::flush);
     proxies = new ProxyMetadata(settings, loop, network, this::flush, this::restarted);
     VerdictTracker tracker = new VerdictTracker(loop, accumulator, listener);
-    sender = new Sender(feed, loop, proxies, accumulator, tracker, docket, this::review);
+    sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
     progressReporter = new ProgressReporter(feed, loop, proxies);
+    lateness = new LatenessReporter(feed, loop, proxies, this::review);
+    this.wholeSource = wholeSource;
     reporting = feedClock;
     loop.execute(this::start);
   }
 
   /** Completes once reports can be sent. */
   CompletableFuture<Void> connected() {
-    return feedClock
-        ? CompletableFuture.allOf(proxies.reached(), progressReporter.joined())
-        : proxies.reached();
+    return connected;
   }
 
-  /** Completes once the outbox has ended and every report has its verdict. */
+  /** Completes once the feed has ended and every report has its verdict. */
   CompletableFuture<Void> finished() {
     return finished;
   }
@@ -84,21 +98,27 @@ final class FeedSession {
     return now == View.NO_TIME ? Epochs.NONE : epochs.at(now);
   }
 
-  /** Why the cluster's time rules out an epoch, if it does. Any thread may ask. */
-  @Nullable Verdict untimely(long epoch) {
-    if (epoch <= closedThrough) {
-      return Verdict.LATE;
-    }
+  /** Whether the wall clock rules out an epoch as too far ahead. Any thread may ask. */
+  boolean future(long epoch) {
     // The cheap test settles nearly every report; only near the limit is the clock read.
     if (feedClock || (closedThrough != Epochs.NONE && epoch <= closedThrough + 2)) {
-      return null;
+      return false;
     }
     long now = clockEpoch();
-    return now != Epochs.NONE && epoch > now + 1 ? Verdict.FUTURE : null;
+    return now != Epochs.NONE && epoch > now + 1;
   }
 
   private void start() {
     proxies.start();
+    loop.when(
+        feedClock
+            ? CompletableFuture.allOf(proxies.reached(), progressReporter.joined())
+            : proxies.reached(),
+        reached -> {
+          followTime();
+          connected.complete(null);
+        },
+        connected::completeExceptionally);
     Loop.Timer ticks = loop.repeat(TICK_MILLIS, this::tick);
     loop.when(
         finished,
@@ -131,41 +151,59 @@ final class FeedSession {
   private void flush() {
     taken = accumulator.take();
     takenAt = loop.elapsedMillis();
+    lateness.noteMoved(taken.moved());
     drive(taken.parcels());
   }
 
-  private void drive(List<PendingParcel> parcels) {
+  private void followTime() {
     long now = proxies.nowMillis();
     long closed = Math.max(closedThrough, proxies.published());
+    long first = Epochs.NONE;
     if (now != View.NO_TIME) {
-      long lateness = feedClock ? 0 : parameters.graceMillis() + FeedProtocol.LATE_MILLIS;
-      closed = Math.max(closed, epochs.at(now - lateness) - 1);
+      long grace = feedClock ? 0 : parameters.graceMillis();
+      closed =
+          Math.max(closed, epochs.at(now - grace - (feedClock ? 0 : FeedProtocol.LATE_MILLIS)) - 1);
+      first = epochs.at(now - Math.max(0, grace - DELIVERY_MILLIS));
     }
     closedThrough = closed;
+    first = closed == Epochs.NONE ? first : Math.max(first, closed + 1);
+    accumulator.follow(
+        new OpenEpochs(closed, first, proxies.rules().carryMillis(), proxies.admitted()));
+  }
+
+  private void drive(List<PendingParcel> parcels) {
+    followTime();
+    long closed = closedThrough;
     for (PendingParcel parcel : parcels) {
-      if (parcel.epoch > closed && parcel.epoch >= docket.open()) {
-        docket.enter(parcel);
+      if (parcel.epoch > closed && parcel.epoch >= sentCounts.open()) {
+        sentCounts.enter(parcel);
       }
     }
     if (!feedClock) {
       boolean heldUp = stalls.check() > 0 || !accumulator.hasRoom();
-      docket.advance(clockEpoch(), heldUp && !taken.ended());
+      sentCounts.advance(clockEpoch(), heldUp && !taken.ended());
     }
-    reporting |= !docket.isEmpty() && !taken.ended();
+    reporting |=
+        wholeSource
+            && proxies.reached().isDone()
+            && (proxies.rules().version() > 1 || !taken.ended() && !parcels.isEmpty());
     sender.send(parcels, closed);
     fetcher.collect(closed);
     review();
   }
 
   private void review() {
-    docket.forgetBefore(proxies.published());
+    sentCounts.forgetBefore(proxies.published());
+    boolean answered = accumulator.finished();
+    lateness.poll(answered);
     if (reporting) {
       long unreceipted = sender.oldestUnreceipted();
-      boolean done = taken.ended() && unreceipted == Long.MAX_VALUE;
-      long epoch = feedClock ? Math.min(unreceipted, taken.position()) : docket.open();
-      progressReporter.tell(epoch, done, docket.before(done ? Long.MAX_VALUE : epoch));
+      // Under the wall clock, a parcel that misses its epoch is still sent again after the end.
+      boolean done = feedClock ? taken.ended() && unreceipted == Long.MAX_VALUE : answered;
+      long epoch = feedClock ? Math.min(unreceipted, taken.position()) : sentCounts.open();
+      progressReporter.tell(epoch, done, sentCounts.before(done ? Long.MAX_VALUE : epoch));
     }
-    if (accumulator.finished() && (!reporting || progressReporter.finished())) {
+    if (answered && lateness.idle() && (!reporting || progressReporter.finished())) {
       finished.complete(null);
     }
   }

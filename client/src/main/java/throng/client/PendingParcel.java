@@ -30,7 +30,7 @@ final class PendingParcel {
   /** Why it would be missing, should the ledger decide its epoch without it. */
   Verdict ifMissing = Verdict.UNAVAILABLE;
 
-  /** Whether it is in the feed's {@link Docket}. */
+  /** Whether it is in the feed's {@link SentCounts}. */
   boolean due;
 
   boolean answered;
@@ -61,6 +61,10 @@ final class PendingParcel {
 
   long tag(int row) {
     return tags[row];
+  }
+
+  Rows rows() {
+    return rows;
   }
 
   Parcel parcel(long feed) {

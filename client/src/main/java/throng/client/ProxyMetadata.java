@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -20,6 +22,7 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
+import throng.model.Rules;
 import throng.net.CallException;
 import throng.net.Settings;
 import throng.net.loop.Loop;
@@ -35,6 +38,7 @@ final class ProxyMetadata {
 
   private static final long CALL_MILLIS = 5000;
   private static final long REDIAL_MILLIS = 250;
+  private static final int MAX_SHED_EPOCHS = 128;
 
   private final Loop loop;
   private final Network network;
@@ -53,6 +57,8 @@ final class ProxyMetadata {
   private volatile String lastFailure = "no answer";
   private boolean warned;
   private boolean closed;
+  private Map<Long, Integer> admitted = Map.of();
+  private volatile Rules rules;
 
   /** The cluster's time; under the wall clock, less {@link Loop#elapsedMillis}. */
   private volatile long time = View.NO_TIME;
@@ -94,6 +100,7 @@ final class ProxyMetadata {
     membership =
         new ProxyMembership(settings.catalog().version(), settings.catalog().nodes(Role.PROXY));
     shards = new Shards(membership.proxies());
+    rules = settings.catalog().rulesAt(settings.parameters(), Epochs.NONE);
   }
 
   void start() {
@@ -122,6 +129,16 @@ final class ProxyMetadata {
   /** When {@link #published} last moved. A cluster that still publishes is slow, not stuck. */
   long publishedAt() {
     return publishedAt;
+  }
+
+  /** The rules in force. Any thread may ask. */
+  Rules rules() {
+    return rules;
+  }
+
+  /** By epoch, the share of phones that is taken, where that is not all. */
+  Map<Long, Integer> admitted() {
+    return admitted;
   }
 
   long silentMillis() {
@@ -244,11 +261,27 @@ final class ProxyMetadata {
       long reported = view.nowMillis() - (feedClock ? 0 : loop.elapsedMillis());
       time = Math.max(feedClock || time == View.NO_TIME ? time : time - 1, reported);
     }
+    if (view.rules() != null && view.published() >= published) {
+      rules = view.rules();
+    }
+    if (view.admitted() != null) {
+      admit(view.admitted());
+    }
     if (view.published() > published) {
       published = view.published();
       publishedAt = loop.elapsedMillis();
       onPublished.run();
     }
+  }
+
+  private void admit(Map<Long, Integer> shares) {
+    NavigableMap<Long, Integer> least = new TreeMap<>(admitted);
+    shares.forEach((epoch, share) -> least.merge(epoch, share, Math::min));
+    least.headMap(published, true).clear();
+    while (least.size() > MAX_SHED_EPOCHS) {
+      least.pollFirstEntry();
+    }
+    admitted = Map.copyOf(least);
   }
 
   private void review(Link tried) {

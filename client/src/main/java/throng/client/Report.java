@@ -4,7 +4,7 @@ package throng.client;
  * Where one phone was. If its speed or heading is unknown or impossible, it counts as still.
  *
  * @param phone text that {@linkplain PhoneNames names the phone}; only a keyed hash of it is sent
- * @param timeMillis Unix time, which picks the report's epoch
+ * @param timeMillis the Unix time of the fix
  * @param speed metres a second; NaN or negative if unknown
  * @param heading degrees clockwise from north, from -360 to 360; NaN or -1 if unknown
  * @param accuracy how far off the position may be, in metres; NaN or negative if unknown

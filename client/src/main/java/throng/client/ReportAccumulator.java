@@ -1,13 +1,16 @@
 package throng.client;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Parcel;
+import throng.client.wire.Rows;
 import throng.client.wire.Shards;
+import throng.client.wire.Shedding;
 import throng.model.Epochs;
 import throng.net.loop.Loop;
 
@@ -33,6 +36,7 @@ final class ReportAccumulator {
   private static final int MAX_LARGE_EPOCHS_BEHIND = 2;
 
   private final Loop loop;
+  private final Epochs epochs;
   private final boolean feedClock;
   private final Runnable flush;
 
@@ -41,7 +45,10 @@ final class ReportAccumulator {
   private List<PendingParcel> parcels = new ArrayList<>();
   private long lastEpoch = Epochs.NONE;
   private PendingParcel[] lastFilling = new PendingParcel[0];
+  private int lastAdmitted;
+  private OpenEpochs open = OpenEpochs.UNKNOWN;
   private int capacity = 16;
+  private long moved;
   private int buffered;
   private long unreceipted;
   private long unanswered;
@@ -52,56 +59,144 @@ final class ReportAccumulator {
   /**
    * All that was added since the last time.
    *
+   * @param moved how many of the rows were late, and went into a later epoch than their own
    * @param position no later row will be of an earlier epoch
-   * @param ended there will be no later row
+   * @param ended the caller will add no more
    */
-  record Contents(List<PendingParcel> parcels, long position, boolean ended) {}
+  record Contents(List<PendingParcel> parcels, long moved, long position, boolean ended) {}
 
-  ReportAccumulator(Loop loop, boolean feedClock, Runnable flush) {
+  ReportAccumulator(Loop loop, Epochs epochs, boolean feedClock, Runnable flush) {
     this.loop = loop;
+    this.epochs = epochs;
     this.feedClock = feedClock;
     this.flush = flush;
   }
 
-  /** Adds a row and returns null, or returns why the feed clock refuses it. */
+  synchronized void follow(OpenEpochs now) {
+    open = now;
+    lastEpoch = Epochs.NONE;
+  }
+
+  /**
+   * Adds a row to its own epoch or, if it is late for that, to the open one. Returns null, or why
+   * it is refused.
+   */
   synchronized @Nullable Verdict add(
       long tag,
       long phone,
-      long epoch,
+      long own,
+      long timeMillis,
       int latitude,
       int longitude,
       int speed,
-      int heading,
-      int time) {
+      int heading) {
     if (ended) {
       throw new IllegalStateException("the feed is closed");
     }
-    if (feedClock) {
-      position = position == Epochs.NONE ? epoch : position;
-      if (epoch < position || epoch > position + 1) {
-        return epoch < position ? Verdict.LATE : Verdict.FUTURE;
+    long first = firstOpen();
+    long epoch = own;
+    if (own < first) {
+      if (carried(timeMillis, first)) {
+        epoch = first;
+      } else if (feedClock || own <= open.closedThrough()) {
+        return Verdict.LATE;
       }
     }
-    if (epoch != lastEpoch) {
-      lastFilling = filling.computeIfAbsent(epoch, unused -> new PendingParcel[Shards.COUNT]);
-      lastEpoch = epoch;
-      newest = Math.max(newest, epoch);
+    if (feedClock) {
+      position = position == Epochs.NONE ? epoch : first;
+      if (epoch > position + 1) {
+        return Verdict.FUTURE;
+      }
+    }
+    if (!admits(phone, epoch)) {
+      return Verdict.OVERLOADED;
     }
     int shard = Shards.of(phone);
     PendingParcel parcel = lastFilling[shard];
     if (parcel == null || parcel.size() == Parcel.MAX_ROWS) {
       parcel = new PendingParcel(epoch, shard, loop.wallMillis(), capacity);
       lastFilling[shard] = parcel;
-      parcels.add(parcel);
-      unansweredParcels.merge(epoch, 1, Integer::sum);
+      enter(parcel);
     }
-    parcel.add(tag, phone, latitude, longitude, speed, heading, time);
+    parcel.add(
+        tag,
+        phone,
+        latitude,
+        longitude,
+        speed,
+        heading,
+        (int) (timeMillis - epochs.startMillis(epoch)));
+    moved += epoch == own ? 0 : 1;
+    added();
+    return null;
+  }
+
+  /**
+   * Adds the rows of a parcel that missed its epoch to the open one, if they are recent enough, and
+   * returns those that were. Under the feed clock, a feed that has ended opens no further epoch.
+   */
+  synchronized BitSet addAgain(PendingParcel missed) {
+    BitSet taken = new BitSet();
+    if (feedClock && ended) {
+      return taken;
+    }
+    long epoch = Math.max(firstOpen(), missed.epoch + 1);
+    Rows rows = missed.rows();
+    PendingParcel parcel = null;
+    for (int row = 0; row < missed.size(); row++) {
+      long timeMillis = epochs.startMillis(missed.epoch) + rows.time(row);
+      if (carried(timeMillis, epoch) && admits(rows.phone(row), epoch)) {
+        // A parcel of their own, so that they keep the time at which they were first sent.
+        if (parcel == null) {
+          parcel = new PendingParcel(epoch, missed.shard, missed.sentMillis, missed.size());
+          enter(parcel);
+        }
+        parcel.add(
+            missed.tag(row),
+            rows.phone(row),
+            rows.latitude(row),
+            rows.longitude(row),
+            rows.speed(row),
+            rows.heading(row),
+            (int) (timeMillis - epochs.startMillis(epoch)));
+        moved += rows.time(row) < 0 ? 0 : 1;
+        added();
+        taken.set(row);
+      }
+    }
+    return taken;
+  }
+
+  private long firstOpen() {
+    return feedClock ? Math.max(position, open.first()) : open.first();
+  }
+
+  private boolean carried(long timeMillis, long epoch) {
+    return timeMillis >= epochs.referenceMillis(epoch) - open.carryMillis();
+  }
+
+  /** Turns to an epoch, and says whether it takes a phone. */
+  private boolean admits(long phone, long epoch) {
+    if (epoch != lastEpoch) {
+      lastFilling = filling.computeIfAbsent(epoch, unused -> new PendingParcel[Shards.COUNT]);
+      lastAdmitted = open.admitted(epoch);
+      lastEpoch = epoch;
+    }
+    return lastAdmitted == Shedding.ALL || Shedding.admits(phone, epoch, lastAdmitted);
+  }
+
+  private void enter(PendingParcel parcel) {
+    parcels.add(parcel);
+    unansweredParcels.merge(parcel.epoch, 1, Integer::sum);
+    newest = Math.max(newest, parcel.epoch);
+  }
+
+  private void added() {
     unreceipted++;
     unanswered++;
     if (++buffered == FLUSH_ROWS) {
       loop.execute(flush);
     }
-    return null;
   }
 
   synchronized void advanceTo(long epoch) {
@@ -123,13 +218,14 @@ final class ReportAccumulator {
   }
 
   synchronized Contents take() {
-    Contents contents = new Contents(parcels, position, ended);
+    Contents contents = new Contents(parcels, moved, position, ended);
     // The next parcels will be about as large as these, so most never have to grow.
     capacity = Math.min(Parcel.MAX_ROWS, 16 + buffered / Shards.COUNT * 5 / 4);
     parcels = new ArrayList<>();
     filling.clear();
     lastEpoch = Epochs.NONE;
     buffered = 0;
+    moved = 0;
     return contents;
   }
 

@@ -29,7 +29,7 @@ final class Sender {
   private final ProxyMetadata proxies;
   private final ReportAccumulator accumulator;
   private final VerdictTracker tracker;
-  private final Docket docket;
+  private final SentCounts sentCounts;
   private final Runnable onReceipt;
   private final List<Flight> flights = new ArrayList<>();
   private Deque<PendingParcel> queue = new ArrayDeque<>();
@@ -55,14 +55,14 @@ final class Sender {
       ProxyMetadata proxies,
       ReportAccumulator accumulator,
       VerdictTracker tracker,
-      Docket docket,
+      SentCounts sentCounts,
       Runnable onReceipt) {
     this.feed = feed;
     this.loop = loop;
     this.proxies = proxies;
     this.accumulator = accumulator;
     this.tracker = tracker;
-    this.docket = docket;
+    this.sentCounts = sentCounts;
     this.onReceipt = onReceipt;
   }
 
@@ -179,7 +179,7 @@ final class Sender {
         parcel.seekingSince = loop.elapsedMillis();
       }
       if (receipt == Receipt.HELD) {
-        docket.enter(parcel);
+        sentCounts.enter(parcel);
       }
       parcel.exposures -= exposed ? 0 : 1;
       // A parcel that waited for room until its epoch closed was not sent late.

@@ -6,13 +6,13 @@ import java.util.Locale;
 public enum Verdict {
   /** The acknowledgement: the report is stored and in counts. */
   COUNTED,
-  /** The phone is counted in this epoch by another report. */
+  /** Another report of the phone is newer, or as new and came first. */
   DUPLICATE,
   /** A fault hid whether it was counted. */
   UNKNOWN,
   /** Refused: its tile held fewer than k users when the epoch closed. */
   SPARSE,
-  /** Refused: its epoch had closed. */
+  /** Refused: its epoch had closed, and it was too old for the open one. */
   LATE,
   /** Refused: its epoch is later than the next. */
   FUTURE,
@@ -20,9 +20,9 @@ public enum Verdict {
   OUTSIDE,
   /** Refused: it names no phone, or no position on Earth. */
   INVALID,
-  /** Refused: the proxies had no room until its epoch closed. */
+  /** Refused: the cluster had more than it could take. */
   OVERLOADED,
-  /** Refused: a fault kept it out of its epoch. */
+  /** Refused: a fault kept it out of every epoch that it could count in. */
   UNAVAILABLE,
   /** Refused: its accuracy is worse than {@link Feed#setMaxError} allows. */
   INACCURATE;

@@ -8,6 +8,7 @@ public interface VerdictListener {
    * call the feed. If it throws, the feed's next call throws too.
    *
    * @param tag as given to {@link Feed#send}
+   * @param epoch the one that the report was sent for: its own, or a later one if it was late
    * @param sentMillis Unix time at which the feed took the first report of this one's parcel
    */
   void onVerdict(long tag, long epoch, Verdict verdict, long sentMillis, long answeredMillis);

@@ -1,6 +1,7 @@
 package throng.client;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.net.loop.Loop;
@@ -84,15 +86,18 @@ final class VerdictTracker {
     epochs.headMap(closed, true).values().removeIf(account -> account.unanswered == 0);
   }
 
-  void answer(PendingParcel parcel, IntFunction<Verdict> verdictOfRow) {
+  /** A row whose verdict is null will get one as part of another parcel. */
+  void answer(PendingParcel parcel, IntFunction<@Nullable Verdict> verdictOfRow) {
     if (parcel.answered) {
       return;
     }
     long now = loop.wallMillis();
     synchronized (listener) {
       for (int row = 0; row < parcel.size(); row++) {
-        listener.onVerdict(
-            parcel.tag(row), parcel.epoch, verdictOfRow.apply(row), parcel.sentMillis, now);
+        Verdict verdict = verdictOfRow.apply(row);
+        if (verdict != null) {
+          listener.onVerdict(parcel.tag(row), parcel.epoch, verdict, parcel.sentMillis, now);
+        }
       }
     }
     Account account = epochs.get(parcel.epoch);
@@ -102,9 +107,17 @@ final class VerdictTracker {
     accumulator.answered(parcel);
   }
 
-  /** Answers for a parcel that the ledger is known to have decided its epoch without. */
+  /**
+   * Settles a parcel that is known not to be in its epoch. If lateness or a fault kept it out, its
+   * rows try the open epoch. They don't after an overload, which that would feed.
+   */
   void refuse(PendingParcel parcel) {
-    answer(parcel, row -> parcel.ifMissing);
+    if (parcel.answered) {
+      return;
+    }
+    boolean again = parcel.ifMissing == Verdict.LATE || parcel.ifMissing == Verdict.UNAVAILABLE;
+    BitSet resent = again ? accumulator.addAgain(parcel) : new BitSet();
+    answer(parcel, row -> resent.get(row) ? null : parcel.ifMissing);
   }
 
   /** Answers for a parcel whose fate nobody can prove. */

@@ -80,19 +80,26 @@ public final class ProxyService implements Service {
    * it.
    */
   public static Service start(NodeContext context, Credentials credentials, Routes http) {
-    new JsonIntake(context, credentials.phoneKey()).addTo(http);
-    return new ProxyService(
-        context,
-        credentials.signingKey(),
-        Runtime.getRuntime().maxMemory() * 2 / 5,
-        replica -> {
-          try {
-            return RatisLedger.start(
-                context.settings(), credentials, context.data().resolve("ledger"), replica);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+    ProxyService service =
+        new ProxyService(
+            context,
+            credentials.signingKey(),
+            Runtime.getRuntime().maxMemory() * 2 / 5,
+            replica -> {
+              try {
+                return RatisLedger.start(
+                    context.settings(), credentials, context.data().resolve("ledger"), replica);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    service.jsonIntake(context, credentials.phoneKey()).addTo(http);
+    return service;
+  }
+
+  /** The route for JSON feeds, which reaches the proxies as any other feed does. */
+  public JsonIntake jsonIntake(NodeContext node, byte[] phoneKey) {
+    return new JsonIntake(node, phoneKey, peers::all, source -> {});
   }
 
   ProxyService(

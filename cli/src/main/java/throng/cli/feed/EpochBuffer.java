@@ -13,7 +13,7 @@ final class EpochBuffer {
   /** How many of the rows came since the input last paused. */
   int fresh;
 
-  private final LongArrayList ids = new LongArrayList(2);
+  private final LongArrayList ids = new LongArrayList(3);
   private final DoubleArrayList values = new DoubleArrayList(4);
 
   EpochBuffer(long epoch) {
@@ -24,6 +24,7 @@ final class EpochBuffer {
     fresh++;
     ids.add(row.number());
     ids.add(row.phone());
+    ids.add(row.timeMillis());
     values.add(row.latitude());
     values.add(row.longitude());
     values.add(row.speed());
@@ -31,14 +32,14 @@ final class EpochBuffer {
   }
 
   int size() {
-    return ids.size() / 2;
+    return ids.size() / 3;
   }
 
   /** Whether the rows are of at least so many different phones. */
   boolean hasPhones(int wanted) {
     LongSet phones = new LongOpenHashSet();
     for (int i = 0; i < size() && phones.size() < wanted; i++) {
-      phones.add(ids.getLong(2 * i + 1));
+      phones.add(ids.getLong(3 * i + 1));
     }
     return phones.size() == wanted;
   }
@@ -51,9 +52,10 @@ final class EpochBuffer {
     for (int i = 0; i < size(); i++) {
       action.accept(
           new Row(
-              ids.getLong(2 * i),
-              ids.getLong(2 * i + 1),
+              ids.getLong(3 * i),
+              ids.getLong(3 * i + 1),
               epoch,
+              ids.getLong(3 * i + 2),
               values.getDouble(4 * i),
               values.getDouble(4 * i + 1),
               values.getDouble(4 * i + 2),

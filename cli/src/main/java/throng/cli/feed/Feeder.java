@@ -142,9 +142,18 @@ final class Feeder {
     Replay.Known known = new Replay.Known(options.from != null, options.to != null);
     Replay replay =
         replayed
-            ? new Replay(feed.parameters(), feed.clockEpoch(), Replay.WINDOW_ROWS, known, sending)
+            ? new Replay(
+                feed.parameters(),
+                feed.rules().k(),
+                feed.clockEpoch(),
+                Replay.WINDOW_ROWS,
+                known,
+                sending)
             : null;
-    Numbering numbering = new Numbering(feed, replay == null ? sending::send : replay::add);
+    Numbering numbering =
+        replay == null
+            ? new Numbering(feed, sending::send, sending::send)
+            : new Numbering(feed, replay::add, replay::addUnplaced);
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     Stopwatch waited = Stopwatch.createUnstarted();
     while (true) {
@@ -188,15 +197,18 @@ final class Feeder {
    */
   private final class Numbering {
     private final Feed feed;
-    private final Consumer<Row> next;
+    private final Consumer<Row> placed;
+    private final Consumer<Row> unplaced;
     private final Epochs epochs;
     private final long fromMillis =
         options.from == null ? Long.MIN_VALUE : options.from.toEpochMilli();
     private final long toMillis = options.to == null ? Long.MAX_VALUE : options.to.toEpochMilli();
     private long rows;
+    private boolean outside;
 
-    Numbering(Feed feed, Consumer<Row> next) {
-      this.next = next;
+    Numbering(Feed feed, Consumer<Row> placed, Consumer<Row> unplaced) {
+      this.placed = placed;
+      this.unplaced = unplaced;
       this.feed = feed;
       epochs = feed.parameters().epochs();
     }
@@ -210,31 +222,43 @@ final class Feeder {
     }
 
     private void valid(Report report, long phone) {
-      long row = announce(report.phone());
-      long epoch = epochs.at(report.timeMillis());
-      Verdict refusal = refusal(row, report);
-      if (refusal != null) {
-        refuse(row, epoch, refusal);
-        return;
+      long number = announce(report.phone());
+      long time = report.timeMillis();
+      long epoch = epochs.at(time);
+      if (time < fromMillis) {
+        totals.noteBeforeStart();
+        refuse(number, epoch, Verdict.LATE);
+      } else if (time >= toMillis) {
+        refuse(number, epoch, Verdict.FUTURE);
+      } else if (!feed.accurateEnough(report.accuracy())) {
+        unplaced.accept(new Row(number, phone, epoch, time, Double.NaN, Double.NaN, 0, 0));
+      } else {
+        Row row =
+            new Row(
+                number,
+                phone,
+                epoch,
+                time,
+                report.lat(),
+                report.lon(),
+                report.speed(),
+                report.heading());
+        if (feed.serves(report.lat(), report.lon())) {
+          totals.noteMotion(report);
+          placed.accept(row);
+        } else {
+          noteOutside(row);
+          unplaced.accept(row);
+        }
       }
-      totals.noteMotion(report);
-      next.accept(
-          new Row(row, phone, epoch, report.lat(), report.lon(), report.speed(), report.heading()));
     }
 
-    private @Nullable Verdict refusal(long row, Report report) {
-      if (!feed.serves(report.lat(), report.lon())) {
-        if (totals.of(Verdict.OUTSIDE) == 0 && feed.serves(report.lon(), report.lat())) {
-          notes.accept("row " + row + " is outside the service area; are lat and lon swapped?");
-        }
-        return Verdict.OUTSIDE;
-      } else if (!feed.accurateEnough(report.accuracy())) {
-        return Verdict.INACCURATE;
-      } else if (report.timeMillis() < fromMillis) {
-        totals.noteBeforeStart();
-        return Verdict.LATE;
+    private void noteOutside(Row row) {
+      if (!outside && feed.serves(row.longitude(), row.latitude())) {
+        notes.accept(
+            "row " + row.number() + " is outside the service area; are lat and lon swapped?");
       }
-      return report.timeMillis() < toMillis ? null : Verdict.FUTURE;
+      outside = true;
     }
 
     private void invalid(String phone, long line, String cause) {
@@ -269,14 +293,19 @@ final class Feeder {
 
     @Override
     public void send(Row row) {
-      feed.send(
-          row.number(),
-          row.phone(),
-          row.epoch(),
-          row.latitude(),
-          row.longitude(),
-          row.speed(),
-          row.heading());
+      if (row.hasPosition()) {
+        feed.sendAt(
+            row.number(),
+            row.phone(),
+            row.timeMillis(),
+            row.latitude(),
+            row.longitude(),
+            row.speed(),
+            row.heading(),
+            Double.NaN);
+      } else {
+        feed.sendWithoutPosition(row.number(), row.phone(), row.timeMillis());
+      }
     }
 
     @Override

@@ -17,6 +17,9 @@ import throng.model.Parameters;
  * <p>Rows wait here by epoch. When too many wait, the earlier half goes out, so time follows their
  * median and no minority can move it. When the input ends or pauses, what is left goes out, except
  * for {@linkplain #stray strays} beyond the bulk.
+ *
+ * <p>Rows with no position in the service area never move time. Otherwise a file whose latitudes
+ * and longitudes are swapped would make its own correction late.
  */
 final class Replay {
   /** Rows that are this far out of order give the same result as sorted ones. */
@@ -47,21 +50,25 @@ final class Replay {
   private record Run(long first, long last, long rows, boolean crowded) {}
 
   private final Parameters parameters;
+  private final int k;
   private final int capacity;
   private final Known known;
   private final Target target;
   private final NavigableMap<Long, EpochBuffer> waiting = new TreeMap<>();
+  private final NavigableMap<Long, EpochBuffer> unplaced = new TreeMap<>();
   private long clock;
   private boolean advanced;
   private int held;
+  private int heldUnplaced;
   private long sent;
   private long lastRowSent;
   private int rowsAtClock;
   private int freshAtClock;
 
   /** Takes the cluster's current epoch, or {@link Epochs#NONE}, and the most rows to hold. */
-  Replay(Parameters parameters, long clock, int capacity, Known known, Target target) {
+  Replay(Parameters parameters, int k, long clock, int capacity, Known known, Target target) {
     this.known = known;
+    this.k = k;
     this.parameters = parameters;
     this.clock = clock;
     this.capacity = capacity;
@@ -75,16 +82,25 @@ final class Replay {
       freshAtClock += atClock;
       send(row);
     } else if (row.epoch() < clock) {
-      target.refuse(row, Verdict.LATE);
+      target.send(row);
     } else {
       waiting.computeIfAbsent(row.epoch(), EpochBuffer::new).add(row);
-      if (++held >= capacity) {
-        releaseThrough(medianEpoch());
-      }
+      held++;
+      makeRoom();
     }
-    if (row.number() % (capacity / 2) == 0) {
-      evictRowsBefore(row.number() - 2L * capacity);
+    evictOldRows(row.number());
+  }
+
+  /** Adds a row that is outside or has no position. It goes out if time reaches it. */
+  void addUnplaced(Row row) {
+    if (advanced && row.epoch() <= clock) {
+      target.send(row);
+    } else {
+      unplaced.computeIfAbsent(row.epoch(), EpochBuffer::new).add(row);
+      heldUnplaced++;
+      makeRoom();
     }
+    evictOldRows(row.number());
   }
 
   /**
@@ -109,6 +125,7 @@ final class Replay {
       releaseThrough(known.end ? end : withoutFastPhone(end));
     }
     refuseTheRest();
+    refuseUnplacedBefore(Long.MAX_VALUE);
   }
 
   /**
@@ -123,7 +140,7 @@ final class Replay {
       goesOn &=
           buffer.firstNumber() > lastRowSent
               && buffer.epoch - reached <= epochsIn(parameters.retentionMillis());
-      boolean sparse = clock == Epochs.NONE || (goesOn && !buffer.hasPhones(parameters.k()));
+      boolean sparse = clock == Epochs.NONE || (goesOn && !buffer.hasPhones(k));
       reached = buffer.epoch;
       take(buffer.epoch, row -> target.refuse(row, sparse ? Verdict.SPARSE : Verdict.FUTURE));
     }
@@ -152,7 +169,7 @@ final class Replay {
             .filter(buffer -> buffer.size() > 1)
             .findFirst();
     long epoch = shared.map(buffer -> buffer.epoch).orElse(clock);
-    boolean crowd = shared.map(EpochBuffer::size).orElse(rowsAtClock) >= parameters.k();
+    boolean crowd = shared.map(EpochBuffer::size).orElse(rowsAtClock) >= k;
     return crowd && end - epoch <= epochsIn(HOLE_MILLIS) ? Math.min(end, epoch + 1) : end;
   }
 
@@ -170,6 +187,21 @@ final class Replay {
         || (thin && far && (clock != Epochs.NONE || run.rows() < others));
   }
 
+  private void makeRoom() {
+    if (held + heldUnplaced < capacity) {
+      return;
+    }
+    if (held > heldUnplaced) {
+      releaseThrough(medianEpoch());
+    } else if (endOfBulk() != Epochs.NONE) {
+      // These rows are few enough that they might all be strays.
+      releaseThrough(Math.min(medianEpoch(), endOfBulk()));
+    }
+    if (heldUnplaced >= capacity / 2) {
+      refuseUnplacedBefore(Long.MAX_VALUE);
+    }
+  }
+
   private void releaseThrough(long last) {
     if (clock == Epochs.NONE && !known.start) {
       refuseEarlyStrays(last);
@@ -180,6 +212,9 @@ final class Replay {
       advanced = true;
       target.advanceTo(clock);
       take(clock, this::send);
+      while (!unplaced.isEmpty() && unplaced.firstKey() <= clock) {
+        takeUnplaced(unplaced.firstKey(), target::send);
+      }
     }
   }
 
@@ -202,12 +237,27 @@ final class Replay {
   }
 
   /** A row that time has not caught up with must not hold up the verdicts after it for ever. */
-  private void evictRowsBefore(long number) {
+  private void evictOldRows(long newest) {
+    if (newest % (capacity / 2) != 0) {
+      return;
+    }
+    long number = newest - 2L * capacity;
+    refuseUnplacedBefore(number);
     for (EpochBuffer buffer : List.copyOf(waiting.values())) {
       if (buffer.firstNumber() < number) {
         // The cluster takes the next epoch's rows without time moving.
         boolean next = advanced && buffer.epoch == clock + 1;
         take(buffer.epoch, next ? this::send : row -> target.refuse(row, Verdict.FUTURE));
+      }
+    }
+  }
+
+  private void refuseUnplacedBefore(long number) {
+    for (EpochBuffer buffer : List.copyOf(unplaced.values())) {
+      if (buffer.firstNumber() < number) {
+        takeUnplaced(
+            buffer.epoch,
+            row -> target.refuse(row, row.hasPosition() ? Verdict.OUTSIDE : Verdict.INACCURATE));
       }
     }
   }
@@ -228,7 +278,7 @@ final class Replay {
     for (Map.Entry<Long, EpochBuffer> entry : waiting.entrySet()) {
       long epoch = entry.getKey();
       int rows = entry.getValue().size();
-      boolean crowded = entry.getValue().hasPhones(parameters.k());
+      boolean crowded = entry.getValue().hasPhones(k);
       if (runs.isEmpty() || epoch - runs.get(runs.size() - 1).last() > epochsIn(HOLE_MILLIS)) {
         runs.add(new Run(epoch, epoch, rows, crowded));
       } else {
@@ -246,6 +296,12 @@ final class Replay {
   private void take(long epoch, Consumer<Row> action) {
     EpochBuffer buffer = waiting.remove(epoch);
     held -= buffer.size();
+    buffer.forEach(action);
+  }
+
+  private void takeUnplaced(long epoch, Consumer<Row> action) {
+    EpochBuffer buffer = unplaced.remove(epoch);
+    heldUnplaced -= buffer.size();
     buffer.forEach(action);
   }
 

@@ -41,11 +41,12 @@ class ReplayTest {
 
     Cluster(long clock, int capacity, Replay.Known known) {
       this.clock = clock;
-      replay = new Replay(PARAMETERS, clock, capacity, known, this);
+      replay = new Replay(PARAMETERS, PARAMETERS.k(), clock, capacity, known, this);
     }
 
     Cluster add(List<Long> epochs) {
-      epochs.forEach(epoch -> replay.add(new Row(++rows, rows, epoch, 45, 10, 0, 0)));
+      epochs.forEach(
+          epoch -> replay.add(new Row(++rows, rows, epoch, epoch * 10_000, 45, 10, 0, 0)));
       return this;
     }
 
@@ -83,6 +84,36 @@ class ReplayTest {
     LongStream.range(first, first + epochs)
         .forEach(epoch -> rows.addAll(Collections.nCopies(rowsEach, epoch)));
     return rows;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, ROOMY})
+  void rowsWithNoPositionInTheAreaNeverMoveTime(int capacity) {
+    Cluster cluster = new Cluster(NOW, capacity);
+    for (long epoch : recording(NOW + 1, 10, 50)) {
+      double latitude = cluster.rows % 2 == 0 ? Double.NaN : 10;
+      cluster.replay.addUnplaced(new Row(++cluster.rows, 7, epoch, 0, latitude, 45, 0, 0));
+    }
+    cluster.replay(List.of());
+    assertThat(cluster.visited).isEmpty();
+    assertThat(cluster.refused)
+        .hasSize(500)
+        .containsEntry(1L, Verdict.INACCURATE)
+        .containsEntry(2L, Verdict.OUTSIDE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void rowsFromOutsideGoAlongWithTheRestHoweverManyTheyAre(int outsideForEachInside) {
+    Cluster cluster = new Cluster(Epochs.NONE, 2000);
+    for (long epoch : recording(NOW, 200, 30)) {
+      cluster.add(List.of(epoch));
+      for (int i = 0; i < outsideForEachInside; i++) {
+        cluster.replay.addUnplaced(new Row(++cluster.rows, 7, epoch, 0, 10, 45, 0, 0));
+      }
+    }
+    assertThat(cluster.replay(List.of()).refused).isEmpty();
+    assertThat(cluster.visited).isEqualTo(recording(NOW, 200, 1));
   }
 
   @Test
@@ -196,7 +227,7 @@ class ReplayTest {
         .isEmpty();
     Cluster stuck = new Cluster(NOW, ROOMY);
     for (int row = 0; row < 500; row++) {
-      stuck.replay.add(new Row(++stuck.rows, 7, NOW + 330 * DAY, 45, 10, 0, 0));
+      stuck.replay.add(new Row(++stuck.rows, 7, NOW + 330 * DAY, 0, 45, 10, 0, 0));
     }
     assertThat(stuck.replay(List.of()).visited).isEmpty();
   }

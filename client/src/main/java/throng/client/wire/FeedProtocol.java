@@ -1,11 +1,13 @@
 package throng.client.wire;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Node;
 import throng.model.Role;
+import throng.model.Rules;
 import throng.net.rpc.Codec;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
@@ -41,9 +43,24 @@ public final class FeedProtocol {
    * @param nowMillis the cluster's time, or {@link #NO_TIME}
    * @param published verdicts are ready for this epoch and all before
    * @param catalog the version of the catalog that {@code proxies} is from
+   * @param rules those of the current epoch
+   * @param admitted for each open epoch that {@linkplain Shedding sheds}, the share that it takes.
+   *     An epoch's share only ever falls, so the least that any proxy has given holds.
    */
-  public record View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
+  public record View(
+      long boot,
+      long nowMillis,
+      long published,
+      long catalog,
+      List<Node> proxies,
+      @Nullable Rules rules,
+      @Nullable Map<Long, Integer> admitted) {
     public static final long NO_TIME = Long.MIN_VALUE;
+
+    /** A view that leaves the rules as a feed has them. */
+    public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
+      this(boot, nowMillis, published, catalog, proxies, null, null);
+    }
   }
 
   public static final RpcMethod<Watch, View> WATCH = cbor(101, "watch", Watch.class, View.class);
@@ -103,6 +120,17 @@ public final class FeedProtocol {
   public record Rulings(List<Ruling> rulings) {}
 
   public static final RpcMethod<Ask, Rulings> ASK = cbor(103, "ask", Ask.class, Rulings.class);
+
+  /**
+   * The reports that were late since a feed last said.
+   *
+   * @param moved those that went into a later epoch than their own
+   * @param refused those whose verdict was {@code late}
+   */
+  public record Lateness(long moved, long refused) {}
+
+  public static final RpcMethod<Lateness, Empty> LATENESS =
+      cbor(105, "lateness", Lateness.class, Empty.class);
 
   private FeedProtocol() {}
 

@@ -1,7 +1,9 @@
 package throng.proxy.intake;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,14 +11,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.ClockSource;
 import throng.model.Epochs;
+import throng.model.Node;
 import throng.model.Role;
-import throng.net.MemoryBudget.Reservation;
 import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -27,7 +31,8 @@ import throng.proxy.intake.JsonReportParser.Row;
 
 /**
  * {@code POST /v1/reports}, for feeds that can't use the Java library. Each request is a
- * short-lived {@link Feed} inside this proxy, so its verdicts are those of any other feed.
+ * short-lived {@link Feed} inside this proxy, so its verdicts are those of any other feed. All
+ * requests with one certificate are one source, whichever proxy they reach.
  */
 public final class JsonIntake implements Admission {
   private static final String PATH = "/v1/reports";
@@ -46,13 +51,19 @@ public final class JsonIntake implements Admission {
   /** The text of a valid report is hardly ever shorter. */
   private static final int SHORT_REPORT_BYTES = 64;
 
+  private static final int SERIAL_BITS = 22;
+
   private final NodeContext context;
   private final byte[] phoneKey;
+  private final Supplier<List<Node>> proxies;
+  private final IntConsumer turnedAway;
   private final Epochs epochs;
   private final Multiset<String> requests = HashMultiset.create();
 
   /** A body's tree takes up to twenty times its text, so each is read after the one before. */
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
+
+  private int serial;
 
   /** {@code detail} says what is wrong with a report. */
   private record Answer(@Nullable String epoch, String verdict, String reason, String detail) {}
@@ -60,7 +71,16 @@ public final class JsonIntake implements Admission {
   private record Answers(List<Answer> verdicts) {}
 
   public JsonIntake(NodeContext context, byte[] phoneKey) {
+    this(context, phoneKey, () -> context.settings().catalog().nodes(Role.PROXY), source -> {});
+  }
+
+  /** {@code turnedAway} hears the source of each request that gets a 429 or 503. */
+  public JsonIntake(
+      NodeContext context, byte[] phoneKey, Supplier<List<Node>> proxies, IntConsumer turnedAway) {
     this.context = context;
+    this.proxies = proxies;
+    this.turnedAway = turnedAway;
+    serial = context.random().nextInt();
     this.phoneKey = phoneKey.clone();
     epochs = context.settings().parameters().epochs();
   }
@@ -73,6 +93,27 @@ public final class JsonIntake implements Admission {
   @Override
   public long bytesFor(int bodyBytes) {
     return bytesForReports(bodyBytes / SHORT_REPORT_BYTES);
+  }
+
+  @Override
+  public Response refuse(Request head, int status, String detail) {
+    if (head.hasRole(Role.FEED)) {
+      turnedAway.accept(source(head));
+    }
+    return Response.problem(status, detail);
+  }
+
+  private static int source(Request request) {
+    return Hashing.sha256().hashUnencodedChars(String.valueOf(request.caller())).asInt();
+  }
+
+  /**
+   * Random numbers would soon clash within a source, so each proxy counts in a range of its own.
+   */
+  private long nextFeed(Request request) {
+    int place = Lists.transform(proxies.get(), Node::name).indexOf(context.self().name());
+    int run = place << SERIAL_BITS | (serial++ & ((1 << SERIAL_BITS) - 1));
+    return (long) source(request) << Integer.SIZE | Integer.toUnsignedLong(run);
   }
 
   private static long bytesForReports(int reports) {
@@ -89,43 +130,43 @@ public final class JsonIntake implements Admission {
     if (!request.query().isEmpty()) {
       return problem(400, "this route takes no parameters in its address");
     }
-    Reservation memory = request.memory();
-    String feed = memory.client();
+    String feed = request.memory().client();
     if (requests.size() >= MAX_REQUESTS || requests.count(feed) >= MAX_REQUESTS_PER_FEED) {
-      return later("this proxy has too many requests waiting for their verdicts");
+      return CompletableFuture.completedFuture(
+          later(request, 429, "this proxy has too many requests waiting for their verdicts"));
     }
     requests.add(feed);
     CompletableFuture<Body> read =
         lastRead.thenCompose(
             turn -> context.loop().offload(() -> JsonReportParser.read(request.body())));
     lastRead = read.handle((body, failure) -> null);
-    return read.thenCompose(body -> take(body, memory))
+    return read.thenCompose(body -> take(request, body))
         .whenComplete((response, failure) -> requests.remove(feed));
   }
 
-  private CompletableFuture<Response> take(Body body, Reservation memory) {
+  private CompletableFuture<Response> take(Request request, Body body) {
     if (body.status() != 200) {
       return problem(body.status(), body.problem());
     }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
-    return memory.resize(bytesForReports(body.rows().size()) + details)
-        ? send(body.rows())
-        : later("this proxy has no memory for the verdicts of so many reports");
+    return request.memory().resize(bytesForReports(body.rows().size()) + details)
+        ? send(request, body.rows())
+        : CompletableFuture.completedFuture(
+            later(request, 429, "this proxy has no memory for the verdicts of so many reports"));
   }
 
-  private static CompletableFuture<Response> later(String detail) {
-    return CompletableFuture.completedFuture(
-        Response.problem(429, detail).withHeader("Retry-After", "1"));
+  private Response later(Request request, int status, String detail) {
+    return refuse(request, status, detail).withHeader("Retry-After", "1");
   }
 
-  private CompletableFuture<Response> send(List<Row> rows) {
+  private CompletableFuture<Response> send(Request request, List<Row> rows) {
     Answer pending = new Answer(null, Verdict.UNKNOWN.kind(), "", "");
     List<Answer> answers = new ArrayList<>(Collections.nCopies(rows.size(), pending));
     // Nearly all reports get the same few answers.
     Map<Answer, Answer> distinct = new HashMap<>();
     Feed feed =
-        new Feed(
-            context.random().nextLong(),
+        Feed.partOfSource(
+            nextFeed(request),
             context.settings(),
             phoneKey,
             context.loop(),
@@ -142,9 +183,7 @@ public final class JsonIntake implements Admission {
               if (feed.clockEpoch() == Epochs.NONE) {
                 return feed.finish()
                     .thenApply(
-                        done ->
-                            Response.problem(503, "too few proxies answer to tell the time")
-                                .withHeader("Retry-After", "1"));
+                        done -> later(request, 503, "too few proxies answer to tell the time"));
               }
               offer(feed, rows, answers);
               return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));

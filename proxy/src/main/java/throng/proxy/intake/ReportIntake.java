@@ -19,6 +19,7 @@ import throng.model.Place;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.holding.ReportHolder;
 import throng.proxy.metrics.ProxyMetrics;
@@ -61,6 +62,14 @@ public final class ReportIntake {
     int middle = (int) (parameters.epochMillis() / 2);
     context.router().on(FeedProtocol.SUBMIT, this::receive);
     context.router().on(FeedProtocol.SUBMIT_UNTIMED, batch -> receive(batch.widen(middle)));
+    context
+        .router()
+        .answer(
+            FeedProtocol.LATENESS,
+            lateness -> {
+              metrics.late(lateness);
+              return Empty.VALUE;
+            });
   }
 
   public void adopt(List<Place> named) {

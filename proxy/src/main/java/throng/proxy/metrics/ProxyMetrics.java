@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import throng.client.wire.Batch;
+import throng.client.wire.FeedProtocol.Lateness;
 import throng.client.wire.Receipt;
 import throng.client.wire.Rows;
 import throng.proxy.sealing.ReleaseDraft.Outcome;
@@ -15,6 +16,7 @@ public final class ProxyMetrics {
   private final PrometheusRegistry registry;
   private final Counter received;
   private final Counter verdicts;
+  private final Counter late;
 
   public ProxyMetrics(PrometheusRegistry registry) {
     this.registry = registry;
@@ -24,6 +26,13 @@ public final class ProxyMetrics {
             .help("Reports that feeds sent to this proxy, resends included, by their receipt")
             .labelNames("receipt")
             .register(registry);
+    late =
+        Counter.builder()
+            .name("throng_late_reports_total")
+            .help("Reports that feeds say were late: moved to a later epoch, or refused")
+            .labelNames("outcome")
+            .register(registry);
+    late(new Lateness(0, 0));
     verdicts =
         Counter.builder()
             .name("throng_verdicts_total")
@@ -43,6 +52,11 @@ public final class ProxyMetrics {
   public void received(Batch batch, Receipt receipt) {
     long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
     received.labelValues(receipt.name().toLowerCase(Locale.ROOT)).inc(bytes / Rows.BYTES);
+  }
+
+  public void late(Lateness lateness) {
+    late.labelValues("moved").inc(Math.max(0, lateness.moved()));
+    late.labelValues("refused").inc(Math.max(0, lateness.refused()));
   }
 
   public void sealed(Outcome outcome) {

@@ -71,7 +71,9 @@ public final class VerdictHandler {
                     clock.nowMillis(),
                     now.published(),
                     ledgerClient.catalog().version(),
-                    peers.all()));
+                    peers.all(),
+                    context.settings().parameters().versionOneRules(),
+                    Map.of()));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

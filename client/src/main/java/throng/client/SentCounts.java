@@ -8,15 +8,15 @@ import throng.client.wire.Shards;
 import throng.model.Epochs;
 
 /** How many of this feed's rows each recent epoch should count. Only the feed can know that. */
-final class Docket {
-  private final TreeMap<Long, Page> pages = new TreeMap<>();
+final class SentCounts {
+  private final TreeMap<Long, Count> counts = new TreeMap<>();
 
   /** Under the wall clock, the current epoch. */
   private long open = Epochs.NONE;
 
   private boolean heldUp;
 
-  private static final class Page {
+  private static final class Count {
     long entered;
 
     /** For an epoch in which the feed could not take all that its caller had. */
@@ -31,15 +31,11 @@ final class Docket {
     return open;
   }
 
-  boolean isEmpty() {
-    return pages.isEmpty();
-  }
-
   /** Enters a parcel that was made in time, or got a receipt all the same. */
   void enter(PendingParcel parcel) {
     if (!parcel.due) {
       parcel.due = true;
-      page(parcel.epoch).entered += parcel.size();
+      count(parcel.epoch).entered += parcel.size();
     }
   }
 
@@ -54,11 +50,11 @@ final class Docket {
     if (current <= open) {
       return;
     }
-    long usual = open == Epochs.NONE ? 0 : pages.getOrDefault(open - 1, new Page()).rows();
+    long usual = open == Epochs.NONE ? 0 : counts.getOrDefault(open - 1, new Count()).rows();
     if (heldUp && usual > 0) {
       for (long epoch = Math.max(open, current - Progress.MAX_DUE); epoch < current; epoch++) {
-        Page page = page(epoch);
-        page.estimated = page.entered < usual - usual / Shards.COUNT ? usual : 0;
+        Count count = count(epoch);
+        count.estimated = count.entered < usual - usual / Shards.COUNT ? usual : 0;
       }
     }
     open = current;
@@ -68,18 +64,18 @@ final class Docket {
   /** The newest published epoch is kept, since it tells the feed's size. */
   void forgetBefore(long published) {
     long first = open == Epochs.NONE ? published : Math.min(published, open - 1);
-    while (!pages.isEmpty() && (pages.firstKey() < first || pages.size() > Progress.MAX_DUE)) {
-      pages.pollFirstEntry();
+    while (!counts.isEmpty() && (counts.firstKey() < first || counts.size() > Progress.MAX_DUE)) {
+      counts.pollFirstEntry();
     }
   }
 
   List<Due> before(long epoch) {
-    return pages.headMap(epoch).entrySet().stream()
+    return counts.headMap(epoch).entrySet().stream()
         .map(each -> new Due(each.getKey(), each.getValue().rows()))
         .toList();
   }
 
-  private Page page(long epoch) {
-    return pages.computeIfAbsent(epoch, unused -> new Page());
+  private Count count(long epoch) {
+    return counts.computeIfAbsent(epoch, unused -> new Count());
   }
 }
