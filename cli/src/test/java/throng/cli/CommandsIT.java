@@ -161,8 +161,13 @@ class CommandsIT {
 
     assertThat(throng.ok("dump", "--dir", DIR, "--places", "--from", from, "--to", to).out())
         .contains(from + ",'=Café Square," + from + ",40");
-    Path other = Files.writeString(home.resolve("other.json"), Crowd.SQUARE.replace("Café", "Tea"));
-    assertThat(throng.refused("place", "add", other, "--dir", DIR)).contains("overlaps");
+    Path others =
+        Files.write(
+            home.resolve("others.json"),
+            List.of("Tea", "Milk", "Wine").stream()
+                .map(name -> Crowd.SQUARE.replace("Café", name).replace('\n', ' '))
+                .toList());
+    assertThat(throng.refused("place", "add", others, "--dir", DIR)).contains("overlaps");
     assertThat(throng.refused("place", "retire", "Nowhere", "--dir", DIR)).contains("Nowhere");
   }
 

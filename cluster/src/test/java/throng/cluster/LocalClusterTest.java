@@ -69,11 +69,14 @@ class LocalClusterTest {
   }
 
   @Test
-  void refusesPlacesThatOverlap() {
+  void refusesPlacesThatOverlapFourDeep() {
     String square = "POLYGON ((10 45, 10.01 45, 10.01 45.01, 10 45.01, 10 45))";
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> LocalCluster.create(dir, SPEC.withPlaces(Map.of("a", square, "b", square))))
+            () ->
+                LocalCluster.create(
+                    dir,
+                    SPEC.withPlaces(Map.of("a", square, "b", square, "c", square, "d", square))))
         .withMessageContaining("overlaps");
     assertThat(dir).isEmptyDirectory();
   }

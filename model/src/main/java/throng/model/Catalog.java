@@ -28,7 +28,7 @@ public record Catalog(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Gap> gaps,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RuleChange> changes) {
-  /** Version 2 adds {@code gaps}, and version 3 {@code changes}. */
+  /** Version 2 adds {@code gaps}, and version 3 {@code changes} and a place's least stay. */
   private static final Format FORMAT = new Format("catalog", "THCA", 1, 3);
 
   public Catalog {
@@ -88,7 +88,8 @@ public record Catalog(
 
   /** In the oldest version that can hold it, so that nodes yet to be upgraded can read it. */
   public byte[] encode() {
-    int format = !changes.isEmpty() ? 3 : !gaps.isEmpty() ? 2 : 1;
+    boolean stays = places.stream().anyMatch(place -> place.minStayMillis() != 0);
+    int format = stays || !changes.isEmpty() ? 3 : !gaps.isEmpty() ? 2 : 1;
     return FORMAT.wrap(new Output().bytes(Json.write(this)).toByteArray(), format);
   }
 

@@ -12,6 +12,8 @@ public record Epochs(long lengthMillis) {
 
   public static final long SLOT_MILLIS = 300_000;
 
+  public static final int SLOTS_PER_DAY = 288;
+
   /** Whether a number is within {@link #MAX} of 1970. */
   public static boolean isTime(long epoch) {
     return epoch >= -MAX && epoch <= MAX;

@@ -1,5 +1,6 @@
 package throng.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
 import java.text.Normalizer;
 import java.util.List;
@@ -11,8 +12,22 @@ import java.util.List;
  * @param shape a polygon or multipolygon as well-known text, in longitude and latitude
  * @param fromSlot the first slot in which it is counted
  * @param untilSlot the first slot in which it no longer is
+ * @param minStayMillis a phone is counted once it has stayed this long
  */
-public record Place(int id, String name, String shape, long fromSlot, long untilSlot) {
+public record Place(
+    int id,
+    String name,
+    String shape,
+    long fromSlot,
+    long untilSlot,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long minStayMillis) {
+  public static final int MAX_ID = 0xffff;
+
+  /** The most places that may share a point at one time. */
+  public static final int MAX_DEPTH = 3;
+
+  public static final long MAX_MIN_STAY_MILLIS = 24 * 3_600_000;
+
   /** A soft hyphen, a zero-width space and a byte order mark, as pasted text has them. */
   private static final CharMatcher INVISIBLE = CharMatcher.anyOf("\u00ad\u200b\ufeff");
 
@@ -21,6 +36,11 @@ public record Place(int id, String name, String shape, long fromSlot, long until
 
   /** The {@code untilSlot} of a place that is not retired. */
   public static final long FOREVER = Integer.MAX_VALUE;
+
+  /** A place that counts every visit, however short. */
+  public Place(int id, String name, String shape, long fromSlot, long untilSlot) {
+    this(id, name, shape, fromSlot, untilSlot, 0);
+  }
 
   /**
    * The one spelling of names that look the same: accents are composed, and any run of spaces,
@@ -43,6 +63,11 @@ public record Place(int id, String name, String shape, long fromSlot, long until
         .filter(known -> normalName(known).equals(normal))
         .findFirst()
         .orElse(name);
+  }
+
+  /** The same place, no longer counted from a slot on. */
+  public Place retiredAt(long slot) {
+    return new Place(id, name, shape, fromSlot, slot, minStayMillis);
   }
 
   public boolean countedIn(long slot) {

@@ -73,12 +73,24 @@ class CatalogTest {
   void aPlaceThatCouldRevealSomeoneIsRefused() {
     Place square = ProxyCluster.SQUARE;
     assertRefused("minimum area", square, place("Kiosk", 10.01, 0.0005, freeSlot));
-    assertRefused("overlaps \"Square\"", square, place("Wider", 10.002, 0.002, freeSlot));
+    assertRefused(
+        "\"4\" overlaps \"Square\", \"2\", \"3\" at longitude 10.00",
+        square,
+        copyOfSquare(2),
+        copyOfSquare(3),
+        copyOfSquare(4));
     assertRefused("future slot", square, place("Park", 10.01, 0.002, freeSlot - 1));
     assertRefused("not inside the service area", square, place("Far", 11, 0.002, freeSlot));
     assertRefused("can't be redrawn");
     assertRefused(
         "can't be redrawn", new Place(1, "Square", square.shape(), Place.ALWAYS, freeSlot - 1));
+  }
+
+  @Test
+  void placesMayOverlapThreeDeep() {
+    Place[] places = {ProxyCluster.SQUARE, copyOfSquare(2), copyOfSquare(3)};
+
+    assertThat(cluster.world.await(propose(0, places)).catalog().places()).containsExactly(places);
   }
 
   @Test
@@ -139,6 +151,10 @@ class CatalogTest {
     Catalog next =
         new Catalog(2, cluster.world.catalog().nodes(), List.of(places), List.of(), List.of());
     return operator.call(cluster.proxies.get(proxy).node(), AdminProtocol.PROPOSE, next, 5000);
+  }
+
+  private Place copyOfSquare(int id) {
+    return new Place(id, "" + id, ProxyCluster.SQUARE.shape(), freeSlot, Place.FOREVER, 60_000);
   }
 
   private static Place place(String name, double west, double side, long fromSlot) {

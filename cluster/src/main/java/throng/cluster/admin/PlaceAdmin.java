@@ -48,8 +48,7 @@ public final class PlaceAdmin {
                 throw new IllegalArgumentException("'" + name + "' is already retired");
               }
               long until = Math.max(place.fromSlot(), current.firstFreeSlot());
-              Place retired =
-                  new Place(place.id(), place.name(), place.shape(), place.fromSlot(), until);
+              Place retired = place.retiredAt(until);
               draft.places().set(draft.places().indexOf(place), retired);
               return draft;
             });

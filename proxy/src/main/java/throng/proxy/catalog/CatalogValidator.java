@@ -1,13 +1,17 @@
 package throng.proxy.catalog;
 
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Polygonal;
-import org.locationtech.jts.io.ParseException;
-import org.locationtech.jts.io.WKTReader;
+import org.locationtech.jts.geom.Point;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.Node;
@@ -16,15 +20,13 @@ import throng.model.Place;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Wgs84;
+import throng.proxy.places.PlaceShapes;
 
 /**
  * What a catalog must obey for the promises to hold. Each check throws an {@link
  * IllegalArgumentException} that says what is wrong.
  */
 public final class CatalogValidator {
-  /** A held row has two bytes for its place. */
-  private static final int MAX_PLACE_ID = 0xffff;
-
   /** Storage takes no longer one, so neither it nor any later revocation would reach a gateway. */
   private static final int MAX_BYTES = 4 << 20;
 
@@ -54,13 +56,14 @@ public final class CatalogValidator {
 
     List<Place> places = catalog.places();
     require(places.size() <= MAX_PLACES, "there can be at most " + MAX_PLACES + " places");
-    List<Geometry> shapes = places.stream().map(CatalogValidator::shape).toList();
-    for (int i = 0; i < places.size(); i++) {
-      checkAlone(parameters, places.get(i), shapes.get(i));
-      for (int j = 0; j < i; j++) {
-        checkPair(places.get(j), shapes.get(j), places.get(i), shapes.get(i));
-      }
+    PlaceShapes shapes = new PlaceShapes(places);
+    Set<Integer> ids = new HashSet<>();
+    for (PlaceShapes.Shape shape : shapes.all()) {
+      checkAlone(parameters, shape.place(), shape.outline());
+      require(ids.add(shape.place().id()), "two places have the id " + shape.place().id());
     }
+    Multimaps.index(places, Place::name).asMap().values().forEach(CatalogValidator::checkNamesakes);
+    shapes.forEachOverlap(CatalogValidator::checkDepth);
   }
 
   /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
@@ -83,27 +86,22 @@ public final class CatalogValidator {
   }
 
   public static Geometry shape(Place place) {
-    try {
-      Geometry shape = new WKTReader().read(place.shape());
-      require(
-          shape instanceof Polygonal && shape.isValid(), quoted(place) + " is not a valid area");
-      return shape;
-    } catch (ParseException e) {
-      throw new IllegalArgumentException(quoted(place) + " is not well-known text", e);
-    }
+    return new PlaceShapes(List.of(place)).all().get(0).outline();
   }
 
   private static boolean continues(Place old, Place place, long slot) {
     return place.equals(old)
         || (Math.min(old.untilSlot(), place.untilSlot()) > slot
             && old.untilSlot() == Place.FOREVER
-            && place.equals(
-                new Place(old.id(), old.name(), old.shape(), old.fromSlot(), place.untilSlot())));
+            && place.equals(old.retiredAt(place.untilSlot())));
   }
 
   private static void checkAlone(Parameters parameters, Place place, Geometry shape) {
-    require(place.id() >= 1 && place.id() <= MAX_PLACE_ID, quoted(place) + " has no valid id");
+    require(place.id() >= 1 && place.id() <= Place.MAX_ID, quoted(place) + " has no valid id");
     require(!place.name().isBlank(), "a place needs a name");
+    require(
+        place.minStayMillis() >= 0 && place.minStayMillis() <= Place.MAX_MIN_STAY_MILLIS,
+        "the min_stay of " + quoted(place) + " must be from 0s to 24h");
     Bounds bounds = parameters.bounds();
     Envelope served = new Envelope(bounds.west(), bounds.east(), bounds.south(), bounds.north());
     Envelope box = shape.getEnvelopeInternal();
@@ -120,13 +118,30 @@ public final class CatalogValidator {
             .formatted(quoted(place), (long) squareMetres, minimum));
   }
 
-  private static void checkPair(Place one, Geometry oneShape, Place other, Geometry otherShape) {
-    require(one.id() != other.id(), "two places have the id " + one.id());
-    if (Math.max(one.fromSlot(), other.fromSlot()) < Math.min(one.untilSlot(), other.untilSlot())) {
-      require(!one.name().equals(other.name()), "two places are named " + quoted(one));
-      require(
-          !oneShape.intersects(otherShape) || oneShape.touches(otherShape),
-          quoted(other) + " overlaps " + quoted(one));
+  private static void checkNamesakes(Collection<Place> places) {
+    RangeSet<Long> slots = TreeRangeSet.create();
+    for (Place place : places) {
+      if (place.fromSlot() < place.untilSlot()) {
+        Range<Long> counted = Range.closedOpen(place.fromSlot(), place.untilSlot());
+        require(!slots.intersects(counted), "two places are named " + quoted(place));
+        slots.add(counted);
+      }
+    }
+  }
+
+  private static void checkDepth(PlaceShapes.Overlap overlap) {
+    if (overlap.places().size() > Place.MAX_DEPTH) {
+      List<String> names = overlap.places().stream().map(CatalogValidator::quoted).toList();
+      Point point = overlap.shared().getInteriorPoint();
+      throw new IllegalArgumentException(
+          String.format(
+              Locale.ROOT,
+              "%s overlaps %s at longitude %.6f, latitude %.6f; at most %d places may share a point",
+              names.get(Place.MAX_DEPTH),
+              String.join(", ", names.subList(0, Place.MAX_DEPTH)),
+              point.getX(),
+              point.getY(),
+              Place.MAX_DEPTH));
     }
   }
 

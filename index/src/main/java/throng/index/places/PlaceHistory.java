@@ -1,0 +1,31 @@
+package throng.index.places;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** One place's samples. A gap has none, and nor has an epoch in which it was not in force. */
+public interface PlaceHistory {
+  /** The earliest in the epochs {@code [from, to)}, which may be none. */
+  @Nullable PlaceSample first(long from, long to);
+
+  /** The latest in them. */
+  @Nullable PlaceSample last(long from, long to);
+
+  /** A view of samples by epoch. */
+  static PlaceHistory of(NavigableMap<Long, PlaceSample> samples) {
+    return new PlaceHistory() {
+      @Override
+      public @Nullable PlaceSample first(long from, long to) {
+        Map.Entry<Long, PlaceSample> found = samples.ceilingEntry(from);
+        return found == null || found.getKey() >= to ? null : found.getValue();
+      }
+
+      @Override
+      public @Nullable PlaceSample last(long from, long to) {
+        Map.Entry<Long, PlaceSample> found = samples.lowerEntry(to);
+        return found == null || found.getKey() < from ? null : found.getValue();
+      }
+    };
+  }
+}

@@ -1,0 +1,37 @@
+package throng.index.places;
+
+import throng.model.HoldbackSpec;
+import throng.model.PlaceBlock;
+import throng.model.PlaceHoldback;
+
+/**
+ * One place's stored numbers in one epoch, with the rules that they were made under.
+ *
+ * @param since as in its {@link PlaceBlock}
+ * @param admitted the share of phones that were not shed, at most 1
+ */
+public record PlaceSample(
+    long epoch, long since, PlaceBlock.Entry entry, int k, double holdback, double admitted) {
+
+  StoredCount present() {
+    return count(entry.present(), PlaceHoldback.PRESENT);
+  }
+
+  StoredCount visits() {
+    return count(entry.visits(), PlaceHoldback.VISITS);
+  }
+
+  boolean hasLadder() {
+    return !entry.visitors().isEmpty();
+  }
+
+  /** The different phones since the ladder's start with this index. */
+  StoredCount visitors(int start) {
+    return count(entry.visitors().get(start), PlaceHoldback.VISITORS);
+  }
+
+  private StoredCount count(int stored, PlaceHoldback kind) {
+    HoldbackSpec spec = kind.spec(entry.depth()).scaled(holdback);
+    return new StoredCount(stored, k, spec);
+  }
+}

@@ -1,0 +1,32 @@
+package throng.index.places;
+
+import throng.model.HoldbackSpec;
+
+/**
+ * A released number, and what it says of the count that it came from.
+ *
+ * @param stored the count less its holdback, or 0 for a blank
+ */
+record StoredCount(int stored, int k, HoldbackSpec spec) {
+  boolean blank() {
+    return stored == 0;
+  }
+
+  long most() {
+    return Math.max(stored, k - 1L) + spec.most();
+  }
+
+  /** About the least count that is not left blank. */
+  double threshold() {
+    return k + spec.mean();
+  }
+
+  /** A blank is taken to be anywhere under its threshold. */
+  double expected() {
+    return blank() ? threshold() / 2 : stored + spec.mean();
+  }
+
+  double variance() {
+    return blank() ? threshold() * threshold() / 12 : spec.sd() * spec.sd();
+  }
+}

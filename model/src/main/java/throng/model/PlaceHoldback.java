@@ -1,0 +1,24 @@
+package throng.model;
+
+/** How much is held back from each kind of number that a named place releases. */
+public enum PlaceHoldback {
+  PRESENT(10),
+  VISITS(12),
+  VISITORS(20);
+
+  private static final double MEAN_IN_DEVIATIONS = 5.5;
+
+  private final double sd;
+
+  PlaceHoldback(double sd) {
+    this.sd = sd;
+  }
+
+  /**
+   * Before the {@code holdback} setting scales it. Places that overlap each have more, so that
+   * together they show no more of a stay than one place alone.
+   */
+  public HoldbackSpec spec(int depth) {
+    return new HoldbackSpec(MEAN_IN_DEVIATIONS * sd, sd).scaled(Math.sqrt(depth));
+  }
+}

@@ -1,0 +1,141 @@
+package throng.proxy.places;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import throng.model.Input;
+import throng.model.Output;
+import throng.model.Place;
+import throng.model.VisitorLadder;
+
+/** A row of counts for each of some places. It never changes. A missing row is all zeros. */
+final class CountTable {
+  static final CountTable EMPTY = new CountTable(0, new int[0], new int[0]);
+
+  private final int width;
+  private final int[] places;
+  private final int[] counts;
+
+  private CountTable(int width, int[] places, int[] counts) {
+    this.width = width;
+    this.places = places;
+    this.counts = counts;
+  }
+
+  int get(int place, int column) {
+    int row = Arrays.binarySearch(places, place);
+    return row < 0 ? 0 : counts[row * width + column];
+  }
+
+  /** The tables must be equally wide, unless one is empty. */
+  CountTable plus(CountTable other) {
+    if (places.length == 0 || other.places.length == 0) {
+      return places.length == 0 ? other : this;
+    }
+    if (width != other.width) {
+      throw new IllegalArgumentException("place tallies of different epochs don't add up");
+    }
+    int[] ids = new int[places.length + other.places.length];
+    int size = 0;
+    for (int i = 0, j = 0; i < places.length || j < other.places.length; size++) {
+      ids[size] = Math.min(place(i), other.place(j));
+      i += place(i) == ids[size] ? 1 : 0;
+      j += other.place(j) == ids[size] ? 1 : 0;
+    }
+    CountTable sum = new CountTable(width, Arrays.copyOf(ids, size), new int[size * width]);
+    addTo(sum);
+    other.addTo(sum);
+    return sum;
+  }
+
+  /** The rows of the places {@code [from, to)}. */
+  CountTable slice(int from, int to) {
+    int first = rowFrom(from);
+    int end = rowFrom(to);
+    return new CountTable(
+        width,
+        Arrays.copyOfRange(places, first, end),
+        Arrays.copyOfRange(counts, first * width, end * width));
+  }
+
+  /** With every column a copy of one. */
+  CountTable filledFrom(int column) {
+    Builder copy = new Builder(width);
+    for (int row = 0; row < places.length; row++) {
+      if (counts[row * width + column] != 0) {
+        Arrays.fill(copy.row(places[row]), counts[row * width + column]);
+      }
+    }
+    return copy.build();
+  }
+
+  void write(Output out) {
+    out.unsigned(width).unsigned(places.length);
+    for (int row = 0; row < places.length; row++) {
+      out.unsigned(places[row] - (row == 0 ? 0L : places[row - 1]));
+    }
+    for (int count : counts) {
+      out.unsigned(count);
+    }
+  }
+
+  static CountTable read(Input in) {
+    int width = in.upTo(VisitorLadder.MAX_STARTS);
+    int[] places = new int[in.upTo(Place.MAX_ID)];
+    for (int row = 0; row < places.length; row++) {
+      places[row] = (row == 0 ? 0 : places[row - 1]) + in.upTo(Place.MAX_ID);
+    }
+    int[] counts = new int[places.length * width];
+    Arrays.setAll(counts, unused -> in.upTo(Integer.MAX_VALUE));
+    return new CountTable(width, places, counts);
+  }
+
+  private int place(int row) {
+    return row < places.length ? places[row] : Integer.MAX_VALUE;
+  }
+
+  private int rowFrom(int place) {
+    int row = Arrays.binarySearch(places, place);
+    return row < 0 ? -row - 1 : row;
+  }
+
+  private void addTo(CountTable sum) {
+    for (int row = 0, target = 0; row < places.length; row++) {
+      while (sum.places[target] != places[row]) {
+        target++;
+      }
+      for (int column = 0; column < width; column++) {
+        sum.counts[target * width + column] += counts[row * width + column];
+      }
+    }
+  }
+
+  static final class Builder {
+    private final int width;
+    private final Int2ObjectMap<int[]> rows = new Int2ObjectOpenHashMap<>();
+
+    Builder(int width) {
+      this.width = width;
+    }
+
+    /** A place's counts, to add to. */
+    int[] row(int place) {
+      int[] row = rows.get(place);
+      if (row == null) {
+        row = new int[width];
+        rows.put(place, row);
+      }
+      return row;
+    }
+
+    CountTable build() {
+      int[] places = rows.keySet().toIntArray();
+      Arrays.sort(places);
+      int[] counts = new int[places.length * width];
+      for (int row = 0; row < places.length; row++) {
+        System.arraycopy(row(places[row]), 0, counts, row * width, width);
+      }
+      return new CountTable(width, places, counts);
+    }
+  }
+}

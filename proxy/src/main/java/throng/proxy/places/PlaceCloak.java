@@ -1,0 +1,104 @@
+package throng.proxy.places;
+
+import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import throng.cloak.Holdback;
+import throng.cloak.Holdback.Stream;
+import throng.cloak.SmoothNoise;
+import throng.model.Epochs;
+import throng.model.HoldbackSpec;
+import throng.model.Place;
+import throng.model.PlaceBlock;
+import throng.model.PlaceHoldback;
+import throng.model.VisitorLadder;
+
+/**
+ * Turns exact counts of named places into what storage gets: each less a secret holdback, and blank
+ * if under k are left. It is a pure function, so an epoch that is cloaked twice shows nothing new.
+ */
+public final class PlaceCloak {
+  private final int k;
+  private final double scale;
+  private final PlaceTally tally;
+  private final long day;
+  private final long[] starts;
+  private final LadderNoise ladder;
+
+  // By depth, from 1.
+  private final List<SmoothNoise> present;
+  private final List<SmoothNoise> visits;
+  private final List<SmoothNoise> threshold;
+
+  private PlaceCloak(int k, Holdback holdback, Epochs epochs, long epoch, PlaceTally tally) {
+    this.k = k;
+    this.tally = tally;
+    scale = holdback.scale();
+    day = Math.floorDiv(epochs.slot(epoch), Epochs.SLOTS_PER_DAY);
+    long end = epochs.slot(epoch + 1);
+    starts = end == epochs.slot(epoch) ? new long[0] : VisitorLadder.starts(end);
+    ladder = new LadderNoise(holdback.knots(Stream.PLACE_LADDER), starts, end);
+    present = byDepth(holdback, Stream.PLACE_PRESENT, PlaceHoldback.PRESENT, epoch);
+    visits = byDepth(holdback, Stream.PLACE_VISITS, PlaceHoldback.VISITS, epoch);
+    threshold = byDepth(holdback, Stream.PLACE_VISITS, PlaceHoldback.VISITS, 0);
+  }
+
+  /** One partition's block, from the tallies of all shards. */
+  public static PlaceBlock apply(
+      int k,
+      Holdback holdback,
+      long epoch,
+      int partition,
+      PlaceIndex index,
+      List<PlaceTally> tallies) {
+    PlaceTally tally = PlaceTally.sum(tallies);
+    PlaceCloak cloak = new PlaceCloak(k, holdback, index.epochs(), epoch, tally);
+    long slot = index.epochs().slot(epoch);
+    List<PlaceBlock.Entry> entries = new ArrayList<>();
+    for (Place place : index.inForce(partition, slot)) {
+      entries.add(cloak.entry(place.id(), index.depth(place.id(), slot)));
+    }
+    return new PlaceBlock(epoch, partition, tally.since(), entries);
+  }
+
+  private PlaceBlock.Entry entry(int place, int depth) {
+    // The same noise at two sizes could be solved for, so each depth has its own.
+    int key = depth << PlaceIndex.ID_BITS | place;
+    int here = released(tally.present(place), present.get(depth - 1), key, 0);
+    // A few phones can make k visits. So those stay blank until the day's different phones pass a
+    // secret threshold of k or more, which is fixed for the day. Each day has noise of its own.
+    long daily = day << Integer.SIZE | key;
+    boolean crowd = released(tally.visitorsToday(place), threshold.get(depth - 1), daily, 1) > 0;
+    int came = crowd ? released(tally.visits(place), visits.get(depth - 1), daily, 0) : 0;
+    return new PlaceBlock.Entry(place, depth, here, came, visitors(place, depth, key));
+  }
+
+  private ImmutableIntArray visitors(int place, int depth, int key) {
+    if (starts.length == 0) {
+      return ImmutableIntArray.of();
+    }
+    int[] counts = tally.visitors(place, starts.length);
+    HoldbackSpec spec = PlaceHoldback.VISITORS.spec(depth).scaled(scale);
+    double[] noise = ladder.draw(key);
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] = orBlank(counts[i] - spec.at(noise[i]));
+    }
+    return ImmutableIntArray.copyOf(counts);
+  }
+
+  private int released(int count, SmoothNoise noise, long key, int part) {
+    return orBlank(count - noise.draw(key, part));
+  }
+
+  private int orBlank(int left) {
+    return left < k ? 0 : left;
+  }
+
+  private static List<SmoothNoise> byDepth(
+      Holdback holdback, Stream stream, PlaceHoldback kind, long epoch) {
+    return IntStream.rangeClosed(1, Place.MAX_DEPTH)
+        .mapToObj(depth -> holdback.noise(stream, kind.spec(depth), epoch))
+        .toList();
+  }
+}

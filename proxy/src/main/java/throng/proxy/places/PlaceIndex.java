@@ -1,0 +1,117 @@
+package throng.proxy.places;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Range;
+import java.util.Comparator;
+import java.util.List;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+import throng.model.Epochs;
+import throng.model.Grid;
+import throng.model.Place;
+import throng.model.PlaceBlock;
+import throng.model.Wgs84;
+
+/**
+ * A catalog's places, by position and by partition. It never changes, and threads may share it. One
+ * bit tells that a position is near no place, which settles nearly every phone.
+ */
+public final class PlaceIndex {
+  /** The bits of an id in the result of {@link #at}. */
+  static final int ID_BITS = 16;
+
+  /** Phones are watched at least this far outside a place: further than GPS error takes them. */
+  private static final double WATCHED_METRES = 120;
+
+  private final Epochs epochs;
+  private final PlaceShapes shapes;
+  private final SquareSet watched;
+  private final long[] minStayMillis;
+  private final ImmutableListMultimap<Integer, Place> byPartition;
+  private final ImmutableListMultimap<Integer, Depth> depths;
+
+  private record Depth(int places, Range<Long> slots) {}
+
+  /** Takes a moment for thousands of places, so keep it for as long as they are the same. */
+  public PlaceIndex(Epochs epochs, List<Place> places) {
+    this.epochs = epochs;
+    shapes = new PlaceShapes(places);
+    watched = new SquareSet(shapes.all().stream().map(PlaceIndex::surroundings).toList());
+    minStayMillis = new long[places.stream().mapToInt(Place::id).max().orElse(0) + 1];
+    places.forEach(place -> minStayMillis[place.id()] = place.minStayMillis());
+    byPartition =
+        Multimaps.index(
+            places.stream().sorted(Comparator.comparingInt(Place::id)).iterator(),
+            place -> PlaceBlock.partitionOf(place.id()));
+    ImmutableListMultimap.Builder<Integer, Depth> found = ImmutableListMultimap.builder();
+    shapes.forEachOverlap(
+        overlap -> {
+          Range<Long> slots = Range.closedOpen(overlap.fromSlot(), overlap.untilSlot());
+          Depth depth = new Depth(overlap.places().size(), slots);
+          overlap.places().forEach(place -> found.put(place.id(), depth));
+        });
+    depths = found.build();
+  }
+
+  /** The partitions that have a place in force, in rising order. Each needs a block. */
+  public List<Integer> partitions(long epoch) {
+    long slot = epochs.slot(epoch);
+    return byPartition.keySet().stream()
+        .filter(each -> byPartition.get(each).stream().anyMatch(place -> place.countedIn(slot)))
+        .toList();
+  }
+
+  Epochs epochs() {
+    return epochs;
+  }
+
+  /** By rising id. */
+  List<Place> inForce(int partition, long slot) {
+    return byPartition.get(partition).stream().filter(place -> place.countedIn(slot)).toList();
+  }
+
+  /** The most places that share a point of this one during a slot, itself included. */
+  int depth(int place, long slot) {
+    int most = 1;
+    for (Depth depth : depths.get(place)) {
+      most = depth.slots.contains(slot) ? Math.max(most, depth.places) : most;
+    }
+    return Math.min(most, Place.MAX_DEPTH);
+  }
+
+  long minStayMillis(int place) {
+    return minStayMillis[place];
+  }
+
+  /** True for every position in or near a place. */
+  boolean watches(int longitudeE7, int latitudeE7) {
+    return watched.holds(longitudeE7, latitudeE7);
+  }
+
+  /** The ids of the places that hold a position during a slot, the lowest in the lowest bits. */
+  long at(int longitudeE7, int latitudeE7, long slot) {
+    // The feed rounded the position down, so the middle of its unit is the best guess.
+    Coordinate position =
+        new Coordinate(
+            (longitudeE7 + 0.5) / Grid.UNITS_PER_DEGREE,
+            (latitudeE7 + 0.5) / Grid.UNITS_PER_DEGREE);
+    long ids = 0;
+    int found = 0;
+    for (PlaceShapes.Shape shape : shapes.near(new Envelope(position))) {
+      if (found < Place.MAX_DEPTH && shape.place().countedIn(slot) && shape.holds(position)) {
+        ids |= (long) shape.place().id() << ID_BITS * found++;
+      }
+    }
+    return ids;
+  }
+
+  private static Envelope surroundings(PlaceShapes.Shape shape) {
+    Envelope box = new Envelope(shape.outline().getEnvelopeInternal());
+    double latitude = (box.getMinY() + box.getMaxY()) / 2;
+    box.expandBy(
+        WATCHED_METRES / Wgs84.metresPerDegreeOfLongitude(latitude),
+        WATCHED_METRES / Wgs84.metresPerDegreeOfLatitude(latitude));
+    return box;
+  }
+}

@@ -1,0 +1,77 @@
+package throng.proxy.places;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import throng.model.Epochs;
+import throng.model.VisitorLadder;
+
+/**
+ * Takes one step's entries and exits, by rising phone and place, into a shard's log and counts.
+ * Entries are rationed, since each one that is counted tells an observer a little about its phone.
+ */
+final class VisitCounter {
+  /** A phone may enter a place this often at once. */
+  private static final int BURST = 6;
+
+  /** It gets one more entry in every so many slots. */
+  private static final int REFILL_SLOTS = 4 * VisitorLadder.HOUR;
+
+  private final VisitorLog log;
+  private final long slot;
+  private final long previousSlot;
+  private final LongArrayList changed = new LongArrayList();
+  private final CountTable.Builder added = new CountTable.Builder(PlaceTally.COLUMNS);
+
+  VisitCounter(VisitorLog log, long previousSlot, long slot) {
+    this.log = log;
+    this.previousSlot = previousSlot;
+    this.slot = slot;
+  }
+
+  /** Whether the visit is counted. If so, {@link #leave} must end it. */
+  boolean enter(long phone, int place) {
+    long record = log.find(phone, place);
+    boolean known = record != VisitorRecord.NONE;
+    long full = Math.max(slot, known ? VisitorRecord.fullSlot(record) : slot) + REFILL_SLOTS;
+    if (full > slot + BURST * REFILL_SLOTS) {
+      return false;
+    }
+    change(phone, VisitorRecord.of(place, true, slot, full));
+    int[] counts = added.row(place);
+    counts[PlaceTally.PRESENT]++;
+    counts[PlaceTally.VISITS]++;
+    if (!known || day(VisitorRecord.lastSlot(record, slot)) < day(slot)) {
+      counts[PlaceTally.VISITORS]++;
+    }
+    return true;
+  }
+
+  /** Ends a visit, whose last epoch was that of the step before. */
+  void leave(long phone, int place) {
+    long full = VisitorRecord.fullSlot(log.find(phone, place));
+    change(phone, VisitorRecord.of(place, false, previousSlot, full));
+    added.row(place)[PlaceTally.PRESENT]--;
+  }
+
+  /** Old records are dropped once an hour. */
+  VisitorLog nextLog() {
+    VisitorLog next = log.with(changed.toLongArray());
+    boolean due =
+        Math.floorDiv(slot, VisitorLadder.HOUR) != Math.floorDiv(previousSlot, VisitorLadder.HOUR);
+    return due ? next.expired(slot) : next;
+  }
+
+  /** A new day starts with the phones that are present. */
+  CountTable nextCounts(CountTable today) {
+    CountTable next = today.plus(added.build());
+    return day(slot) == day(previousSlot) ? next : next.filledFrom(PlaceTally.PRESENT);
+  }
+
+  private void change(long phone, long record) {
+    changed.add(phone);
+    changed.add(record);
+  }
+
+  private static long day(long slot) {
+    return Math.floorDiv(slot, Epochs.SLOTS_PER_DAY);
+  }
+}

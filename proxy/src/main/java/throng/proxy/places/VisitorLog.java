@@ -1,0 +1,127 @@
+package throng.proxy.places;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import throng.model.VisitorLadder;
+
+/**
+ * A shard's {@link VisitorRecord} for each phone and place, as far back as the ladder reaches. It
+ * never changes. As in a log-structured merge tree, changes go into a new sorted run, and runs of
+ * like size are merged: the next log shares the large runs, and a change is copied a few times in
+ * all. A run is pairs of longs, phone and record, by phone and place; so a record takes 16 bytes.
+ */
+final class VisitorLog {
+  static final VisitorLog EMPTY = new VisitorLog(List.of());
+
+  /** A run is at least so many times as long as the next newer one. */
+  private static final int GROWTH = 4;
+
+  /** The newest first. */
+  private final List<long[]> runs;
+
+  @FunctionalInterface
+  interface Visitor {
+    void accept(long phone, long record);
+  }
+
+  private VisitorLog(List<long[]> runs) {
+    this.runs = runs;
+  }
+
+  boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  /** The newest record, or {@link VisitorRecord#NONE}. */
+  long find(long phone, int place) {
+    for (long[] run : runs) {
+      int low = 0;
+      int high = run.length / 2 - 1;
+      while (low <= high) {
+        int middle = low + high >>> 1;
+        int order = compare(run, 2 * middle, phone, place);
+        if (order == 0) {
+          return run[2 * middle + 1];
+        } else if (order < 0) {
+          low = middle + 1;
+        } else {
+          high = middle - 1;
+        }
+      }
+    }
+    return VisitorRecord.NONE;
+  }
+
+  /** With a run of new or changed records. */
+  VisitorLog with(long[] run) {
+    if (run.length == 0) {
+      return this;
+    }
+    List<long[]> next = new ArrayList<>(runs);
+    next.add(0, run);
+    int merged = 1;
+    for (long length = run.length;
+        merged < next.size() && length * GROWTH > next.get(merged).length;
+        merged++) {
+      length += next.get(merged).length;
+    }
+    List<long[]> newest = next.subList(0, merged);
+    long[] joined = merged == 1 ? run : new VisitorLog(newest).toRun(Long.MIN_VALUE);
+    newest.clear();
+    next.add(0, joined);
+    return new VisitorLog(next);
+  }
+
+  /** Without the phones that left before any ladder from this slot on starts. */
+  VisitorLog expired(long slot) {
+    return EMPTY.with(toRun(slot - VisitorLadder.REACH));
+  }
+
+  /** As one run, of the phones that are present or were in or after a slot. */
+  long[] toRun(long oldestSlot) {
+    LongArrayList all = new LongArrayList(runs.stream().mapToInt(run -> run.length).sum());
+    forEach(
+        (phone, record) -> {
+          if (VisitorRecord.lastSlot(record, oldestSlot) >= oldestSlot) {
+            all.add(phone);
+            all.add(record);
+          }
+        });
+    all.trim();
+    return all.elements();
+  }
+
+  /** Gives the newest record of each phone and place, in their order. */
+  void forEach(Visitor visitor) {
+    long[][] all = runs.toArray(long[][]::new);
+    int[] next = new int[all.length];
+    while (true) {
+      long phone = Long.MAX_VALUE;
+      long record = VisitorRecord.NONE;
+      for (int i = 0; i < all.length; i++) {
+        if (next[i] < all[i].length
+            && compare(all[i], next[i], phone, VisitorRecord.place(record)) < 0) {
+          phone = all[i][next[i]];
+          record = all[i][next[i] + 1];
+        }
+      }
+      if (record == VisitorRecord.NONE) {
+        return;
+      }
+      for (int i = 0; i < all.length; i++) {
+        if (next[i] < all[i].length
+            && compare(all[i], next[i], phone, VisitorRecord.place(record)) == 0) {
+          next[i] += 2;
+        }
+      }
+      visitor.accept(phone, record);
+    }
+  }
+
+  private static int compare(long[] run, int at, long phone, int place) {
+    return run[at] != phone
+        ? Long.compare(run[at], phone)
+        : Integer.compare(VisitorRecord.place(run[at + 1]), place);
+  }
+}

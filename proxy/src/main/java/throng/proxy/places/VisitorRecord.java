@@ -1,0 +1,43 @@
+package throng.proxy.places;
+
+/**
+ * What is remembered of one phone at one place, in a long.
+ *
+ * <pre>
+ * 0 | place (16 bits) | present (1) | debt (14) | slot (32)
+ * </pre>
+ *
+ * <p>The slot is the last in which the phone was present or, while it is, that in which it came.
+ * The debt is the slots after that until its ration of entries is full again.
+ */
+final class VisitorRecord {
+  /** There is no record. */
+  static final long NONE = 0;
+
+  private static final int PLACE_SHIFT = 47;
+  private static final long PRESENT = 1L << PLACE_SHIFT - 1;
+  private static final int DEBT_MASK = (1 << 14) - 1;
+
+  private VisitorRecord() {}
+
+  static long of(int place, boolean present, long slot, long fullSlot) {
+    return (long) place << PLACE_SHIFT
+        | (present ? PRESENT : 0)
+        | Math.min(DEBT_MASK, Math.max(0, fullSlot - slot)) << Integer.SIZE
+        | Integer.toUnsignedLong((int) slot);
+  }
+
+  static int place(long record) {
+    return (int) (record >>> PLACE_SHIFT);
+  }
+
+  /** The last slot in which the phone was present, as of slot {@code now}. */
+  static long lastSlot(long record, long now) {
+    return (record & PRESENT) != 0 ? now : (int) record;
+  }
+
+  /** The slot from which the phone has its whole ration. */
+  static long fullSlot(long record) {
+    return (int) record + (record >>> Integer.SIZE & DEBT_MASK);
+  }
+}

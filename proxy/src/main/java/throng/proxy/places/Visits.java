@@ -1,0 +1,204 @@
+package throng.proxy.places;
+
+import com.google.common.base.Preconditions;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import throng.model.Epochs;
+import throng.model.Input;
+import throng.model.Output;
+import throng.model.VisitorLadder;
+
+/**
+ * What one shard remembers of named places after an epoch: the phones in or near one, and who has
+ * visited in the last 25 hours. It never changes, and the same steps give the same bytes on every
+ * proxy. It takes 32 bytes for each watched phone, and 16 for each visitor of each place.
+ */
+public final class Visits {
+  /** A new shard, or one whose memory was lost. It counts from its first step. */
+  public static final Visits NONE =
+      new Visits(
+          Epochs.NONE, Epochs.NONE, Epochs.NONE, new long[0], VisitorLog.EMPTY, CountTable.EMPTY);
+
+  /** A phone at rest stays in its places for so many times the carry after it has no position. */
+  private static final int SILENT_CARRIES = 4;
+
+  private final long since;
+  private final long epoch;
+
+  /** If the epoch is the last of its slot, the next slot; otherwise {@link Epochs#NONE}. */
+  private final long ladderEnd;
+
+  private final long[] watched;
+  private final VisitorLog log;
+  private final CountTable today;
+
+  private Visits(
+      long since, long epoch, long ladderEnd, long[] watched, VisitorLog log, CountTable today) {
+    this.since = since;
+    this.epoch = epoch;
+    this.ladderEnd = ladderEnd;
+    this.watched = watched;
+    this.log = log;
+    this.today = today;
+  }
+
+  /** Starts on a later epoch. Those between are gaps. */
+  public Step step(long next, PlaceIndex index, long carryMillis) {
+    Preconditions.checkArgument(next > epoch, "epoch %s is not after %s", next, epoch);
+    return new Step(this, next, index, carryMillis);
+  }
+
+  /** The epoch's counts. In a slot's last epoch this reads every record. */
+  public PlaceTally tally() {
+    return new PlaceTally(since, today, ladderEnd == Epochs.NONE ? CountTable.EMPTY : ladder());
+  }
+
+  public byte[] encode() {
+    Output out = new Output().signed(since).signed(epoch).signed(ladderEnd);
+    today.write(out.bytes(bytes(watched)).bytes(bytes(log.toRun(Long.MIN_VALUE))));
+    return out.toByteArray();
+  }
+
+  public static Visits decode(byte[] bytes) {
+    Input in = new Input(bytes);
+    return new Visits(
+        in.signed(),
+        in.signed(),
+        in.signed(),
+        longs(in.bytes()),
+        VisitorLog.EMPTY.with(longs(in.bytes())),
+        CountTable.read(in));
+  }
+
+  private CountTable ladder() {
+    if (log.isEmpty()) {
+      return CountTable.EMPTY;
+    }
+    long[] starts = VisitorLadder.starts(ladderEnd);
+    int[] startByAge = new int[(int) (ladderEnd - starts[starts.length - 1]) + 1];
+    for (int age = 1, start = 0; age < startByAge.length; age++) {
+      start += ladderEnd - age < starts[start] ? 1 : 0;
+      startByAge[age] = start;
+    }
+    CountTable.Builder counts = new CountTable.Builder(starts.length);
+    log.forEach(
+        (phone, record) -> {
+          long age = ladderEnd - VisitorRecord.lastSlot(record, ladderEnd - 1);
+          if (age < startByAge.length) {
+            counts.row(VisitorRecord.place(record))[startByAge[(int) age]]++;
+          }
+        });
+    return counts.build();
+  }
+
+  private static byte[] bytes(long[] longs) {
+    ByteBuffer bytes = ByteBuffer.allocate(longs.length * Long.BYTES);
+    bytes.asLongBuffer().put(longs);
+    return bytes.array();
+  }
+
+  private static long[] longs(byte[] bytes) {
+    long[] longs = new long[bytes.length / Long.BYTES];
+    ByteBuffer.wrap(bytes).asLongBuffer().get(longs);
+    return longs;
+  }
+
+  /** One epoch's scan. Its time goes with the phones near places, not with the day's visitors. */
+  public static final class Step {
+    private final Visits before;
+    private final long epoch;
+    private final PlaceIndex index;
+    private final long silentSeconds;
+    private final VisitCounter counter;
+    private final WatchedPhone current;
+    private final LongArrayList watched;
+
+    /** The first of the watched phones that the scan has yet to reach, and its row. */
+    private long nextPhone;
+
+    private int nextRow = -WatchedPhone.LONGS;
+
+    private Step(Visits before, long epoch, PlaceIndex index, long carryMillis) {
+      this.before = before;
+      this.epoch = epoch;
+      this.index = index;
+      silentSeconds = SILENT_CARRIES * carryMillis / 1000;
+      Epochs epochs = index.epochs();
+      long previous = before.epoch == Epochs.NONE ? epoch : before.epoch;
+      long slot = epochs.slot(epoch);
+      counter = new VisitCounter(before.log, epochs.slot(previous), slot);
+      current =
+          new WatchedPhone(
+              index,
+              counter,
+              slot,
+              slot != epochs.slot(previous),
+              (epoch - previous) * epochs.lengthMillis() / 1000);
+      watched = new LongArrayList(before.watched.length + before.watched.length / 16);
+      advance();
+    }
+
+    /**
+     * Takes each phone that has a position in the epoch, in rising order.
+     *
+     * @param phone from 0 to under 2<sup>57</sup>
+     * @param moving whether its report has a vector
+     * @param fresh whether no earlier step had that report
+     */
+    public void see(long phone, int longitudeE7, int latitudeE7, boolean moving, boolean fresh) {
+      boolean near = index.watches(longitudeE7, latitudeE7);
+      if (near || phone >= nextPhone) {
+        watch(phone, longitudeE7, latitudeE7, moving, fresh, near);
+      }
+    }
+
+    public Visits finish() {
+      missUpTo(Long.MAX_VALUE);
+      Epochs epochs = index.epochs();
+      long end = epochs.slot(epoch + 1);
+      return new Visits(
+          before.since == Epochs.NONE ? epoch : before.since,
+          epoch,
+          end == epochs.slot(epoch) ? Epochs.NONE : end,
+          watched.toLongArray(),
+          counter.nextLog(),
+          counter.nextCounts(before.today));
+    }
+
+    private void watch(
+        long phone, int longitudeE7, int latitudeE7, boolean moving, boolean fresh, boolean near) {
+      missUpTo(phone);
+      if (phone == nextPhone) {
+        current.load(before.watched, nextRow);
+        advance();
+        if (near) {
+          current.see(longitudeE7, latitudeE7, moving, fresh);
+        } else {
+          current.leave();
+        }
+      } else if (near) {
+        current.appear(phone, longitudeE7, latitudeE7, moving);
+      }
+      if (near) {
+        current.save(watched);
+      }
+    }
+
+    private void missUpTo(long phone) {
+      for (; nextPhone < phone; advance()) {
+        current.load(before.watched, nextRow);
+        if (current.miss(silentSeconds)) {
+          current.save(watched);
+        }
+      }
+    }
+
+    private void advance() {
+      nextRow += WatchedPhone.LONGS;
+      nextPhone =
+          nextRow < before.watched.length
+              ? WatchedPhone.phone(before.watched, nextRow)
+              : Long.MAX_VALUE;
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package throng.proxy.places;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import throng.model.Grid;
+import throng.model.Place;
+import throng.model.Wgs84;
+
+/**
+ * One phone in or near a place, loaded from and saved to {@link #LONGS} longs. It is in the places
+ * that hold its <em>anchor</em>, which follows its position only when it has really moved.
+ * Otherwise GPS error would flick someone who lives on an outline in and out, and give them away.
+ *
+ * <pre>
+ * phone (57 bits) | whether each of its last three reports was away (3)
+ * the anchor's longitude (32) | latitude (32)
+ * seconds of silence (16) | three places (16 each)
+ * their stays (21 each)
+ * </pre>
+ */
+final class WatchedPhone {
+  static final int LONGS = 4;
+
+  /** A report is away if it is moving, or further than this from the anchor. */
+  private static final double AWAY_METRES = 30;
+
+  /** One position this far from the anchor is no error. */
+  private static final double JUMP_METRES = 150;
+
+  private static final double METRES_PER_UNIT =
+      Math.toRadians(Wgs84.EQUATORIAL_RADIUS) / Grid.UNITS_PER_DEGREE;
+
+  private static final int AWAY_BITS = 3;
+  private static final int AWAY_MASK = (1 << AWAY_BITS) - 1;
+  private static final int SILENCE_SHIFT = Place.MAX_DEPTH * PlaceIndex.ID_BITS;
+  private static final int STAY_BITS = 21;
+
+  // A stay is the seconds that it has lasted, until it is long enough to be one of these.
+  private static final int COUNTED = (1 << STAY_BITS) - 1;
+  private static final int IGNORED = COUNTED - 1;
+
+  private final PlaceIndex index;
+  private final VisitCounter counter;
+  private final long slot;
+  private final boolean newSlot;
+  private final int elapsedSeconds;
+
+  private long phone;
+  private int away;
+  private int longitude;
+  private int latitude;
+  private long silentSeconds;
+  private long places;
+  private long stays;
+
+  WatchedPhone(
+      PlaceIndex index, VisitCounter counter, long slot, boolean newSlot, long elapsedSeconds) {
+    this.index = index;
+    this.counter = counter;
+    this.slot = slot;
+    this.newSlot = newSlot;
+    this.elapsedSeconds = (int) Math.min(IGNORED, elapsedSeconds);
+  }
+
+  static long phone(long[] rows, int at) {
+    return rows[at] >>> AWAY_BITS;
+  }
+
+  void load(long[] rows, int at) {
+    phone = phone(rows, at);
+    away = (int) rows[at] & AWAY_MASK;
+    longitude = (int) (rows[at + 1] >> Integer.SIZE);
+    latitude = (int) rows[at + 1];
+    silentSeconds = rows[at + 2] >>> SILENCE_SHIFT;
+    places = rows[at + 2] & (1L << SILENCE_SHIFT) - 1;
+    stays = rows[at + 3];
+  }
+
+  void save(LongArrayList rows) {
+    rows.add(phone << AWAY_BITS | away);
+    rows.add((long) longitude << Integer.SIZE | Integer.toUnsignedLong(latitude));
+    rows.add(silentSeconds << SILENCE_SHIFT | places);
+    rows.add(stays);
+  }
+
+  /** Becomes a phone that was not watched before. */
+  void appear(long phone, int longitudeE7, int latitudeE7, boolean moving) {
+    this.phone = phone;
+    away = moving ? AWAY_MASK : 0;
+    longitude = longitudeE7;
+    latitude = latitudeE7;
+    silentSeconds = 0;
+    places = 0;
+    stays = 0;
+    moveTo(index.at(longitude, latitude, slot), true);
+  }
+
+  void see(int longitudeE7, int latitudeE7, boolean moving, boolean fresh) {
+    silentSeconds = 0;
+    if (fresh) {
+      boolean left = moving || furtherThan(AWAY_METRES, longitudeE7, latitudeE7);
+      away = (away << 1 | (left ? 1 : 0)) & AWAY_MASK;
+    }
+    // On the move, or just stopped: two reports in a row were away.
+    boolean moved = (away & away >> 1) != 0 || furtherThan(JUMP_METRES, longitudeE7, latitudeE7);
+    if (moved) {
+      longitude = longitudeE7;
+      latitude = latitudeE7;
+    }
+    moveTo(moved || newSlot ? index.at(longitude, latitude, slot) : places, fresh);
+  }
+
+  /** Whether a phone with no position is still watched: it is for a while, if it was at rest. */
+  boolean miss(long limitSeconds) {
+    silentSeconds += elapsedSeconds;
+    if ((away & 1) != 0 || silentSeconds > limitSeconds) {
+      leave();
+      return false;
+    }
+    moveTo(newSlot ? index.at(longitude, latitude, slot) : places, false);
+    return true;
+  }
+
+  void leave() {
+    moveTo(0, false);
+  }
+
+  /** Ends, continues and begins stays, in the order of their places. */
+  private void moveTo(long now, boolean fresh) {
+    long before = places;
+    long beforeStays = stays;
+    places = now;
+    stays = 0;
+    long after = now;
+    for (int kept = 0; before != 0 || after != 0; ) {
+      int place = Math.min(first(before), first(after));
+      int stay = -1;
+      if (first(before) == place) {
+        stay = (int) beforeStays & COUNTED;
+        before >>>= PlaceIndex.ID_BITS;
+        beforeStays >>>= STAY_BITS;
+      }
+      if (first(after) == place) {
+        stays |= (long) continued(place, stay, fresh) << STAY_BITS * kept++;
+        after >>>= PlaceIndex.ID_BITS;
+      } else if (stay == COUNTED) {
+        counter.leave(phone, place);
+      }
+    }
+  }
+
+  /** A stay after this step, from what it was; -1 if it is new. */
+  private int continued(int place, int stay, boolean fresh) {
+    if (stay >= IGNORED) {
+      return stay;
+    }
+    int seconds = stay < 0 ? 0 : Math.min(IGNORED - 1, stay + elapsedSeconds);
+    long needed = index.minStayMillis(place);
+    if (needed > 0 && (!fresh || seconds * 1000L < needed)) {
+      return seconds;
+    }
+    return counter.enter(phone, place) ? COUNTED : IGNORED;
+  }
+
+  private static int first(long ids) {
+    return ids == 0 ? Integer.MAX_VALUE : (int) ids & Place.MAX_ID;
+  }
+
+  private boolean furtherThan(double metres, int longitudeE7, int latitudeE7) {
+    double north = ((double) latitudeE7 - latitude) * METRES_PER_UNIT;
+    double east = ((double) longitudeE7 - longitude) * METRES_PER_UNIT;
+    // A degree of longitude is longest at the equator, so most phones need no cosine.
+    if (north * north + east * east <= metres * metres) {
+      return false;
+    }
+    east *= StrictMath.cos(Math.toRadians(latitude / Grid.UNITS_PER_DEGREE));
+    return north * north + east * east > metres * metres;
+  }
+}
