@@ -204,8 +204,8 @@ class SimulationTest {
   }
 
   private int tile(Grid grid) {
-    int cell = grid.cellAt((int) (fix.longitude() * 1e7), (int) (fix.latitude() * 1e7));
-    return cell / grid.regionsPerTile(0);
+    long cell = grid.cellAt((int) (fix.longitude() * 1e7), (int) (fix.latitude() * 1e7));
+    return grid.tileOfCell(cell);
   }
 
   private static double east(Fix from, Fix to) {

@@ -1,6 +1,7 @@
 package throng.cloak;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -49,7 +50,7 @@ public final class Cloak {
   /** How many of the previous release's objects have been passed. */
   private int recalled;
 
-  private final IntArrayList keys = new IntArrayList();
+  private final LongArrayList keys = new LongArrayList();
   private final IntArrayList weights = new IntArrayList();
 
   private Cloak(Parameters parameters, @Nullable CloakedObjects previous) {
@@ -101,7 +102,7 @@ public final class Cloak {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     for (int i = 0; i < keys.size(); i++) {
       if (weights.getInt(i) > 0) {
-        objects.add(keys.getInt(i), weights.getInt(i));
+        objects.add(keys.getLong(i), weights.getInt(i));
       }
     }
     return new Cloaked(objects.build(), rest, tiles, counted, sparse);
@@ -131,10 +132,10 @@ public final class Cloak {
 
   /** Sums the previous release's objects in one tile into {@link #before}. */
   private void recall(int tile) {
-    int first = grid.region(tile, 0, 0);
+    long first = grid.region(tile, 0, 0);
     Arrays.fill(before, 0);
     for (; recalled < previous.size(); recalled++) {
-      int node = previous.region(recalled) - first;
+      int node = (int) (previous.region(recalled) - first);
       if (node >= before.length) {
         return;
       }
@@ -148,14 +149,14 @@ public final class Cloak {
   /** Releases a tile's objects in canonical order, and returns the users left over. */
   private int release(int tile) {
     int top = grid.topLevel();
-    int first = grid.region(tile, 0, 0);
+    long first = grid.region(tile, 0, 0);
     int whole = before.length - 1;
     for (int level = 0; level < top; level++) {
       for (int index = 0; index < grid.regionsPerTile(level); index++) {
-        int region = grid.region(tile, level, index);
-        int node = region - first;
+        int node = grid.node(level, index);
+        long region = first + node;
         int still = steadyGroups(waiting[Tally.key(index, Motions.STILL)], before[node]);
-        before[grid.region(tile, level + 1, index / 4) - first] += before[node] - still;
+        before[grid.node(level + 1, index / 4)] += before[node] - still;
         pass(region, index, Motions.STILL, still);
         long moving = classesAt[index] & ~(1L << Motions.STILL);
         classesAt[index] = 0;
@@ -172,7 +173,7 @@ public final class Cloak {
   }
 
   /** Releases the objects as wide as the tile, where what is left of all classes is mixed. */
-  private int releaseWhole(int region) {
+  private int releaseWhole(long region) {
     int whole = before.length - 1;
     for (int motion = Motions.STILL + 1; motion < classes; motion++) {
       int moving = groups(waiting[motion]);
@@ -191,7 +192,7 @@ public final class Cloak {
   }
 
   /** Releases a weight from one region and class, and passes its other users to the parent. */
-  private void pass(int region, int index, int motion, int weight) {
+  private void pass(long region, int index, int motion, int weight) {
     add(CloakedObjects.key(region, motion), weight);
     int left = waiting[Tally.key(index, motion)] - weight;
     waiting[Tally.key(index, motion)] = 0;
@@ -209,7 +210,7 @@ public final class Cloak {
     return Math.min(groups(users), Math.max(unchanged, groups(users - margin)));
   }
 
-  private void add(int key, int weight) {
+  private void add(long key, int weight) {
     if (weight > 0) {
       keys.add(key);
       weights.add(weight);
@@ -236,6 +237,6 @@ public final class Cloak {
   }
 
   private int level(int object) {
-    return grid.level(keys.getInt(object) >>> Motions.BITS);
+    return grid.level(keys.getLong(object) >>> Motions.BITS);
   }
 }

@@ -15,8 +15,8 @@ import throng.model.Output;
 @SuppressWarnings("ArrayRecordComponent")
 public record Tally(byte[] bytes) {
   /** One number for a cell, as {@link Grid#cellAt} gives it, and a motion class. */
-  public static int key(int cell, int motion) {
-    return cell << Motions.BITS | motion;
+  public static int key(long cell, int motion) {
+    return (int) cell << Motions.BITS | motion;
   }
 
   public static int tile(Grid grid, int key) {

@@ -83,7 +83,7 @@ class CloakTest {
     }
 
     int tile(User user) {
-      return grid.tileAt(user.column, user.row);
+      return grid.tileOfCell(grid.cell(user.column, user.row));
     }
 
     boolean inside(User user, Box box) {

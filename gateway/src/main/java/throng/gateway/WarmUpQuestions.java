@@ -73,7 +73,7 @@ final class WarmUpQuestions {
 
   private ObjectNode area(double leastMetres) {
     CloakedObjects objects = partitions.get(random.nextInt(partitions.size()));
-    Box box = grid.box(objects.region(random.nextInt(objects.size())));
+    Box box = grid.servedBox(objects.region(random.nextInt(objects.size())));
     double metres = leastMetres * Math.pow(2, random.nextDouble(DOUBLINGS));
     ObjectNode area = Json.MAPPER.createObjectNode();
     int shape = random.nextInt(3);
@@ -98,11 +98,14 @@ final class WarmUpQuestions {
 
   /** So many metres from the middle of a box. */
   private ArrayNode position(Box box, double east, double north) {
+    int tile = grid.nearestTile(box.west(), box.south());
     return Json.MAPPER
         .createArrayNode()
-        .add(grid.longitude(box.west() / 2.0 + box.east() / 2.0 + east * grid.unitsPerMetreEast()))
+        .add(
+            grid.longitude(
+                box.west() / 2.0 + box.east() / 2.0 + east * grid.unitsPerMetreEast(tile)))
         .add(
             grid.latitude(
-                box.south() / 2.0 + box.north() / 2.0 + north * grid.unitsPerMetreNorth()));
+                box.south() / 2.0 + box.north() / 2.0 + north * grid.unitsPerMetreNorth(tile)));
   }
 }

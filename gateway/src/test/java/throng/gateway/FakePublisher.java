@@ -257,10 +257,10 @@ public final class FakePublisher {
   /** Objects of every size and motion class, which leave some tiles blank. */
   private CloakedObjects randomObjects() {
     RandomGenerator random = world.random();
-    NavigableMap<Integer, Integer> weights = new TreeMap<>();
+    NavigableMap<Long, Integer> weights = new TreeMap<>();
     int classes = parameters.motions().size();
     for (int i = 0; i < OBJECTS; i++) {
-      int region =
+      long region =
           grid.regionAt(
               random.nextInt(grid.topLevel() + 1),
               random.nextInt(grid.columns()),

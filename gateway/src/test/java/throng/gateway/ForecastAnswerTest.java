@@ -160,7 +160,7 @@ class ForecastAnswerTest {
 
   private void publish(long epoch, int people) {
     Grid grid = cluster.world.parameters().grid();
-    int region = grid.regionAt(0, grid.columns() / 2, grid.rows() / 2);
+    long region = grid.regionAt(0, grid.columns() / 2, grid.rows() / 2);
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     objects.add(CloakedObjects.key(region, Motions.STILL), people);
     cluster.publisher.publish(epoch, objects.build());

@@ -131,7 +131,7 @@ class OrderTest {
     Grid grid = parameters.grid();
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     for (int tile = 0; tile < grid.tiles(); tile++) {
-      int region = grid.region(tile, random.nextInt(grid.topLevel() + 1), 0);
+      long region = grid.region(tile, random.nextInt(grid.topLevel() + 1), 0);
       int motion = random.nextBoolean() ? 0 : random.nextInt(parameters.motions().size());
       objects.add(CloakedObjects.key(region, motion), parameters.k() * random.nextInt(1, 4));
     }

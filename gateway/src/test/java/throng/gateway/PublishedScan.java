@@ -167,8 +167,8 @@ final class PublishedScan {
   }
 
   private double share(Box box, double metresEast, double metresNorth) {
-    double dx = metresEast * grid.unitsPerMetreEast();
-    double dy = metresNorth * grid.unitsPerMetreNorth();
+    double dx = metresEast * grid.unitsPerMetreEast(0);
+    double dy = metresNorth * grid.unitsPerMetreNorth(0);
     return part(box.west() + dx, box.east() + dx, grid.x(area.west()), grid.x(area.east()))
         * part(box.south() + dy, box.north() + dy, grid.y(area.south()), grid.y(area.north()));
   }

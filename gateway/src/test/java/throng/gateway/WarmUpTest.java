@@ -22,8 +22,8 @@ class WarmUpTest {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     for (int tile = 0; tile < grid.tiles(); tile++) {
       for (int cell = 0; cell < grid.regionsPerTile(0); cell++) {
-        int region = grid.region(tile, 0, cell);
-        if (grid.column(region) < grid.columns() && grid.row(region) < grid.rows()) {
+        long region = grid.region(tile, 0, cell);
+        if (!grid.servedBox(region).isEmpty()) {
           objects.add(CloakedObjects.key(region, 0), 20);
         }
       }

@@ -17,6 +17,7 @@ import throng.index.geometry.Polygons;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Block;
 import throng.model.Bounds;
+import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
@@ -33,27 +34,43 @@ public final class IndexSamples {
   public final ReferenceFrame frame;
   public final Grid grid;
 
-  private final Map<Integer, Integer> weights = new TreeMap<>();
+  private final Map<Long, Integer> weights = new TreeMap<>();
 
-  /** Either hemisphere, tiles of 1 to 64 cells a side, and edges that cut tiles short. */
+  /** Where the first two bands of the grid end, with the default cells. */
+  private static final double[] BAND_EDGES = {36.96, 50.29, -36.96, -50.29};
+
+  /**
+   * Both grids, either hemisphere, tiles of 1 to 64 cells a side, and edges that cut tiles short.
+   * Many lie across the equator, the prime meridian, a band's edge or a motion zone's.
+   */
   private IndexSamples(long seed) {
     random = new Random(seed * 0x9e3779b97f4a7c15L);
-    double west = random.nextDouble(-179, 179);
-    double south = random.nextDouble(-70, 70);
-    double east = west + random.nextDouble(0.01, 0.15);
-    double north = south + random.nextDouble(0.005, 0.12);
+    double width = random.nextDouble(0.01, 0.15);
+    double height = random.nextDouble(0.005, 0.12);
+    double west = random.nextInt(4) == 0 ? -width / 2 : random.nextDouble(-179, 179);
+    double south =
+        switch (random.nextInt(5)) {
+          case 0 -> -height / 2;
+          case 1 -> random.nextInt(-140, 140) / 2.0 - height / 2;
+          case 2, 3 -> BAND_EDGES[random.nextInt(BAND_EDGES.length)] - height / 2;
+          default -> random.nextDouble(-70, 70);
+        };
+    double east = west + width;
+    double north = south + height;
+    Parameters parameters =
+        new Parameters(
+            new Bounds(west, south, east, north),
+            random.nextInt(2, 30),
+            100,
+            100 << random.nextInt(7),
+            random.nextBoolean() ? Parameters.DEFAULT_SPEEDS : List.of(0.7, 3.3),
+            random.nextBoolean() ? 10_000 : 60_000,
+            0,
+            Parameters.DEFAULT_RETENTION_MILLIS,
+            ClockSource.FEED);
     frame =
         new ReferenceFrame(
-            new Parameters(
-                new Bounds(west, south, east, north),
-                random.nextInt(2, 30),
-                100,
-                100 << random.nextInt(7),
-                random.nextBoolean() ? Parameters.DEFAULT_SPEEDS : List.of(0.7, 3.3),
-                random.nextBoolean() ? 10_000 : 60_000,
-                0,
-                Parameters.DEFAULT_RETENTION_MILLIS,
-                ClockSource.FEED));
+            parameters, seed % 3 == 0 ? parameters.versionOneRules() : parameters.initialRules());
     grid = frame.grid();
   }
 
@@ -91,11 +108,13 @@ public final class IndexSamples {
         area.geometry(), x -> Polygons.snap(grid.x(x)), y -> Polygons.snap(grid.y(y)));
   }
 
-  public int region() {
-    return grid.regionAt(
-        random.nextInt(grid.topLevel() + 1),
-        random.nextInt(grid.columns()),
-        random.nextInt(grid.rows()));
+  public long region() {
+    return grid.regionOfCell(cell(), random.nextInt(grid.topLevel() + 1));
+  }
+
+  private long cell() {
+    return grid.nearestCell(
+        random.nextInt(grid.extent().east()), random.nextInt(grid.extent().north()));
   }
 
   /** The next epoch: much like the last, with some large jumps, and now and then empty. */
@@ -127,7 +146,7 @@ public final class IndexSamples {
 
   private Area circle() {
     Coordinate centre = point();
-    double metres = size() / grid.unitsPerMetreNorth();
+    double metres = size() / grid.unitsPerMetreNorth(0);
     return Area.circle(frame, grid.longitude(centre.x), grid.latitude(centre.y), metres, "area");
   }
 
@@ -160,33 +179,38 @@ public final class IndexSamples {
   }
 
   private Geometry alignedRectangle() {
-    int level = random.nextInt(grid.topLevel() + 1);
-    int column = random.nextInt(grid.columns()) >> level << level;
-    int row = random.nextInt(grid.rows()) >> level << level;
+    Box box = grid.servedBox(region());
     return rectangle(
-        corner(column, row),
-        corner(column + (random.nextInt(1, 5) << level), row + (random.nextInt(1, 5) << level)));
+        new Coordinate(box.west(), box.south()),
+        new Coordinate(
+            box.east() + random.nextInt(4) * (box.east() - box.west()),
+            box.north() + random.nextInt(4) * (box.north() - box.south())));
   }
 
   /** Whole cells, with holes and islands, many of them touching at a corner. */
   private Geometry chequers(Coordinate near) {
-    int column = grid.columnAt((int) Math.abs(near.x));
-    int row = grid.rowAt((int) Math.abs(near.y));
     List<Geometry> cells = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
-      int x = Math.abs(column - random.nextInt(7)) % grid.columns();
-      int y = Math.abs(row - random.nextInt(7)) % grid.rows();
-      cells.add(rectangle(corner(x, y), corner(x + 1, y + 1)));
+      long cell =
+          grid.nearestCell(
+              (int) Math.abs(near.x) - random.nextInt(7) * grid.cellWidth(0),
+              (int) Math.abs(near.y) - random.nextInt(7) * grid.cellHeight());
+      Box box = grid.servedBox(grid.regionOfCell(cell, 0));
+      cells.add(
+          rectangle(
+              new Coordinate(box.west(), box.south()), new Coordinate(box.east(), box.north())));
     }
     return Polygons.FACTORY.buildGeometry(cells).union();
   }
 
   /** Its edges run through the corners of cells. */
   private Geometry alignedDiamond() {
-    Coordinate centre = corner(random.nextInt(grid.columns()), random.nextInt(grid.rows()));
+    long cell = cell();
+    Box box = grid.box(grid.regionOfCell(cell, 0));
+    Coordinate centre = new Coordinate(box.west(), box.south());
     int cells = random.nextInt(1, 20);
-    double x = cells * grid.columnEdge(1);
-    double y = cells * grid.rowEdge(1);
+    double x = cells * grid.cellWidth(grid.tileOfCell(cell));
+    double y = cells * grid.cellHeight();
     return Polygons.FACTORY.createPolygon(
         new Coordinate[] {
           new Coordinate(centre.x + x, centre.y),
@@ -201,10 +225,6 @@ public final class IndexSamples {
     return Polygons.FACTORY.toGeometry(new Envelope(a, b));
   }
 
-  private Coordinate corner(int column, int row) {
-    return new Coordinate(grid.columnEdge(column), grid.rowEdge(row));
-  }
-
   private Coordinate point() {
     return new Coordinate(
         random.nextDouble(-0.1, 1.1) * grid.extent().east(),
@@ -213,6 +233,6 @@ public final class IndexSamples {
 
   /** From a third of a cell to the whole service area, in units. */
   private double size() {
-    return grid.rowEdge(1) * Math.exp(random.nextDouble(-1, 5));
+    return grid.cellHeight() * Math.exp(random.nextDouble(-1, 5));
   }
 }

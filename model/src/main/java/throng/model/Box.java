@@ -11,6 +11,11 @@ public record Box(int west, int south, int east, int north) {
     out.unsigned(west).unsigned(south).unsigned(east).unsigned(north);
   }
 
+  /** Whether it has no width or no height. */
+  public boolean isEmpty() {
+    return west >= east || south >= north;
+  }
+
   /** The smallest box that holds this one and {@code other}. */
   public Box union(Box other) {
     return new Box(

@@ -1,16 +1,17 @@
 package throng.model;
 
 import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.ImmutableLongArray;
 
 /**
  * Cloaked objects of one epoch, in canonical order: by region number, then motion class. Each
  * stands for {@link #weight} users who all got its region and vector.
  */
-public record CloakedObjects(ImmutableIntArray keys, ImmutableIntArray weights) {
+public record CloakedObjects(ImmutableLongArray keys, ImmutableIntArray weights) {
   public static final CloakedObjects NONE = new Builder().build();
 
   /** One number for a region and a motion class, which sorts in canonical order. */
-  public static int key(int region, int motion) {
+  public static long key(long region, int motion) {
     return region << Motions.BITS | motion;
   }
 
@@ -18,12 +19,12 @@ public record CloakedObjects(ImmutableIntArray keys, ImmutableIntArray weights) 
     return keys.length();
   }
 
-  public int region(int i) {
+  public long region(int i) {
     return keys.get(i) >>> Motions.BITS;
   }
 
   public int motion(int i) {
-    return keys.get(i) & ((1 << Motions.BITS) - 1);
+    return (int) keys.get(i) & ((1 << Motions.BITS) - 1);
   }
 
   public int weight(int i) {
@@ -32,11 +33,11 @@ public record CloakedObjects(ImmutableIntArray keys, ImmutableIntArray weights) 
 
   /** Collects objects that are added in canonical order. */
   public static final class Builder {
-    private final ImmutableIntArray.Builder keys = ImmutableIntArray.builder();
+    private final ImmutableLongArray.Builder keys = ImmutableLongArray.builder();
     private final ImmutableIntArray.Builder weights = ImmutableIntArray.builder();
-    private int last = -1;
+    private long last = -1;
 
-    public void add(int key, int weight) {
+    public void add(long key, int weight) {
       if (key <= last || weight <= 0) {
         throw new IllegalArgumentException("objects must be in order, and not empty");
       }

@@ -1,15 +1,21 @@
 package throng.model;
 
-import java.util.Optional;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The fixed quadtree over the service area.
  *
  * <p>Positions are in <em>units</em> of 1e-7 degree east and north of the area's south-west corner.
- * The area is cut into a whole number of finest <em>cells</em>, each at least the minimum area
- * wherever it lies; the last column and row take what division leaves over. A <em>region</em> of
- * level {@code l} is an aligned square of {@code 2^l} cells a side, cut off at the area's edge. A
- * region of the top level is a <em>tile</em>; tiles are numbered row by row from the south-west.
+ * The finest squares are <em>cells</em>, each at least the minimum area wherever it lies. A
+ * <em>region</em> of level {@code l} is an aligned square of {@code 2^l} cells a side. A region of
+ * the top level is a <em>tile</em>. Those that meet the service area are numbered row by row from
+ * the south-west, and rows may differ in length.
+ *
+ * <p>In version 2 the cells are the globe's, so regions at the area's edge stick out of it. Their
+ * users are all in the part that is <em>served</em>, which is what counts measure. Version 1 fits
+ * its cells to the area, and there a region is its served part.
  *
  * <p>A region's number is {@code tile * regionsPerTile() + node}. Nodes go level by level from the
  * finest, and in Z order within a level, so the children of index {@code i} are {@code 4i..4i+3}.
@@ -17,101 +23,56 @@ import java.util.Optional;
 public final class Grid {
   public static final double UNITS_PER_DEGREE = 1e7;
 
-  /** Keeps a region's number and a motion class together within an int. */
-  private static final long MAX_CELLS = 1L << 24;
+  /** Version 2 turns metres into degrees anew in each strip of latitude this high. */
+  private static final double STRIP_DEGREES = 0.5;
 
-  private static final int MAX_LATITUDE = 85;
-  private static final int MAX_DEGREES_ACROSS = 90;
-
+  private final int version;
+  private final double middleLatitude;
+  private final GridLayout layout;
   private final Axis eastward;
   private final Axis northward;
+  private final CellSpacing rows;
   private final int topLevel;
-  private final int tileColumns;
-  private final int tileRows;
+  private final Band[] bands;
+  private final Band[] bandOfRow;
   private final int[] firstNode;
-  private final double unitsPerMetreEast;
-  private final double unitsPerMetreNorth;
 
-  /** One direction of the grid. {@code origin} is in units from the equator or prime meridian. */
-  private record Axis(int origin, int length, int cells, int cellLength) {
-    static Axis of(double from, double to, double minCellDegrees) {
-      int origin = (int) Math.round(from * UNITS_PER_DEGREE);
-      int length = (int) Math.round(to * UNITS_PER_DEGREE) - origin;
-      int cells = (int) (length / Math.ceil(minCellDegrees * UNITS_PER_DEGREE));
-      return new Axis(origin, length, cells, length / Math.max(1, cells));
+  private Grid(int version, Bounds bounds, GridLayout layout) {
+    this.version = version;
+    middleLatitude = (bounds.south() + bounds.north()) / 2;
+    this.layout = layout;
+    eastward = layout.eastward();
+    northward = layout.northward();
+    rows = layout.rows();
+    topLevel = layout.topLevel();
+    bands = layout.bands().toArray(Band[]::new);
+    bandOfRow = new Band[rows.tiles()];
+    for (Band band : bands) {
+      Arrays.fill(bandOfRow, band.firstRow(), band.firstRow() + band.rows(), band);
     }
-
-    boolean holds(int position) {
-      return position >= origin && position <= origin + length;
-    }
-
-    int edge(int cell) {
-      return cell >= cells ? length : cell * cellLength;
-    }
-
-    int cellAt(int units) {
-      return Math.min(cells - 1, units / cellLength);
-    }
-
-    double project(double degrees) {
-      return Math.rint(degrees * UNITS_PER_DEGREE * 100) / 100 - origin;
-    }
-
-    double degrees(double units) {
-      return (units + origin) / UNITS_PER_DEGREE;
-    }
-  }
-
-  Grid(Bounds bounds, int minCell, int maxCell) {
-    // A degree of longitude is shortest nearest a pole, and one of latitude nearest the equator.
-    double poleward = Math.max(Math.abs(bounds.south()), Math.abs(bounds.north()));
-    double equatorward = Math.max(bounds.south(), Math.min(0, bounds.north()));
-    eastward =
-        Axis.of(bounds.west(), bounds.east(), minCell / Wgs84.metresPerDegreeOfLongitude(poleward));
-    northward =
-        Axis.of(
-            bounds.south(), bounds.north(), minCell / Wgs84.metresPerDegreeOfLatitude(equatorward));
-    topLevel = Integer.numberOfTrailingZeros(maxCell / minCell);
-    tileColumns = ((columns() - 1) >> topLevel) + 1;
-    tileRows = ((rows() - 1) >> topLevel) + 1;
     firstNode = new int[topLevel + 2];
     for (int level = 0; level <= topLevel; level++) {
       firstNode[level + 1] = firstNode[level] + regionsPerTile(level);
     }
-    double middle = (bounds.south() + bounds.north()) / 2;
-    unitsPerMetreEast = UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLongitude(middle);
-    unitsPerMetreNorth = UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLatitude(middle);
   }
 
-  static Optional<String> problem(Bounds bounds, int minCell, int maxCell) {
-    if (!(bounds.west() >= -180 && bounds.west() < bounds.east() && bounds.east() <= 180)) {
-      return Optional.of(
-          "bbox needs -180 <= west < east <= 180; a service area can't cross the antimeridian");
-    }
-    if (!(bounds.south() >= -MAX_LATITUDE
-        && bounds.south() < bounds.north()
-        && bounds.north() <= MAX_LATITUDE)) {
-      return Optional.of("bbox needs -85 <= south < north <= 85; a service area can't hold a pole");
-    }
-    if (Math.max(bounds.east() - bounds.west(), bounds.north() - bounds.south())
-        > MAX_DEGREES_ACROSS) {
-      return Optional.of("bbox can be at most " + MAX_DEGREES_ACROSS + " degrees across");
-    }
-    Grid grid = new Grid(bounds, minCell, maxCell);
-    if (grid.columns() == 0 || grid.rows() == 0) {
-      return Optional.of("bbox must be at least min-cell (" + minCell + " m) across");
-    }
-    long cells = (long) grid.tileColumns * grid.tileRows * grid.regionsPerTile(0);
-    return cells <= MAX_CELLS
-        ? Optional.empty()
-        : Optional.of(
-            "bbox holds %d cells of %d m, and the limit is %d; shrink it or raise min-cell"
-                .formatted(cells, minCell, MAX_CELLS));
+  /** The grid of a version of the formats, for sizes that {@link Parameters} has accepted. */
+  public static Grid of(int version, Bounds bounds, int minCell, int maxCell) {
+    return new Grid(
+        version,
+        bounds,
+        version == 1
+            ? GridLayout.fitted(bounds, minCell, maxCell)
+            : GridLayout.banded(bounds, minCell, maxCell));
+  }
+
+  public int version() {
+    return version;
   }
 
   /** The service area. */
   public Box extent() {
-    return new Box(0, 0, eastward.length, northward.length);
+    return new Box(0, 0, eastward.length(), northward.length());
   }
 
   /** Projects a longitude, to a hundredth of a unit, so that a cell's printed edge is that edge. */
@@ -132,42 +93,32 @@ public final class Grid {
     return northward.degrees(y);
   }
 
-  /** The scale by which vectors move regions: that of the service area's middle latitude. */
-  public double unitsPerMetreEast() {
-    return unitsPerMetreEast;
+  /** The latitude whose lengths of a degree move the regions of a row of tiles. */
+  public double scaleLatitude(int tileRow) {
+    if (version == 1) {
+      return middleLatitude;
+    }
+    double middle =
+        latitude(rows.edge((long) tileRow << topLevel) + rows.cellLength() / 2.0 * (1 << topLevel));
+    return (Math.floor(middle / STRIP_DEGREES) + 0.5) * STRIP_DEGREES;
+  }
+
+  /** The scale by which vectors move a tile's regions. */
+  public double unitsPerMetreEast(int tile) {
+    return UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLongitude(scaleLatitude(tileRow(tile)));
   }
 
   /** As {@link #unitsPerMetreEast}. */
-  public double unitsPerMetreNorth() {
-    return unitsPerMetreNorth;
+  public double unitsPerMetreNorth(int tile) {
+    return UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLatitude(scaleLatitude(tileRow(tile)));
   }
 
-  public int columns() {
-    return eastward.cells;
+  public int cellHeight() {
+    return rows.cellLength();
   }
 
-  public int rows() {
-    return northward.cells;
-  }
-
-  /** The west edge of a column of cells; past the last column, the area's east edge. */
-  public int columnEdge(int column) {
-    return eastward.edge(column);
-  }
-
-  /** The south edge of a row of cells; past the last row, the area's north edge. */
-  public int rowEdge(int row) {
-    return northward.edge(row);
-  }
-
-  /** The column that holds {@code x}, which is not negative; past the east edge, the last. */
-  public int columnAt(int x) {
-    return eastward.cellAt(x);
-  }
-
-  /** The row that holds {@code y}, which is not negative; past the north edge, the last. */
-  public int rowAt(int y) {
-    return northward.cellAt(y);
+  public int cellWidth(int tile) {
+    return band(tile).columns().cellLength();
   }
 
   /** The level of a tile. */
@@ -175,12 +126,8 @@ public final class Grid {
     return topLevel;
   }
 
-  public int tileColumns() {
-    return tileColumns;
-  }
-
   public int tiles() {
-    return tileColumns * tileRows;
+    return (int) layout.tiles();
   }
 
   /** The regions of all levels in one tile. */
@@ -198,41 +145,98 @@ public final class Grid {
   }
 
   /**
-   * The finest cell that holds a position, as {@code tile * regionsPerTile(0) + index}, or -1 if
-   * the position is outside the service area.
+   * The finest cell that holds a position, as {@code tile << 2 * topLevel() | index}, or -1 if the
+   * position is outside the service area.
    */
   public int cellAt(int longitudeE7, int latitudeE7) {
     return holds(longitudeE7, latitudeE7)
-        ? cell(columnAt(longitudeE7 - eastward.origin), rowAt(latitudeE7 - northward.origin))
+        ? (int) nearestCell(longitudeE7 - eastward.origin(), latitudeE7 - northward.origin())
         : -1;
   }
 
-  /** A cell's number, as {@link #cellAt} gives it. */
-  public int cell(int column, int row) {
-    return (tileAt(column, row) << (2 * topLevel)) | indexAt(0, column, row);
+  /** The cell that holds a position on the grid, or else the nearest in the service area. */
+  public long nearestCell(int x, int y) {
+    int row = rows.cellAt(northward.nearest(y));
+    Band band = bandOfRow[row >> topLevel];
+    return number(band, band.columns().cellAt(eastward.nearest(x)), row);
   }
 
-  /** The tile that holds a cell. */
+  /** The cells in the service area's southernmost row. Other rows may have more or fewer. */
+  public int columns() {
+    CellSpacing columns = bands[0].columns();
+    return columns.cellAt(eastward.last()) - columns.cellAt(0) + 1;
+  }
+
+  /** The rows of cells in the service area. */
+  public int rows() {
+    return rows.cellAt(northward.last()) - rows.cellAt(0) + 1;
+  }
+
+  /** The cell so many columns and rows from the service area's south-west one, or the nearest. */
+  public int cell(int column, int row) {
+    int y = row * cellHeight();
+    return (int) nearestCell(column * cellWidth(nearestTile(0, y)), y);
+  }
+
+  /** For the version 1 proxy alone. */
+  public int columnAt(int x) {
+    return bands[0].columns().cellAt(eastward.nearest(x));
+  }
+
+  /** For the version 1 proxy alone. */
+  public int rowAt(int y) {
+    return rows.cellAt(northward.nearest(y));
+  }
+
+  /** For the version 1 proxy alone. */
   public int tileAt(int column, int row) {
-    return (row >> topLevel) * tileColumns + (column >> topLevel);
+    return tileOfCell(cell(column, row));
+  }
+
+  /** The region of a level that holds {@link #cell}. */
+  public long regionAt(int level, int column, int row) {
+    return regionOfCell(cell(column, row), level);
+  }
+
+  /** The cells that a box overlaps, or else the nearest, row by row. */
+  public LongStream cells(Box box) {
+    int north = rows.cellAt(northward.nearest(box.north() - 1));
+    return LongStream.rangeClosed(rows.cellAt(northward.nearest(box.south())), north)
+        .flatMap(
+            row -> {
+              Band band = bandOfRow[(int) row >> topLevel];
+              return IntStream.rangeClosed(
+                      band.columns().cellAt(eastward.nearest(box.west())),
+                      band.columns().cellAt(eastward.nearest(box.east() - 1)))
+                  .mapToLong(column -> number(band, column, (int) row));
+            });
+  }
+
+  public int tileOfCell(long cell) {
+    return (int) (cell >> (2 * topLevel));
   }
 
   /** The region of a level that holds a cell. */
-  public int regionAt(int level, int column, int row) {
-    return region(tileAt(column, row), level, indexAt(level, column, row));
+  public long regionOfCell(long cell, int level) {
+    return region(tileOfCell(cell), level, ((int) cell & (regionsPerTile(0) - 1)) >> (2 * level));
   }
 
   /** The region with a Z-order index among those of its tile and level. */
-  public int region(int tile, int level, int index) {
-    return tile * regionsPerTile() + firstNode[level] + index;
+  public long region(int tile, int level, int index) {
+    return (long) tile * regionsPerTile() + node(level, index);
   }
 
-  public int tile(int region) {
-    return region / regionsPerTile();
+  /** A region's number within its tile. */
+  public int node(int level, int index) {
+    return firstNode[level] + index;
   }
 
-  public int level(int region) {
-    int node = region % regionsPerTile();
+  public int tile(long region) {
+    return (int) (region / regionsPerTile());
+  }
+
+  public int level(long region) {
+    int node = (int) (region % regionsPerTile());
     int level = 0;
     while (node >= firstNode[level + 1]) {
       level++;
@@ -240,36 +244,151 @@ public final class Grid {
     return level;
   }
 
-  /** The column of a region's south-west cell. */
-  public int column(int region) {
-    return ((tile(region) % tileColumns) << topLevel) + compact(firstCell(region));
+  /** A region's Z-order index among those of its tile and level. */
+  public int index(long region) {
+    return (int) (region % regionsPerTile()) - firstNode[level(region)];
   }
 
-  /** The row of a region's south-west cell. */
-  public int row(int region) {
-    return ((tile(region) / tileColumns) << topLevel) + compact(firstCell(region) >> 1);
+  /** The region of the next level that holds one under the top. */
+  public long parent(long region) {
+    return region(tile(region), level(region) + 1, index(region) / 4);
   }
 
-  public Box box(int region) {
-    int column = column(region);
-    int row = row(region);
-    int side = 1 << level(region);
-    return new Box(
-        columnEdge(column), rowEdge(row), columnEdge(column + side), rowEdge(row + side));
+  /** The column of a region's south-west cell, within its tile. */
+  public int columnInTile(long region) {
+    return compact(index(region)) << level(region);
+  }
+
+  /** The row of a region's south-west cell, within its tile. */
+  public int rowInTile(long region) {
+    return compact(index(region) >> 1) << level(region);
+  }
+
+  /** A region as it was released. */
+  public Box box(long region) {
+    return version == 1
+        ? servedBox(region)
+        : cellsOf(tile(region)).uncut(columnInTile(region), rowInTile(region), 1 << level(region));
+  }
+
+  /** The part of a region that is in the service area, where all its users are. */
+  public Box servedBox(long region) {
+    return cellsOf(tile(region)).box(columnInTile(region), rowInTile(region), 1 << level(region));
   }
 
   public Box tileBox(int tile) {
     return box(region(tile, topLevel, 0));
   }
 
-  private int indexAt(int level, int column, int row) {
-    int inTile = (1 << topLevel) - 1;
-    return (spread(column & inTile) | spread(row & inTile) << 1) >> (2 * level);
+  public Box servedTileBox(int tile) {
+    return cellsOf(tile).box(0, 0, 1 << topLevel);
   }
 
-  private int firstCell(int region) {
-    int level = level(region);
-    return (region % regionsPerTile() - firstNode[level]) << (2 * level);
+  public TileCells cellsOf(int tile) {
+    return new TileCells(layout, band(tile), tile);
+  }
+
+  public int tileRows() {
+    return rows.tiles();
+  }
+
+  public int tileRow(int tile) {
+    return band(tile).row(tile);
+  }
+
+  /** The row of tiles that holds {@code y}, or else the nearest. */
+  public int tileRowAt(double y) {
+    return rows.cellAt(northward.nearest((int) y)) >> topLevel;
+  }
+
+  /** The tile of a row that holds {@code x}, or else the nearest. */
+  public int tileInRow(int tileRow, double x) {
+    Band band = bandOfRow[tileRow];
+    return band.tile(tileRow, band.columns().cellAt(eastward.nearest((int) x)) >> topLevel);
+  }
+
+  /** The tile that holds a position on the grid, or else the nearest. */
+  public int nearestTile(double x, double y) {
+    return tileInRow(tileRowAt(y), x);
+  }
+
+  /** How many tiles a box in the service area overlaps. */
+  public int tilesIn(Box box) {
+    int end = tileRowAt(box.north() - 1) + 1;
+    int tiles = 0;
+    int to;
+    for (int row = tileRowAt(box.south()); row < end; row = to) {
+      to = Math.min(end, bandOfRow[row].firstRow() + bandOfRow[row].rows());
+      tiles += (to - row) * (tileInRow(row, box.east() - 1) - tileInRow(row, box.west()) + 1);
+    }
+    return tiles;
+  }
+
+  /**
+   * A tile's row from the equator in the high half, and its column from the prime meridian in the
+   * low. In version 2 it is the same in every service area.
+   */
+  public long globalTile(int tile) {
+    Band band = band(tile);
+    int column = band.columns().firstTile() + band.column(tile);
+    return (long) (rows.firstTile() + band.row(tile)) << Integer.SIZE
+        | Integer.toUnsignedLong(column);
+  }
+
+  /** Districts are the globe's squares of 16 by 16 tiles, cut where a band or the area ends. */
+  public int district(int tile) {
+    return band(tile).district(tile);
+  }
+
+  /** Districts are numbered from 0 up to this, within the service area. */
+  public int districts() {
+    return bands[bands.length - 1].endDistrict();
+  }
+
+  /** The served part of a district. */
+  public Box districtBox(int district) {
+    int at = 0;
+    while (district >= bands[at].endDistrict()) {
+      at++;
+    }
+    return servedTileBox(bands[at].cornerTile(district, 0))
+        .union(servedTileBox(bands[at].cornerTile(district, 1)));
+  }
+
+  /**
+   * The served edges of the columns of {@code 2^level} cells that a box overlaps, in the band that
+   * holds its middle. The level may be over a tile's.
+   */
+  public IntStream columnEdges(Box box, int level) {
+    Band band = bandOfRow[tileRowAt(box.south() / 2.0 + box.north() / 2.0)];
+    return edges(eastward, band.columns(), box.west(), box.east(), level);
+  }
+
+  /** As {@link #columnEdges}, for rows. */
+  public IntStream rowEdges(Box box, int level) {
+    return edges(northward, rows, box.south(), box.north(), level);
+  }
+
+  private IntStream edges(Axis axis, CellSpacing cells, int from, int to, int level) {
+    long before = (long) cells.firstTile() << topLevel;
+    return LongStream.rangeClosed(
+            (before + cells.cellAt(axis.nearest(from))) >> level,
+            ((before + cells.cellAt(axis.nearest(to - 1))) >> level) + 1)
+        .mapToInt(square -> axis.cut(cells.edge((square << level) - before)));
+  }
+
+  private long number(Band band, int column, int row) {
+    int inTile = (1 << topLevel) - 1;
+    long tile = band.tile(row >> topLevel, column >> topLevel);
+    return tile << (2 * topLevel) | spread(column & inTile) | spread(row & inTile) << 1;
+  }
+
+  private Band band(int tile) {
+    int at = bands.length - 1;
+    while (tile < bands[at].firstTile()) {
+      at--;
+    }
+    return bands[at];
   }
 
   /** Moves bit {@code i} of a byte to bit {@code 2i}. */

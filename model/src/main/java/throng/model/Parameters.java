@@ -65,7 +65,7 @@ public record Parameters(
           "max-cell must be min-cell (%d) times 1, 2, 4, 8, 16, 32 or 64, not %d"
               .formatted(minCell, maxCell));
     } else {
-      Grid.problem(bounds, minCell, maxCell).ifPresent(problems::add);
+      GridLayout.problem(bounds, minCell, maxCell).ifPresent(problems::add);
     }
     Motions.problem(speeds).ifPresent(problems::add);
     if (epochMillis < 1000 || epochMillis % 1000 != 0 || Epochs.SLOT_MILLIS % epochMillis != 0) {
@@ -181,9 +181,14 @@ public record Parameters(
     return k - 1 + margin;
   }
 
-  /** A new grid; keep it. */
+  /** The grid of the epochs made under some rules. It is new; keep it. */
+  public Grid grid(Rules rules) {
+    return Grid.of(rules.version(), rules.bounds(), minCell, maxCell);
+  }
+
+  /** A new grid of version 1; keep it. */
   public Grid grid() {
-    return new Grid(bounds, minCell, maxCell);
+    return Grid.of(1, bounds, minCell, maxCell);
   }
 
   /** A new motion table; keep it. */

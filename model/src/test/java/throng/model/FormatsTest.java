@@ -82,7 +82,7 @@ class FormatsTest {
         1,
         random -> {
           byte[] bytes = format.bytes(random);
-          bytes[VERSION_AT]++;
+          bytes[VERSION_AT] = Byte.MAX_VALUE;
           assertThat(format.failure(withChecksum(bytes))).isEqualTo(Kind.TOO_NEW);
         });
   }

@@ -20,8 +20,8 @@ class GridTest {
       Bounds bounds = new Bounds(west, south, west + width, south + height);
       int minCell = random.nextInt(50, 1000);
       int maxCell = minCell << random.nextInt(7);
-      assertThat(Grid.problem(bounds, minCell, maxCell)).isEmpty();
-      return new Sample(bounds, minCell, new Grid(bounds, minCell, maxCell));
+      assertThat(GridLayout.problem(bounds, minCell, maxCell)).isEmpty();
+      return new Sample(bounds, minCell, Grid.of(random.nextInt(1, 3), bounds, minCell, maxCell));
     }
   }
 
@@ -79,17 +79,14 @@ class GridTest {
           int row = upTo(random, grid.rows() - 1);
           Box child = grid.box(grid.regionAt(0, column, row));
           for (int level = 0; level <= grid.topLevel(); level++) {
-            int region = grid.regionAt(level, column, row);
+            long region = grid.regionAt(level, column, row);
             assertThat(grid.level(region)).isEqualTo(level);
-            assertThat(grid.tile(region)).isEqualTo(grid.tileAt(column, row));
-            assertThat(grid.column(region)).isEqualTo(column >> level << level);
-            assertThat(grid.row(region)).isEqualTo(row >> level << level);
+            assertThat(grid.tile(region)).isEqualTo(grid.tileOfCell(grid.cell(column, row)));
+            assertThat(grid.region(grid.tile(region), level, grid.index(region))).isEqualTo(region);
             assertThat(grid.box(region).union(child)).isEqualTo(grid.box(region));
             child = grid.box(region);
           }
-          assertThat(child).isEqualTo(grid.tileBox(grid.tileAt(column, row)));
-          assertThat(Partitions.ofTile(grid, grid.tileAt(column, row)))
-              .isEqualTo(Partitions.ofCell(column, row));
+          assertThat(child).isEqualTo(grid.tileBox(grid.tileOfCell(grid.cell(column, row))));
         });
   }
 
@@ -102,12 +99,15 @@ class GridTest {
           Grid grid = sample.grid;
           Box extent = grid.extent();
           for (int i = 0; i < 50; i++) {
-            int x = Math.max(0, grid.columnEdge(upTo(random, grid.columns())) - upTo(random, 999));
             int y = upTo(random, extent.north());
-            int cell =
+            Box near =
+                grid.servedBox(
+                    grid.regionOfCell(grid.nearestCell(upTo(random, extent.east()), y), 0));
+            int x = Math.max(0, near.east() - upTo(random, 999));
+            long cell =
                 grid.cellAt(units(sample.bounds.west()) + x, units(sample.bounds.south()) + y);
-            int perTile = grid.regionsPerTile(0);
-            Box box = grid.box(grid.region(cell / perTile, 0, cell % perTile));
+
+            Box box = grid.box(grid.regionOfCell(cell, 0));
             // Only the service area's own east and north edges belong to the cells before them.
             assertThat(Math.min(x, extent.east() - 1)).isBetween(box.west(), box.east() - 1);
             assertThat(Math.min(y, extent.north() - 1)).isBetween(box.south(), box.north() - 1);
@@ -142,7 +142,10 @@ class GridTest {
         100,
         random -> {
           Grid grid = Sample.of(random).grid;
-          assertThat(IntStream.range(0, grid.tiles()).mapToLong(t -> area(grid.tileBox(t))).sum())
+          assertThat(
+                  IntStream.range(0, grid.tiles())
+                      .mapToLong(t -> area(grid.servedTileBox(t)))
+                      .sum())
               .isEqualTo(area(grid.extent()));
         });
   }

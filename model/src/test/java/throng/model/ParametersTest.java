@@ -28,7 +28,7 @@ class ParametersTest {
     "0, 84, 1, 90, pole",
     "NaN, 0, 1, 1, west < east",
     "0, 0, 0.0001, 1, at least min-cell",
-    "0, 0, 20, 20, raise min-cell",
+    "0, 0, 80, 80, raise max-cell",
     "-100, 0, 100, 1, degrees across"
   })
   void unusableServiceAreaIsRefused(

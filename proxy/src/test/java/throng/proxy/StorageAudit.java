@@ -117,7 +117,7 @@ public final class StorageAudit {
   }
 
   private int key(Report report) {
-    int cell = grid.cellAt((int) (report.lon() * 1e7 + 1e-5), (int) (report.lat() * 1e7 + 1e-5));
+    long cell = grid.cellAt((int) (report.lon() * 1e7 + 1e-5), (int) (report.lat() * 1e7 + 1e-5));
     return Tally.key(
         cell,
         parameters.motions().classify((int) report.speed() * 100, (int) report.heading() * 100));

@@ -11,7 +11,7 @@ public final class FixReducer {
 
   /** A fix's {@link Tally#key}, or -1 if it is outside the service area. */
   public static int of(Grid grid, Motions motions, Fix fix) {
-    int cell = grid.cellAt(units(fix.longitude()), units(fix.latitude()));
+    long cell = grid.cellAt(units(fix.longitude()), units(fix.latitude()));
     int motion = motions.classify(hundredths(fix.speed()), hundredths(fix.heading()));
     return cell < 0 ? -1 : Tally.key(cell, motion);
   }

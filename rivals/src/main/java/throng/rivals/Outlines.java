@@ -55,8 +55,10 @@ enum Outlines {
     if (corners.length == 0) {
       return Area.circle(frame, longitude, latitude, metresEast, title);
     }
-    double east = metresEast * frame.grid().unitsPerMetreEast() / Grid.UNITS_PER_DEGREE;
-    double north = metresNorth * frame.grid().unitsPerMetreNorth() / Grid.UNITS_PER_DEGREE;
+    Grid grid = frame.grid();
+    int tile = grid.nearestTile(grid.x(longitude), grid.y(latitude));
+    double east = metresEast * grid.unitsPerMetreEast(tile) / Grid.UNITS_PER_DEGREE;
+    double north = metresNorth * grid.unitsPerMetreNorth(tile) / Grid.UNITS_PER_DEGREE;
     Coordinate[] ring = new Coordinate[corners.length / 2 + 1];
     for (int i = 0; i < ring.length; i++) {
       int at = 2 * i % corners.length;

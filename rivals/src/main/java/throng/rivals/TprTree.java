@@ -3,13 +3,17 @@ package throng.rivals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.geometry.MotionZone;
+import throng.index.geometry.OverlapTimes;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Shape;
@@ -35,7 +39,8 @@ public final class TprTree {
   /** In units of the grid; far more than rounding can move a box. */
   private static final double MARGIN = 1e-3;
 
-  private record Entry(Box box, int motion, int weight, double east, double north) {}
+  private record Entry(
+      Box box, MotionZone zone, int motion, int weight, double east, double north) {}
 
   /** {@code pace} holds the speed of each side of {@code box}, in units an epoch. */
   private record Node(Box box, Rectangle pace, int sum, List<Node> children, List<Entry> entries) {}
@@ -60,10 +65,16 @@ public final class TprTree {
       CloakedObjects objects = block.objects();
       for (int i = 0; i < objects.size(); i++) {
         int motion = objects.motion(i);
-        Box box = frame.grid().box(objects.region(i));
+        Box box = frame.grid().servedBox(objects.region(i));
+        MotionZone zone = frame.zone(frame.grid().tile(objects.region(i)));
         entries.add(
             new Entry(
-                box, motion, objects.weight(i), frame.stepEast(motion), frame.stepNorth(motion)));
+                box,
+                zone,
+                motion,
+                objects.weight(i),
+                zone.stepEast(motion),
+                zone.stepNorth(motion)));
       }
     }
     if (!entries.isEmpty()) {
@@ -75,14 +86,30 @@ public final class TprTree {
   public void count(Area area, Counts into) {
     int first = (int) (into.first() - epoch);
     TrajectorySum sum = new TrajectorySum(area, first, into.length());
-    new Search(area.shape(), first, first + into.length() - 1)
+    int last = first + into.length() - 1;
+    Map<MotionZone, OverlapTimes[]> overlaps = new HashMap<>();
+    new Search(area.shape(), first, last)
         .visit(
             roots,
             inside -> sum.addInside(inside.sum),
             entry -> {
               Box box = entry.box;
-              sum.aim(entry.motion, box);
-              sum.add(box.west(), box.south(), box.east(), box.north(), entry.weight);
+              OverlapTimes[] inZone =
+                  overlaps.computeIfAbsent(
+                      entry.zone, zone -> new OverlapTimes[frame.motions().size()]);
+              if (inZone[entry.motion] == null) {
+                inZone[entry.motion] =
+                    new OverlapTimes(
+                        entry.zone, entry.motion, area.shape().envelope(), first, last);
+              }
+              sum.aim(inZone[entry.motion], box);
+              sum.add(
+                  inZone[entry.motion],
+                  box.west(),
+                  box.south(),
+                  box.east(),
+                  box.north(),
+                  entry.weight);
             });
     sum.addTo(into);
   }
@@ -94,15 +121,17 @@ public final class TprTree {
   public Total people(Area area, long first, int length) {
     double from = first - epoch - 0.5;
     double to = from + length;
-    Shape[] swept = new Shape[frame.motions().size()];
+    Map<MotionZone, Shape[]> sweeps = new HashMap<>();
     Counts sum = new Counts(0, 1);
     new Search(area.shape(), from, to)
         .visit(
             roots,
             inside -> sum.addObject(0, inside.sum, Share.WHOLE),
             entry -> {
+              Shape[] swept =
+                  sweeps.computeIfAbsent(entry.zone, zone -> new Shape[frame.motions().size()]);
               if (swept[entry.motion] == null) {
-                swept[entry.motion] = area.swept(entry.motion, from, to);
+                swept[entry.motion] = area.swept(entry.zone, entry.motion, from, to);
               }
               sum.addObject(0, entry.weight, swept[entry.motion].share(entry.box));
             });

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
@@ -106,7 +106,7 @@ public final class Releases {
   private CloakedObjects objects() {
     Grid grid = frame.grid();
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
-    IntStream.generate(
+    LongStream.generate(
             () ->
                 CloakedObjects.key(
                     grid.regionAt(

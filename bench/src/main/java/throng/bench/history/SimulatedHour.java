@@ -52,7 +52,7 @@ public record SimulatedHour(List<Release> releases) {
     int size = 0;
     for (int phone = 0; phone < keys.length; phone++) {
       city.report(phone, parameters.epochs(), epoch, fix);
-      int cell = grid.cellAt(units(fix.longitude()), units(fix.latitude()));
+      long cell = grid.cellAt(units(fix.longitude()), units(fix.latitude()));
       if (cell >= 0) {
         int motion = motions.classify(hundredths(fix.speed()), hundredths(fix.heading()));
         keys[size++] = Tally.key(cell, motion);

@@ -73,9 +73,9 @@ public final class OldHours {
   private StoredEpoch draw(long epoch, SplittableRandom random) {
     Grid grid = parameters.grid();
     int motions = parameters.motions().size();
-    NavigableMap<Integer, Integer> weights = new TreeMap<>();
+    NavigableMap<Long, Integer> weights = new TreeMap<>();
     for (int i = 0; i < OBJECTS; i++) {
-      int cell = grid.regionAt(0, random.nextInt(grid.columns()), random.nextInt(grid.rows()));
+      long cell = grid.regionAt(0, random.nextInt(grid.columns()), random.nextInt(grid.rows()));
       weights.put(
           CloakedObjects.key(cell, random.nextInt(motions)),
           parameters.k() * (1 + random.nextInt(MAX_GROUPS)));

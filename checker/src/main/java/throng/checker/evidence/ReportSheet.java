@@ -111,7 +111,7 @@ public final class ReportSheet {
     if (x < 0 || y < 0 || x > grid.extent().east() || y > grid.extent().north()) {
       return -1;
     }
-    return grid.regionAt(0, grid.columnAt((int) x), grid.rowAt((int) y));
+    return (int) grid.regionOfCell(grid.nearestCell((int) x, (int) y), 0);
   }
 
   /** Metres a second. */

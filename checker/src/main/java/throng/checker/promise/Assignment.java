@@ -50,7 +50,7 @@ final class Assignment {
 
   /** Adds a report in a finest region. */
   void add(int region, int motion, boolean surelyReleased) {
-    Pool pool = pool(CloakedObjects.key(region, motion));
+    Pool pool = pool((int) CloakedObjects.key(region, motion));
     pool.candidates++;
     pool.homeless += surelyReleased ? 1 : 0;
   }
@@ -85,7 +85,7 @@ final class Assignment {
         boolean isMixed = level == grid.topLevel() && objects.motion(i) == Motions.STILL;
         if (grid.level(objects.region(i)) == level && isMixed == mixed) {
           String name = "region " + objects.region(i) + ", class " + objects.motion(i);
-          take(pool(objects.keys().get(i)), objects.weight(i), name);
+          take(pool((int) objects.keys().get(i)), objects.weight(i), name);
         }
       }
     }
@@ -112,12 +112,11 @@ final class Assignment {
     for (Int2ObjectMap.Entry<Pool> entry : narrow.int2ObjectEntrySet()) {
       int region = entry.getIntKey() >>> Motions.BITS;
       int motion = entry.getIntKey() & ((1 << Motions.BITS) - 1);
-      int wider =
+      long wider =
           level == grid.topLevel()
               ? CloakedObjects.key(region, Motions.STILL)
-              : CloakedObjects.key(
-                  grid.regionAt(level + 1, grid.column(region), grid.row(region)), motion);
-      pool(wider).absorb(entry.getValue());
+              : CloakedObjects.key(grid.parent(region), motion);
+      pool((int) wider).absorb(entry.getValue());
     }
   }
 

@@ -249,7 +249,7 @@ public final class TrafficCheck implements Consumer<Message> {
   }
 
   private Box tileAt(int x, int y) {
-    return grid.tileBox(grid.tileAt(grid.columnAt(x), grid.rowAt(y)));
+    return grid.tileBox(grid.nearestTile(x, y));
   }
 
   private void checkObject(long epoch, Box box, int weight) {

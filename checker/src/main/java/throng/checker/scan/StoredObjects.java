@@ -167,8 +167,7 @@ public final class StoredObjects {
     if (shape.rest()) {
       return new Placed(shape, region, -1, false);
     }
-    int column = grid.columnAt((int) grid.x(shape.region().west()));
-    int tile = grid.tileAt(column, grid.rowAt((int) grid.y(shape.region().south())));
+    int tile = grid.nearestTile(grid.x(shape.region().west()), grid.y(shape.region().south()));
     boolean mixed =
         region.equals(tiles.get(tile))
             && grid.topLevel() > 0

@@ -91,7 +91,7 @@ class CoverageCheckTest {
 
   private void send(int count, int column, Verdict verdict) {
     for (int i = 0; i < count; i++, phones++) {
-      sheet.send(phones, GRID.longitude(GRID.columnEdge(column) + 1), GRID.latitude(1), 0, 0, 0);
+      sheet.send(phones, GRID.longitude(column * GRID.cellWidth(0) + 1), GRID.latitude(1), 0, 0, 0);
       sheet.answer(phones, verdict, 0);
     }
   }

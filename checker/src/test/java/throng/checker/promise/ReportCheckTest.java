@@ -41,7 +41,7 @@ class ReportCheckTest {
   private static final int WALKING_NORTH = 1;
   private static final int NEXT_TILE = 16;
 
-  private final Map<Integer, Integer> weights = new TreeMap<>();
+  private final Map<Long, Integer> weights = new TreeMap<>();
   private @Nullable Rest rest;
   private Reports reports;
   private ReportSheet sheet;
@@ -128,7 +128,7 @@ class ReportCheckTest {
   }
 
   private void send(int count, int column, double speed, Verdict verdict) {
-    double longitude = GRID.longitude(GRID.columnEdge(column) + 1);
+    double longitude = GRID.longitude(column * GRID.cellWidth(0) + 1);
     for (int i = 0; i < count; i++, phones++) {
       sheet.send(phones, longitude, GRID.latitude(1), speed, 0, 0);
       sheet.answer(phones, verdict, AFTER_THE_EPOCH);

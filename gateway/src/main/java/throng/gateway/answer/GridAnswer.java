@@ -17,6 +17,7 @@ import throng.gateway.read.EpochSnapshot;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
+import throng.model.Rest;
 
 /**
  * A heat map of one epoch, field for field as partners get it.
@@ -58,7 +59,7 @@ public record GridAnswer(
         question.cell(),
         edges(raster.columns(), raster::longitude),
         edges(raster.rows(), raster::latitude),
-        source.map(snapshot -> cells(frame.k(), raster, snapshot, epoch)).orElse(null),
+        source.map(snapshot -> cells(frame, raster, snapshot, epoch)).orElse(null),
         question.regions()
             ? source
                 .map(snapshot -> RegionList.of(frame, raster, snapshot, epoch))
@@ -70,13 +71,19 @@ public record GridAnswer(
     return IntStream.rangeClosed(0, cells).mapToDouble(edge).mapToObj(Decimals::degrees).toList();
   }
 
-  private static Cells cells(int k, Raster raster, EpochSnapshot snapshot, long epoch) {
-    HeatMap map = snapshot.index().heat(raster, epoch, snapshot.summary().rest());
+  private static Cells cells(
+      ReferenceFrame frame, Raster raster, EpochSnapshot snapshot, long epoch) {
+    HeatMap map = new HeatMap(raster);
+    snapshot.index().heat(epoch, map);
+    Rest rest = snapshot.summary().rest();
+    if (rest != null) {
+      map.addRest(frame, rest);
+    }
     return new Cells(
         rows(raster, (column, row) -> Decimals.of(map.count(column, row))),
         rows(raster, map::min),
         rows(raster, map::max),
-        rows(raster, (column, row) -> (k - 1L) * map.blankTiles(column, row)));
+        rows(raster, (column, row) -> (frame.k() - 1L) * map.blankTiles(column, row)));
   }
 
   private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {

@@ -7,6 +7,7 @@ import java.util.List;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
 import throng.gateway.read.EpochSnapshot;
+import throng.index.geometry.MotionZone;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Raster;
 import throng.model.Block;
@@ -47,22 +48,26 @@ public final class RegionList {
       CloakedObjects objects = block.objects();
       for (int i = 0; i < objects.size(); i++) {
         regionList.add(
-            frame.grid().box(objects.region(i)), objects.motion(i), objects.weight(i), "cell");
+            frame.grid().box(objects.region(i)),
+            frame.zone(frame.grid().tile(objects.region(i))),
+            objects.motion(i),
+            objects.weight(i),
+            "cell");
       }
     }
     Rest rest = snapshot.summary().rest();
     if (rest != null) {
-      regionList.add(rest.box(), Motions.STILL, rest.weight(), "rest");
+      regionList.add(rest.box(), frame.zone(0), Motions.STILL, rest.weight(), "rest");
     }
     return regionList.found;
   }
 
-  private void add(Box box, int motion, int weight, String kind) {
+  private void add(Box box, MotionZone zone, int motion, int weight, String kind) {
     Grid grid = frame.grid();
-    double west = grid.longitude(box.west() + frame.stepEast(motion) * steps);
-    double east = grid.longitude(box.east() + frame.stepEast(motion) * steps);
-    double south = grid.latitude(box.south() + frame.stepNorth(motion) * steps);
-    double north = grid.latitude(box.north() + frame.stepNorth(motion) * steps);
+    double west = grid.longitude(box.west() + zone.stepEast(motion) * steps);
+    double east = grid.longitude(box.east() + zone.stepEast(motion) * steps);
+    double south = grid.latitude(box.south() + zone.stepNorth(motion) * steps);
+    double north = grid.latitude(box.north() + zone.stepNorth(motion) * steps);
     if (east <= view.longitude(0)
         || west >= view.longitude(view.columns())
         || north <= view.latitude(0)

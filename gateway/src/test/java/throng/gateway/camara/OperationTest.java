@@ -71,12 +71,11 @@ abstract class OperationTest {
   /** Crowds that grow, some on the move: in the square, and at the western edge. */
   private CloakedObjects crowds(long epoch) {
     Grid grid = cluster.world.parameters().grid();
-    Collection<Integer> keys = new TreeSet<>();
+    Collection<Long> keys = new TreeSet<>();
     for (double longitude : new double[] {10.0001, 10.0995, 10.101}) {
-      int column = grid.columnAt((int) grid.x(longitude));
-      int row = grid.rowAt((int) grid.y(45.07));
-      keys.add(CloakedObjects.key(grid.regionAt(0, column, row), 0));
-      keys.add(CloakedObjects.key(grid.regionAt(1, column, row), 1));
+      long cell = grid.nearestCell((int) grid.x(longitude), (int) grid.y(45.07));
+      keys.add(CloakedObjects.key(grid.regionOfCell(cell, 0), 0));
+      keys.add(CloakedObjects.key(grid.regionOfCell(cell, 1), 1));
     }
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     keys.forEach(key -> objects.add(key, 20 * (10 + (int) (epoch - FIRST))));

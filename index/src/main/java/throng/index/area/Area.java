@@ -14,15 +14,18 @@ import throng.index.counts.RestShare;
 import throng.index.counts.Total;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Disc;
+import throng.index.geometry.MotionZone;
 import throng.index.geometry.Outline;
 import throng.index.geometry.OutlineBand;
 import throng.index.geometry.OverlapTimes;
 import throng.index.geometry.Polygons;
+import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Shape;
 import throng.index.geometry.SweptOutline;
 import throng.index.geometry.Translation;
 import throng.model.Box;
+import throng.model.Grid;
 import throng.model.Place;
 import throng.model.Rest;
 
@@ -36,13 +39,17 @@ import throng.model.Rest;
 public final class Area {
   public static final int MAX_VERTICES = 10_000;
 
-  /** The cost of a question follows this. It is 5,000 km at the default cell size. */
+  /**
+   * Of the outline within the service area, which the cost follows. It is 5,000 km at the default
+   * cell size.
+   */
   public static final int MAX_OUTLINE_CELLS = 50_000;
 
   /** In sides of the finest cell. Thinner bands spare a few shares, but there are more to try. */
   private static final double BAND_TOLERANCE = 0.125;
 
   private static final int BYTES_PER_CELL = 400;
+  private static final int BYTES_PER_EDGE_CELL = 2;
   private static final int MIN_CELLS = 8;
 
   private record Measured(Box box, long share) {}
@@ -56,6 +63,7 @@ public final class Area {
   private final byte[] encoded;
   private final Supplier<AreaCover> cover;
   private final int outlineCells;
+  private final int innerCells;
 
   /** The rest object's region seldom changes from one epoch to the next. */
   private volatile @Nullable Measured lastRest;
@@ -74,9 +82,14 @@ public final class Area {
     shape = shapeOf.apply(outline);
     this.clipped = clipped;
     this.encoded = encoded;
-    cover = Suppliers.memoize(() -> new AreaCover(frame, this));
-    int cellSide = Math.min(frame.grid().columnEdge(1), frame.grid().rowEdge(1));
+    cover = Suppliers.memoize(() -> new AreaCover(this));
+    Grid grid = frame.grid();
+    Rectangle around = outline.envelope();
+    int cellSide =
+        Math.min(
+            grid.cellWidth(grid.nearestTile(around.west(), around.south())), grid.cellHeight());
     outlineCells = (int) Math.ceil(geometry.getLength() / cellSide);
+    innerCells = (int) Math.ceil(innerLength(rings, frame.extent()) / cellSide);
   }
 
   /** Reads GeoJSON, or {@code {"type": "Circle", "center": [lon, lat], "radius": metres}}. */
@@ -132,6 +145,11 @@ public final class Area {
     return outlineCells;
   }
 
+  /** As {@link #outlineCells}, without what runs along the service area's edge and cuts nothing. */
+  int innerCells() {
+    return innerCells;
+  }
+
   /** The vertices of the clipped area; for a circle, of its polygon. */
   public int vertices() {
     return geometry.getNumPoints();
@@ -139,7 +157,8 @@ public final class Area {
 
   /** About what it holds in memory once it has been used. */
   public int heapBytes() {
-    return BYTES_PER_CELL * (MIN_CELLS + outlineCells + vertices());
+    return BYTES_PER_CELL * (MIN_CELLS + innerCells + vertices())
+        + BYTES_PER_EDGE_CELL * outlineCells;
   }
 
   /** The clipped area in longitude and latitude; for a circle, a polygon close to it. */
@@ -153,14 +172,14 @@ public final class Area {
   }
 
   /**
-   * Where a region must lie now, to meet the area on its way along a motion class's vector.
+   * Where a region must lie now, to meet the area on its way along a vector.
    *
    * @param from the start of the way, in epochs after the reference time
    * @param to its end, which is later
    */
-  public Shape swept(int motion, double from, double to) {
-    double east = frame.stepEast(motion);
-    double north = frame.stepNorth(motion);
+  public Shape swept(MotionZone zone, int motion, double from, double to) {
+    double east = zone.stepEast(motion);
+    double north = zone.stepNorth(motion);
     if (east == 0 && north == 0) {
       return shape;
     }
@@ -187,7 +206,7 @@ public final class Area {
 
   /** Bands that hold the outline. */
   public OutlineBand[] bands() {
-    double tolerance = BAND_TOLERANCE * frame.grid().rowEdge(1);
+    double tolerance = BAND_TOLERANCE * frame.grid().cellHeight();
     return shape instanceof Disc disc
         ? disc.bands(clipped, tolerance)
         : OutlineBand.along(rings, OverlapTimes.MARGIN, tolerance);
@@ -197,11 +216,29 @@ public final class Area {
     return cover.get();
   }
 
-  /** The boundary that lies in a region which is not wholly inside. */
-  public BoundaryFlux flux(Box box) {
+  /** The boundary that lies in a region of a tile, if the region is not wholly inside. */
+  public BoundaryFlux flux(int tile, Box box) {
     BoundaryFlux flux =
-        new BoundaryFlux(frame, (double) (box.east() - box.west()) * (box.north() - box.south()));
+        new BoundaryFlux(
+            frame,
+            frame.zone(tile),
+            (double) (box.east() - box.west()) * (box.north() - box.south()));
     outline.addEdges(box.west(), box.south(), box.east(), box.north(), flux);
     return flux;
+  }
+
+  private static double innerLength(List<Coordinate[]> rings, Rectangle extent) {
+    double length = 0;
+    for (Coordinate[] ring : rings) {
+      for (int i = 1; i < ring.length; i++) {
+        Coordinate a = ring[i - 1];
+        Coordinate b = ring[i];
+        boolean onEdge =
+            (a.x == b.x && (a.x == extent.west() || a.x == extent.east()))
+                || (a.y == b.y && (a.y == extent.south() || a.y == extent.north()));
+        length += onEdge ? 0 : a.distance(b);
+      }
+    }
+    return length;
   }
 }

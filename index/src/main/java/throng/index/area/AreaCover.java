@@ -1,50 +1,56 @@
 package throng.index.area;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import throng.index.geometry.Rectangle;
-import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
 import throng.model.Box;
 import throng.model.Grid;
 import throng.model.Partitions;
 
-/** The tiles that matter to an area: those that it overlaps, and those people enter it from. */
+/**
+ * The tiles that matter to an area: those that it overlaps, and those people enter it from. Each
+ * row of tiles is halved until its parts are wholly inside or outside, so time and memory follow
+ * the outline.
+ */
 public final class AreaCover {
-  private final List<List<TileCover>> byPartition =
-      Stream.<List<TileCover>>generate(ArrayList::new).limit(Partitions.COUNT).toList();
+  private static final PartitionCover NONE = new PartitionCover(new TileRuns());
+
+  private final Area area;
+  private final Grid grid;
+  private final TileRuns whole = new TileRuns();
+  private final TileRuns overlapped = new TileRuns();
+  private final Int2ObjectSortedMap<PartitionCover> byPartition = new Int2ObjectAVLTreeMap<>();
   private final List<Integer> partitions;
   private final int overlappedTiles;
 
-  AreaCover(ReferenceFrame frame, Area area) {
-    Grid grid = frame.grid();
+  AreaCover(Area area) {
+    this.area = area;
+    grid = area.frame().grid();
     Rectangle around = area.shape().envelope();
-    int level = grid.topLevel();
-    int west = grid.columnAt((int) Math.max(0, around.west() - 1)) >> level;
-    int south = grid.rowAt((int) Math.max(0, around.south() - 1)) >> level;
-    int east = grid.columnAt((int) around.east()) >> level;
-    int north = grid.rowAt((int) around.north()) >> level;
-    int overlapped = 0;
-    for (int row = south; row <= north; row++) {
-      for (int column = west; column <= east; column++) {
-        int tile = grid.tileAt(column << level, row << level);
-        Box box = grid.tileBox(tile);
-        long share = area.shape().share(box);
-        if (share != Share.OUTSIDE || area.flux(box).open()) {
-          byPartition.get(Partitions.ofTile(grid, tile)).add(new TileCover(area, tile, share));
-          overlapped += Share.max(share);
-        }
-      }
+    int lastRow = grid.tileRowAt(around.north());
+    for (int row = grid.tileRowAt(around.south() - 1); row <= lastRow; row++) {
+      add(grid.tileInRow(row, around.west() - 1), grid.tileInRow(row, around.east()) + 1);
     }
-    overlappedTiles = overlapped;
-    partitions =
-        IntStream.range(0, Partitions.COUNT).filter(p -> !tiles(p).isEmpty()).boxed().toList();
+    partitions = List.copyOf(byPartition.keySet());
+    overlappedTiles = overlapped.count(0, grid.tiles());
   }
 
-  public List<TileCover> tiles(int partition) {
-    return byPartition.get(partition);
+  public PartitionCover of(int partition) {
+    return byPartition.getOrDefault(partition, NONE);
+  }
+
+  /** The share of a district's tiles that the area overlaps. */
+  public double shareOfDistrict(int district) {
+    Box box = grid.districtBox(district);
+    int tiles = 0;
+    for (int row = grid.tileRowAt(box.south()); row <= grid.tileRowAt(box.north() - 1); row++) {
+      tiles +=
+          overlapped.count(
+              grid.tileInRow(row, box.west()), grid.tileInRow(row, box.east() - 1) + 1);
+    }
+    return (double) tiles / grid.tilesIn(box);
   }
 
   List<Integer> partitions() {
@@ -53,5 +59,31 @@ public final class AreaCover {
 
   int overlappedTiles() {
     return overlappedTiles;
+  }
+
+  /** Sorts out the tiles {@code [from, to)} of one row. */
+  private void add(int from, int to) {
+    Box box = grid.servedTileBox(from).union(grid.servedTileBox(to - 1));
+    long share = area.shape().share(box);
+    if (share == Share.WHOLE) {
+      whole.add(from, to);
+      overlapped.add(from, to);
+      Partitions.count(grid, from, to, (partition, tiles) -> part(partition).addWhole(tiles));
+    } else if (share != Share.OUTSIDE || area.flux(from, box).open()) {
+      if (to - from > 1) {
+        int middle = (from + to) >>> 1;
+        add(from, middle);
+        add(middle, to);
+        return;
+      }
+      if (share != Share.OUTSIDE) {
+        overlapped.add(from, to);
+      }
+      part(Partitions.ofTile(grid, from)).addOutline(new TileCover(area, from, share));
+    }
+  }
+
+  private PartitionCover part(int partition) {
+    return byPartition.computeIfAbsent(partition, unused -> new PartitionCover(whole));
   }
 }

@@ -138,11 +138,11 @@ final class AreaFactory {
   }
 
   private static Area limited(Area area, String field) {
-    if (area.outlineCells() > Area.MAX_OUTLINE_CELLS) {
+    if (area.innerCells() > Area.MAX_OUTLINE_CELLS) {
       throw AreaException.invalid(
           field,
           "has an outline %d cells long, and the limit is %d; simplify it"
-              .formatted(area.outlineCells(), Area.MAX_OUTLINE_CELLS));
+              .formatted(area.innerCells(), Area.MAX_OUTLINE_CELLS));
     }
     return area;
   }

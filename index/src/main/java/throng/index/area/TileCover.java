@@ -8,12 +8,12 @@ import throng.index.geometry.Share;
 import throng.index.series.KeyedTable;
 import throng.index.series.TileRollup;
 import throng.model.Box;
-import throng.model.CloakedObjects;
 import throng.model.Grid;
+import throng.model.TileCells;
 
 /**
- * How an area cuts one tile's quadtree, as terms of a sum over {@linkplain TileRollup subtree
- * weights}.
+ * How an area's outline cuts one tile's quadtree, as terms of a sum over {@linkplain TileRollup
+ * subtree weights}.
  *
  * <p>A region's own weight is its subtree's less its children's subtrees'. So the sum of own weight
  * times share is also the sum of subtree weight times <em>the share less the parent's</em>. Below a
@@ -54,12 +54,8 @@ public final class TileCover {
     return tile;
   }
 
-  public boolean overlaps() {
-    return share != Share.OUTSIDE;
-  }
-
-  public boolean isWhole() {
-    return share == Share.WHOLE;
+  long share() {
+    return share;
   }
 
   /** Sums a table that has the keys of a {@link TileRollup}. */
@@ -95,8 +91,8 @@ public final class TileCover {
     }
     Grid grid = area.frame().grid();
     for (int quarter = 0; quarter < 4; quarter++) {
-      int region = grid.region(0, grid.topLevel() - 1, quarter);
-      int entry = table.find(CloakedObjects.key(region, TileRollup.SUBTREE));
+      int node = grid.node(grid.topLevel() - 1, quarter);
+      int entry = table.find(TileRollup.key(node, TileRollup.SUBTREE));
       if (entry >= 0) {
         sum.addDrift(entry, -rate);
       }
@@ -118,33 +114,26 @@ public final class TileCover {
     if (known == null) {
       known = new ArrayList<>();
       Grid grid = area.frame().grid();
-      int level = grid.topLevel();
-      int column = (tile % grid.tileColumns()) << level;
-      int row = (tile / grid.tileColumns()) << level;
-      descend(level, 0, column, row, Share.OUTSIDE, known);
+      descend(grid.cellsOf(tile), grid.topLevel(), 0, 0, 0, Share.OUTSIDE, known);
       terms = known;
     }
     return known;
   }
 
-  private void descend(int level, int index, int column, int row, long parent, List<Term> found) {
+  private void descend(
+      TileCells cells, int level, int index, int column, int row, long parent, List<Term> found) {
     Grid grid = area.frame().grid();
-    if (column >= grid.columns() || row >= grid.rows()) {
+    int side = 1 << level;
+    Box box = cells.box(column, row, side);
+    if (box.isEmpty()) {
       return;
     }
-    int side = 1 << level;
-    Box box =
-        new Box(
-            grid.columnEdge(column),
-            grid.rowEdge(row),
-            grid.columnEdge(column + side),
-            grid.rowEdge(row + side));
     long own = area.shape().share(box);
-    BoundaryFlux flux = own == Share.WHOLE ? null : area.flux(box);
+    BoundaryFlux flux = own == Share.WHOLE ? null : area.flux(tile, box);
     boolean open = flux != null && flux.open();
     found.add(
         new Term(
-            CloakedObjects.key(grid.region(0, level, index), TileRollup.SUBTREE),
+            TileRollup.key(grid.node(level, index), TileRollup.SUBTREE),
             Share.count(own) - Share.count(parent),
             Share.min(own) - Share.min(parent),
             Share.max(own) - Share.max(parent),
@@ -153,7 +142,7 @@ public final class TileCover {
       for (int child = 0; child < 4; child++) {
         int childColumn = column + (child & 1) * side / 2;
         int childRow = row + (child >> 1) * side / 2;
-        descend(level - 1, 4 * index + child, childColumn, childRow, own, found);
+        descend(cells, level - 1, 4 * index + child, childColumn, childRow, own, found);
       }
     }
   }

@@ -20,6 +20,7 @@ public final class BoundaryFlux {
   private static final double DRIFT_SPEED = 8;
 
   private final ReferenceFrame frame;
+  private final MotionZone zone;
   private final double areaOfRegion;
 
   /** For each heading, the area of the strip at the table's lowest speed. */
@@ -27,8 +28,9 @@ public final class BoundaryFlux {
 
   private boolean open;
 
-  public BoundaryFlux(ReferenceFrame frame, double areaOfRegion) {
+  public BoundaryFlux(ReferenceFrame frame, MotionZone zone, double areaOfRegion) {
     this.frame = frame;
+    this.zone = zone;
     this.areaOfRegion = areaOfRegion;
   }
 
@@ -38,7 +40,7 @@ public final class BoundaryFlux {
     for (int heading = 0; heading < strips.length; heading++) {
       int motion = 1 + heading;
       strips[heading] +=
-          Math.max(0, eastward * frame.stepNorth(motion) - northward * frame.stepEast(motion));
+          Math.max(0, eastward * zone.stepNorth(motion) - northward * zone.stepEast(motion));
     }
   }
 

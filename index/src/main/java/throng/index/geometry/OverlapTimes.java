@@ -18,15 +18,15 @@ public final class OverlapTimes {
   private double enters;
   private double leaves;
 
-  public OverlapTimes(ReferenceFrame frame, int motion, Rectangle target, double from, double to) {
+  public OverlapTimes(MotionZone zone, int motion, Rectangle target, double from, double to) {
     this.target =
         new Rectangle(
             target.west() - MARGIN,
             target.south() - MARGIN,
             target.east() + MARGIN,
             target.north() + MARGIN);
-    east = frame.stepEast(motion);
-    north = frame.stepNorth(motion);
+    east = zone.stepEast(motion);
+    north = zone.stepNorth(motion);
     perEast = per(east);
     perNorth = per(north);
     this.from = from;
@@ -38,33 +38,22 @@ public final class OverlapTimes {
     return step == 0 ? Float.MAX_VALUE : 1 / step;
   }
 
-  /** The south edge of the strip that boxes come from. */
-  public double southmost() {
-    return target.south() - Math.max(north * from, north * to);
+  /** How far east the boxes go at each step. */
+  public double stepEast() {
+    return east;
   }
 
-  /** The north edge of the strip that boxes come from. */
-  public double northmost() {
-    return target.north() - Math.min(north * from, north * to);
+  /** How far north the boxes go at each step. */
+  public double stepNorth() {
+    return north;
   }
 
-  /** As {@link #meets}, for a row without ends. */
-  public boolean meetsRow(double s, double n) {
+  private boolean meetsRow(double s, double n) {
     double a = (target.south() - n) * perNorth;
     double b = (target.north() - s) * perNorth;
     enters = Math.max(from, Math.min(a, b));
     leaves = Math.min(to, Math.max(a, b));
     return enters <= leaves;
-  }
-
-  /** The strip's west edge in the row just met. */
-  public double westmostInRow() {
-    return target.west() - Math.max(east * enters, east * leaves);
-  }
-
-  /** The strip's east edge in the row just met. */
-  public double eastmostInRow() {
-    return target.east() - Math.min(east * enters, east * leaves);
   }
 
   /** Whether a box overlaps the target at some time; if so, notes from when to when. */

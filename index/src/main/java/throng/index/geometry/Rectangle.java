@@ -1,6 +1,7 @@
 package throng.index.geometry;
 
 import org.locationtech.jts.geom.Envelope;
+import throng.model.Box;
 
 /** The commonest shape of a question, and the cheapest. */
 public record Rectangle(double west, double south, double east, double north) implements Shape {
@@ -26,6 +27,15 @@ public record Rectangle(double west, double south, double east, double north) im
 
   boolean holds(double w, double s, double e, double n) {
     return w >= west && e <= east && s >= south && n <= north;
+  }
+
+  /** The smallest box of whole units that holds it. */
+  public Box outerBox() {
+    return new Box(
+        (int) Math.floor(west),
+        (int) Math.floor(south),
+        (int) Math.ceil(east),
+        (int) Math.ceil(north));
   }
 
   public Envelope toEnvelope() {

@@ -1,41 +1,67 @@
 package throng.index.geometry;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import throng.model.Box;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Placement;
+import throng.model.Rules;
 
-/** What gives a cluster's stored numbers their meaning: its grid, motion table, epochs and k. */
+/**
+ * What gives an epoch's stored numbers their meaning: its rules, grid, motion table, epochs and k.
+ */
 public final class ReferenceFrame {
+  private final Rules rules;
   private final Grid grid;
   private final Motions motions;
   private final Epochs epochs;
   private final int k;
   private final int mostLeftOver;
   private final Rectangle extent;
-  private final double[] stepEast;
-  private final double[] stepNorth;
+  private final List<MotionZone> zones = new ArrayList<>();
+  private final MotionZone[] zoneOfRow;
   private final double[] pace;
 
+  /** The frame of version 1. */
   public ReferenceFrame(Parameters parameters) {
-    grid = parameters.grid();
+    this(parameters, parameters.versionOneRules());
+  }
+
+  public ReferenceFrame(Parameters parameters, Rules rules) {
+    this.rules = rules;
+    grid = parameters.grid(rules);
     motions = parameters.motions();
     epochs = parameters.epochs();
-    k = parameters.k();
+    k = rules.k();
     mostLeftOver = parameters.mostLeftOver();
     Box box = grid.extent();
     extent = new Rectangle(box.west(), box.south(), box.east(), box.north());
-    stepEast = new double[motions.size()];
-    stepNorth = new double[motions.size()];
+
     pace = new double[motions.size()];
-    double seconds = epochs.lengthMillis() / 1000.0;
+
     for (int motion = 1; motion < motions.size(); motion++) {
-      stepEast[motion] = motions.east(motion) * seconds * grid.unitsPerMetreEast();
-      stepNorth[motion] = motions.north(motion) * seconds * grid.unitsPerMetreNorth();
+
       pace[motion] = speed(motion) / speed(1 + (motion - 1) % Motions.HEADINGS);
     }
+    zoneOfRow = new MotionZone[grid.tileRows()];
+    int from = 0;
+    for (int to = 1; to <= zoneOfRow.length; to++) {
+      if (to == zoneOfRow.length || grid.scaleLatitude(to) != grid.scaleLatitude(from)) {
+        MotionZone zone = new MotionZone(grid, from, to - 1, motions, epochs);
+        zones.add(zone);
+        Arrays.fill(zoneOfRow, from, to, zone);
+        from = to;
+      }
+    }
+  }
+
+  public Rules rules() {
+    return rules;
   }
 
   public Grid grid() {
@@ -63,14 +89,14 @@ public final class ReferenceFrame {
     return (int) (Placement.SPAN_MILLIS / epochs.lengthMillis());
   }
 
-  /** How far east a motion class goes in one epoch, in units of the grid. */
-  public double stepEast(int motion) {
-    return stepEast[motion];
+  /** The scale by which a tile's regions move. */
+  public MotionZone zone(int tile) {
+    return zoneOfRow[grid.tileRow(tile)];
   }
 
-  /** How far north a motion class goes in one epoch, in units of the grid. */
-  public double stepNorth(int motion) {
-    return stepNorth[motion];
+  /** From south to north. */
+  public List<MotionZone> zones() {
+    return Collections.unmodifiableList(zones);
   }
 
   /** The service area. */
@@ -80,7 +106,7 @@ public final class ReferenceFrame {
 
   /**
    * Whether a tile's still object is taken to be mixed. It is not if the tile is no larger than its
-   * first quarter, as the last one may be, since their objects look the same.
+   * first quarter, as the last one of version 1 may be, since their objects look the same.
    */
   public boolean mixes(int tile) {
     return grid.topLevel() > 0

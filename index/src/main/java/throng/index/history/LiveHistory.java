@@ -4,15 +4,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import throng.index.area.Area;
-import throng.index.area.TileCover;
+import throng.index.area.PartitionCover;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.series.GrowingTable;
@@ -87,7 +88,7 @@ public final class LiveHistory implements History {
 
   @Override
   public void count(Area area, Counts into) {
-    List<TileCover> tiles = area.cover().tiles(partition);
+    PartitionCover tiles = area.cover().of(partition);
     locked(
             lock.readLock(),
             () ->
@@ -119,23 +120,23 @@ public final class LiveHistory implements History {
     TileRollup rollup = new TileRollup(frame);
     IntList tiles = new IntArrayList();
     IntList weights = new IntArrayList();
-    BitSet occupied = new BitSet();
+    IntSet occupied = new IntOpenHashSet();
     int to = 0;
     for (int from = 0; from < objects.size(); from = to) {
       int tile = frame.grid().tile(objects.region(from));
-      int nextTile = frame.grid().region(tile + 1, 0, 0);
+      long nextTile = frame.grid().region(tile + 1, 0, 0);
       while (to < objects.size() && objects.region(to) < nextTile) {
         to++;
       }
       tiles.add(tile);
-      occupied.set(tile);
+      occupied.add(tile);
       weights.add(rollup.rollUp(tile, objects, from, to));
       details
           .computeIfAbsent(tile, unused -> new GrowingTable())
           .append(slots, rollup.keys(), rollup.values());
     }
     for (Int2ObjectMap.Entry<GrowingTable> detail : details.int2ObjectEntrySet()) {
-      if (!occupied.get(detail.getIntKey())) {
+      if (!occupied.contains(detail.getIntKey())) {
         detail.getValue().append(slots, IntList.of(), IntList.of());
       }
     }
@@ -150,7 +151,7 @@ public final class LiveHistory implements History {
     Grid grid = frame.grid();
     CloakedObjects objects = block.objects();
     boolean belongs = block.partition() == partition && inSpan(block.epoch());
-    int nextTile = 0;
+    long nextTile = 0;
     for (int i = 0; belongs && i < objects.size(); i++) {
       belongs = objects.weight(i) % frame.k() == 0 && objects.motion(i) < frame.motions().size();
       if (objects.region(i) >= nextTile) {

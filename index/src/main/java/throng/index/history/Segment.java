@@ -5,13 +5,13 @@ import com.google.common.collect.Iterators;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.Area;
+import throng.index.area.PartitionCover;
 import throng.index.area.TileCover;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
@@ -176,7 +176,7 @@ public final class Segment implements History {
 
   @Override
   public void count(Area area, Counts into) {
-    List<TileCover> tiles = area.cover().tiles(partition);
+    PartitionCover tiles = area.cover().of(partition);
     new SeriesSum(epochs, epochs.length, into)
         .addBlankTiles(tiles, head.occupancy())
         .addWeights(tiles, new CachedTables())
@@ -185,13 +185,14 @@ public final class Segment implements History {
 
   /** Whether, for the moment, {@link #count} would read nothing from the source. */
   public boolean isInMemory(Area area) {
-    for (TileCover tile : area.cover().tiles(partition)) {
+    PartitionCover tiles = area.cover().of(partition);
+    for (TileCover tile : tiles.outline()) {
       int entry = tileSums.find(tile.tile());
-      if (tile.isWhole() ? !isCached(TOTALS) : entry >= 0 && !isCached(sumsPiece(entry) + 1)) {
+      if (entry >= 0 && !isCached(sumsPiece(entry) + 1)) {
         return false;
       }
     }
-    return true;
+    return !tiles.hasWhole() || isCached(TOTALS);
   }
 
   /**

@@ -20,7 +20,7 @@ record SegmentHead(
     int partition, long span, int[] epochs, PackedTable occupancy, SumTable tileSums) {
   static SegmentHead read(ReferenceFrame frame, Input in) {
     return new SegmentHead(
-        in.upTo(Partitions.COUNT - 1),
+        in.upTo(Partitions.CELLS_END - 1),
         in.signed(),
         KeyedTable.readKeys(in, frame.epochsPerSpan()),
         PackedTable.read(in, frame.grid().tiles()),

@@ -1,6 +1,6 @@
 package throng.index.history;
 
-import java.util.List;
+import throng.index.area.PartitionCover;
 import throng.index.area.TileCover;
 import throng.index.counts.Counts;
 import throng.index.geometry.Share;
@@ -52,34 +52,25 @@ final class SeriesSum {
   }
 
   /** Takes a table that has, for each tile, 1 while it holds an object. */
-  SeriesSum addBlankTiles(List<TileCover> tiles, SeriesTable occupancy) {
-    for (TileCover tile : tiles) {
-      if (slots > 0 && tile.overlaps()) {
-        blankTiles[0]++;
-        int entry = occupancy.find(tile.tile());
-        if (entry >= 0) {
-          occupancy.reader(entry).addTo(blankTiles, -1);
-        }
-      }
+  SeriesSum addBlankTiles(PartitionCover tiles, SeriesTable occupancy) {
+    if (slots > 0) {
+      blankTiles[0] += tiles.overlappedTiles();
+      tiles.forEachOverlapped(
+          occupancy, (entry, part) -> occupancy.reader(entry).addTo(blankTiles, -1));
     }
     return this;
   }
 
-  SeriesSum addWeights(List<TileCover> tiles, Tables tables) {
+  SeriesSum addWeights(PartitionCover tiles, Tables tables) {
     if (slots == 0) {
       return this;
     }
-    SeriesTable totals = null;
-    for (TileCover tile : tiles) {
-      if (tile.isWhole()) {
-        totals = totals == null ? tables.totals() : totals;
-        int entry = totals.find(tile.tile());
-        if (entry >= 0) {
-          addSubtree(totals, entry, Share.WHOLE, 1, 1);
-        }
-      } else {
-        addDetail(tile, tables.detail(tile.tile()));
-      }
+    if (tiles.hasWhole()) {
+      SeriesTable totals = tables.totals();
+      tiles.forEachWhole(totals, entry -> addSubtree(totals, entry, Share.WHOLE, 1, 1));
+    }
+    for (TileCover tile : tiles.outline()) {
+      addDetail(tile, tables.detail(tile.tile()));
     }
     return this;
   }

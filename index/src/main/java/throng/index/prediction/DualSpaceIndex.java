@@ -1,18 +1,16 @@
 package throng.index.prediction;
 
 import com.google.common.base.Preconditions;
-import com.google.common.base.Suppliers;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import throng.index.area.Area;
-import throng.index.area.TileCover;
+import throng.index.area.PartitionCover;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.geometry.MotionZone;
 import throng.index.geometry.OverlapTimes;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
@@ -20,15 +18,15 @@ import throng.index.geometry.Shape;
 import throng.index.geometry.Share;
 import throng.model.Block;
 import throng.model.Grid;
-import throng.model.Partitions;
-import throng.model.Rest;
+import throng.model.Motions;
 
 /**
  * The objects of one epoch, indexed by velocity and by position at the reference time.
  *
  * <p>Vectors come from a small table, so the velocity half of dual space is just the motion class.
- * Within a class nothing moves against anything else: instead of moving the objects, a question
- * slides its area back along the vector, over a spatial index that never changes.
+ * Within a class and a {@link MotionZone} nothing moves against anything else: instead of moving
+ * the objects, a question slides its area back along the vector, over {@linkplain ObjectBuckets
+ * buckets} that never change.
  *
  * <p>It is immutable. It may hold any of the epoch's partitions, and the answers of several add up.
  * The rest object is in none of them.
@@ -39,44 +37,45 @@ public final class DualSpaceIndex {
 
   private final ReferenceFrame frame;
   private final long epoch;
-  private final ObjectBuckets buckets;
+  private final List<ObjectBuckets> partitions;
 
-  /** Of the partitions held. */
-  private final BitSet blankTiles;
-
-  /** The motion classes held. */
-  private final int[] motions;
+  /** The motion classes held, a bit each. Blank tiles go with the still class. */
+  private final long motions;
 
   public DualSpaceIndex(ReferenceFrame frame, long epoch, Collection<Block> blocks) {
+    this(
+        frame,
+        epoch,
+        blocks.stream().map(block -> new ObjectBuckets(frame.grid(), block)).toList(),
+        -1);
+  }
+
+  private DualSpaceIndex(
+      ReferenceFrame frame, long epoch, List<ObjectBuckets> partitions, long motions) {
     this.frame = frame;
     this.epoch = epoch;
-    buckets = new ObjectBuckets(frame, blocks);
-    blankTiles = new BitSet();
-    motions = IntStream.range(0, frame.motions().size()).toArray();
-    Grid grid = frame.grid();
-    BitSet partitions = new BitSet();
-    for (Block block : blocks) {
+    this.partitions = partitions;
+    this.motions = motions;
+    BitSet seen = new BitSet();
+    for (ObjectBuckets buckets : partitions) {
       Preconditions.checkArgument(
-          block.epoch() == epoch && !partitions.get(block.partition()),
+          buckets.epoch() == epoch && !seen.get(buckets.partition()),
           "an index takes different partitions of one epoch");
-      partitions.set(block.partition());
-    }
-    for (int tile = 0; tile < grid.tiles(); tile++) {
-      blankTiles.set(tile, partitions.get(Partitions.ofTile(grid, tile)));
-    }
-    for (Block block : blocks) {
-      for (int i = 0; i < block.objects().size(); i++) {
-        blankTiles.clear(grid.tile(block.objects().region(i)));
-      }
+      seen.set(buckets.partition());
     }
   }
 
-  private DualSpaceIndex(DualSpaceIndex whole, int part, int parts) {
-    frame = whole.frame;
-    epoch = whole.epoch;
-    buckets = whole.buckets;
-    blankTiles = part == 0 ? whole.blankTiles : new BitSet();
-    motions = Arrays.stream(whole.motions).filter(motion -> motion % parts == part).toArray();
+  /** Puts partitions together that are already indexed, which costs next to nothing. */
+  public static DualSpaceIndex of(
+      ReferenceFrame frame, long epoch, List<ObjectBuckets> partitions) {
+    return new DualSpaceIndex(frame, epoch, List.copyOf(partitions), -1);
+  }
+
+  /** The partitions, in order, whose objects may be in a rectangle within some epochs. */
+  public static List<Integer> reach(ReferenceFrame frame, Rectangle target, double epochs) {
+    BitSet partitions = new BitSet();
+    Approach.all(frame, target, 0, epochs).forEach(approach -> approach.addPartitions(partitions));
+    return partitions.stream().boxed().toList();
   }
 
   /**
@@ -86,18 +85,23 @@ public final class DualSpaceIndex {
   public List<DualSpaceIndex> split(Area area, long first, int length, int most) {
     int[] objects = {0};
     int from = step(first);
-    for (int motion : motions) {
-      buckets.forEach(
-          motion,
-          new OverlapTimes(frame, motion, area.shape().envelope(), from, from + length - 1),
-          bucket -> objects[0] += buckets.end(bucket) - buckets.start(bucket));
-    }
+    forEach(
+        area.shape().envelope(),
+        from,
+        from + length - 1,
+        zone -> (motion, overlap, bucket) -> objects[0] += bucket.size());
     int parts = length == 1 ? 1 : Math.min(most, 1 + objects[0] / OBJECTS_PER_PART);
     return parts == 1
         ? List.of(this)
-        : IntStream.range(0, parts)
-            .mapToObj(part -> new DualSpaceIndex(this, part, parts))
-            .toList();
+        : IntStream.range(0, parts).mapToObj(part -> part(part, parts)).toList();
+  }
+
+  private DualSpaceIndex part(int part, int parts) {
+    long some = 0;
+    for (int motion = part; motion < Long.SIZE; motion += parts) {
+      some |= 1L << motion;
+    }
+    return new DualSpaceIndex(frame, epoch, partitions, motions & some);
   }
 
   /**
@@ -108,30 +112,36 @@ public final class DualSpaceIndex {
     if (into.length() == 0) {
       return;
     }
-    TrajectorySum sum = new TrajectorySum(area, step(into.first()), into.length());
-    for (int motion : motions) {
-      buckets.forEach(motion, sum.approach(motion), bucket -> addMoved(motion, bucket, sum));
-    }
+    int from = step(into.first());
+    TrajectorySum sum = new TrajectorySum(area, from, into.length());
+    forEach(
+        area.shape().envelope(),
+        from,
+        from + into.length() - 1,
+        zone -> (motion, overlap, bucket) -> addMoved(overlap, bucket, sum));
     sum.addTo(into);
-    int blank = 0;
-    for (int partition : area.partitions()) {
-      for (TileCover tile : area.cover().tiles(partition)) {
-        blank += tile.overlaps() && blankTiles.get(tile.tile()) ? 1 : 0;
-      }
-    }
+    int blank = holdsStill() ? blankTiles(area) : 0;
     for (int i = 0; i < into.length(); i++) {
       into.addBlankTiles(into.first() + i, blank);
     }
   }
 
-  private void addMoved(int motion, int bucket, TrajectorySum sum) {
-    if (sum.aim(motion, buckets.box(bucket))) {
-      sum.addInside(buckets.sum(bucket));
-      return;
+  private int blankTiles(Area area) {
+    int[] blank = {0};
+    for (ObjectBuckets buckets : partitions) {
+      PartitionCover tiles = area.cover().of(buckets.partition());
+      blank[0] += tiles.overlappedTiles();
+      tiles.forEachOverlapped(buckets, (entry, part) -> blank[0]--);
     }
-    for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
-      sum.add(
-          buckets.west[i], buckets.south[i], buckets.east[i], buckets.north[i], buckets.weight[i]);
+    return blank[0];
+  }
+
+  private static void addMoved(
+      OverlapTimes overlap, ObjectBuckets.Bucket bucket, TrajectorySum sum) {
+    if (sum.aim(overlap, bucket.box())) {
+      sum.addInside(bucket.weight());
+    } else {
+      bucket.forEach((w, s, e, n, weight) -> sum.add(overlap, w, s, e, n, weight));
     }
   }
 
@@ -148,55 +158,77 @@ public final class DualSpaceIndex {
     }
     double from = Math.max(0, step(first) - 0.5);
     double to = step(first) + length - 0.5;
-    for (int motion : motions) {
-      OverlapTimes overlap = new OverlapTimes(frame, motion, area.shape().envelope(), from, to);
-      Supplier<Shape> swept = Suppliers.memoize(() -> area.swept(motion, from, to));
-      buckets.forEach(motion, overlap, bucket -> addSwept(bucket, overlap, swept, sum));
-    }
+    forEach(
+        area.shape().envelope(),
+        from,
+        to,
+        zone -> {
+          Shape[] swept = new Shape[frame.motions().size()];
+          return (motion, overlap, bucket) -> {
+            if (swept[motion] == null) {
+              swept[motion] = area.swept(zone, motion, from, to);
+            }
+            addSwept(bucket, overlap, swept[motion], sum);
+          };
+        });
     return sum.total(first);
   }
 
-  private void addSwept(int bucket, OverlapTimes overlap, Supplier<Shape> swept, Counts sum) {
-    if (buckets.end(bucket) - buckets.start(bucket) > 1
-        && swept.get().share(buckets.box(bucket)) == Share.WHOLE) {
-      sum.addObject(sum.first(), buckets.sum(bucket), Share.WHOLE);
+  private static void addSwept(
+      ObjectBuckets.Bucket bucket, OverlapTimes overlap, Shape swept, Counts sum) {
+    if (bucket.size() > 1 && swept.share(bucket.box()) == Share.WHOLE) {
+      sum.addObject(sum.first(), bucket.weight(), Share.WHOLE);
       return;
     }
-    for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
-      double w = buckets.west[i];
-      double s = buckets.south[i];
-      double e = buckets.east[i];
-      double n = buckets.north[i];
-      if (overlap.meets(w, s, e, n)) {
-        sum.addObject(sum.first(), buckets.weight[i], swept.get().share(w, s, e, n));
+    bucket.forEach(
+        (w, s, e, n, weight) -> {
+          if (overlap.meets(w, s, e, n)) {
+            sum.addObject(sum.first(), weight, swept.share(w, s, e, n));
+          }
+        });
+  }
+
+  /** Adds to each cell of a map the objects, as moved to this or a later epoch. */
+  public void heat(long at, HeatMap into) {
+    Rectangle view = into.raster().served();
+    int step = step(at);
+    forEach(
+        view,
+        step,
+        step,
+        zone ->
+            (motion, overlap, bucket) -> {
+              double dx = overlap.stepEast() * step;
+              double dy = overlap.stepNorth() * step;
+              bucket.forEach(
+                  (w, s, e, n, weight) -> into.addObject(w + dx, s + dy, e + dx, n + dy, weight));
+            });
+    Grid grid = frame.grid();
+    int first = grid.nearestTile(view.west(), view.south());
+    int last = holdsStill() ? grid.nearestTile(view.east(), view.north()) : -1;
+    for (ObjectBuckets buckets : partitions) {
+      for (int entry = buckets.ceiling(first);
+          entry < buckets.size() && buckets.key(entry) <= last;
+          entry++) {
+        into.addOccupied(grid.servedTileBox(buckets.key(entry)));
       }
     }
   }
 
-  /** The objects, moved to this or a later epoch, and the rest object, cell by cell. */
-  public HeatMap heat(Raster raster, long at, @Nullable Rest rest) {
-    HeatMap map = new HeatMap(raster);
-    Rectangle view = raster.served(0, 0, raster.columns(), raster.rows());
-    int step = step(at);
-    for (int motion : motions) {
-      double dx = frame.stepEast(motion) * step;
-      double dy = frame.stepNorth(motion) * step;
-      buckets.forEach(
-          motion,
-          new OverlapTimes(frame, motion, view, step, step),
-          bucket -> {
-            for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
-              map.addObject(
-                  buckets.west[i] + dx,
-                  buckets.south[i] + dy,
-                  buckets.east[i] + dx,
-                  buckets.north[i] + dy,
-                  buckets.weight[i]);
-            }
-          });
+  /** Visits the buckets that may meet a target between two times, one zone after another. */
+  private void forEach(
+      Rectangle target,
+      double from,
+      double to,
+      Function<MotionZone, ObjectBuckets.BucketVisitor> visitors) {
+    for (Approach approach : Approach.all(frame, target, from, to)) {
+      ObjectBuckets.BucketVisitor visitor = visitors.apply(approach.zone());
+      partitions.forEach(buckets -> buckets.forEach(approach, motions, visitor));
     }
-    map.addTiles(frame, blankTiles, rest);
-    return map;
+  }
+
+  private boolean holdsStill() {
+    return (motions & 1L << Motions.STILL) != 0;
   }
 
   private int step(long later) {

@@ -1,12 +1,10 @@
 package throng.index.prediction;
 
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 import throng.index.counts.RestShare;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
-import throng.model.Grid;
+import throng.model.Box;
 import throng.model.Rest;
 
 /** One epoch's numbers for each cell of a {@link Raster}: those of a question about that cell. */
@@ -15,14 +13,21 @@ public final class HeatMap {
   private final long[] count;
   private final int[] min;
   private final int[] max;
-  private final int[] blankTiles;
 
-  HeatMap(Raster raster) {
+  /** The tiles that each cell overlaps and that hold an object. */
+  private final int[] occupiedTiles;
+
+  /** All zero: every tile is blank. */
+  public HeatMap(Raster raster) {
     this.raster = raster;
     count = new long[raster.columns() * raster.rows()];
     min = new int[count.length];
     max = new int[count.length];
-    blankTiles = new int[count.length];
+    occupiedTiles = new int[count.length];
+  }
+
+  public Raster raster() {
+    return raster;
   }
 
   public double count(int column, int row) {
@@ -38,7 +43,31 @@ public final class HeatMap {
   }
 
   public int blankTiles(int column, int row) {
-    return blankTiles[at(column, row)];
+    return raster.tiles(column, row) - occupiedTiles[at(column, row)];
+  }
+
+  /** Adds the map of other partitions, on the same raster. */
+  public void add(HeatMap other) {
+    for (int at = 0; at < count.length; at++) {
+      count[at] += other.count[at];
+      min[at] += other.min[at];
+      max[at] += other.max[at];
+      occupiedTiles[at] += other.occupiedTiles[at];
+    }
+  }
+
+  /** Adds the rest object, once every partition is in. */
+  public void addRest(ReferenceFrame frame, Rest rest) {
+    for (int row = 0; row < raster.rows(); row++) {
+      for (int column = 0; column < raster.columns(); column++) {
+        int tiles = raster.tiles(column, row);
+        if (tiles > 0) {
+          add(
+              at(column, row),
+              RestShare.of(frame, rest, cell(column, row).share(rest.box()), tiles));
+        }
+      }
+    }
   }
 
   /** Spreads an object over the cells that it overlaps. */
@@ -52,34 +81,16 @@ public final class HeatMap {
     }
   }
 
-  /** Adds what depends on the tiles that each cell overlaps. */
-  void addTiles(ReferenceFrame frame, BitSet blank, @Nullable Rest rest) {
-    for (int row = 0; row < raster.rows(); row++) {
-      for (int column = 0; column < raster.columns(); column++) {
-        Rectangle cell = cell(column, row);
-        if (cell.west() < cell.east() && cell.south() < cell.north()) {
-          int tiles = addBlankTiles(frame.grid(), cell, blank, at(column, row));
-          if (rest != null) {
-            add(at(column, row), RestShare.of(frame, rest, cell.share(rest.box()), tiles));
-          }
-        }
+  /** Notes a tile that holds an object. */
+  void addOccupied(Box tile) {
+    int lastColumn = raster.columnAt(tile.east());
+    for (int row = raster.rowAt(tile.south()), lastRow = raster.rowAt(tile.north());
+        row <= lastRow;
+        row++) {
+      for (int column = raster.columnAt(tile.west()); column <= lastColumn; column++) {
+        occupiedTiles[at(column, row)] += Share.max(cell(column, row).share(tile));
       }
     }
-  }
-
-  /** Gives the number of tiles that the cell overlaps. */
-  private int addBlankTiles(Grid grid, Rectangle cell, BitSet blank, int at) {
-    int level = grid.topLevel();
-    int west = grid.columnAt((int) cell.west()) >> level;
-    int south = grid.rowAt((int) cell.south()) >> level;
-    int east = grid.columnAt((int) Math.ceil(cell.east()) - 1) >> level;
-    int north = grid.rowAt((int) Math.ceil(cell.north()) - 1) >> level;
-    for (int row = south; row <= north; row++) {
-      for (int column = west; column <= east; column++) {
-        blankTiles[at] += blank.get(row * grid.tileColumns() + column) ? 1 : 0;
-      }
-    }
-    return (east - west + 1) * (north - south + 1);
   }
 
   private void add(int at, long share, int weight) {

@@ -1,126 +1,199 @@
 package throng.index.prediction;
 
-import java.util.Collection;
-import java.util.function.IntConsumer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import throng.index.geometry.OverlapTimes;
-import throng.index.geometry.ReferenceFrame;
+import throng.index.series.KeyedTable;
 import throng.model.Block;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.TileCells;
 
 /**
- * One epoch's objects, sorted by motion class and then by the square <em>bucket</em> of the grid
- * that they lie in, with the weight of each bucket. A bucket is one tile, or several small ones.
+ * One block's objects, in a <em>bucket</em> for each tile and motion class that has any, with the
+ * weight of each bucket. Its keys are those tiles. It is immutable, and takes six bytes an object.
  */
-final class ObjectBuckets {
-  private static final int SMALLEST_LEVEL = 4;
+public final class ObjectBuckets extends KeyedTable {
+  /** A column or row within a tile fits in so many bits. */
+  private static final int SIDE_BITS = 6;
 
-  final int[] west;
-  final int[] south;
-  final int[] east;
-  final int[] north;
-  final int[] weight;
+  private static final int SIDE_MASK = (1 << SIDE_BITS) - 1;
+  private static final int BYTES_WHEN_EMPTY = 200;
+
+  /** Takes an object's served region at the reference time. */
+  @FunctionalInterface
+  interface ObjectVisitor {
+    void visit(double west, double south, double east, double north, int weight);
+  }
+
+  /** Takes a bucket whose objects may meet a target. */
+  @FunctionalInterface
+  interface BucketVisitor {
+    void visit(int motion, OverlapTimes overlap, Bucket bucket);
+  }
+
+  /** The objects of one tile and motion class. */
+  final class Bucket {
+    private final TileCells cells;
+    private final Box box;
+    private final int number;
+
+    private Bucket(TileCells cells, Box box, int number) {
+      this.cells = cells;
+      this.box = box;
+      this.number = number;
+    }
+
+    /** The tile. */
+    Box box() {
+      return box;
+    }
+
+    int size() {
+      return starts[number + 1] - starts[number];
+    }
+
+    int weight() {
+      return sums[number];
+    }
+
+    void forEach(ObjectVisitor visitor) {
+      for (int i = starts[number], end = starts[number + 1]; i < end; i++) {
+        int column = squares[i] & SIDE_MASK;
+        int row = squares[i] >> SIDE_BITS & SIDE_MASK;
+        int side = 1 << (squares[i] >> (2 * SIDE_BITS));
+        visitor.visit(
+            cells.columnEdge(column),
+            cells.rowEdge(row),
+            cells.columnEdge(column + side),
+            cells.rowEdge(row + side),
+            weights[i]);
+      }
+    }
+  }
 
   private final Grid grid;
-  private final int level;
-  private final int columns;
-  private final int rows;
+  private final long epoch;
+  private final int partition;
+
+  /** By tile: a bit for each class that has a bucket, and the first of them. */
+  private final long[] classes;
+
+  private final int[] firstBuckets;
+
+  /** By bucket. */
   private final int[] starts;
+
   private final int[] sums;
 
-  ObjectBuckets(ReferenceFrame frame, Collection<Block> blocks) {
-    grid = frame.grid();
-    level = Math.max(SMALLEST_LEVEL, grid.topLevel());
-    columns = ((grid.columns() - 1) >> level) + 1;
-    rows = ((grid.rows() - 1) >> level) + 1;
-    sums = new int[frame.motions().size() * rows * columns];
-    starts = new int[sums.length + 1];
-    for (Block block : blocks) {
-      for (int i = 0; i < block.objects().size(); i++) {
-        starts[bucketOf(block.objects(), i)]++;
+  /** By object: its region's level, row and column within the tile. */
+  private final short[] squares;
+
+  private final int[] weights;
+
+  public ObjectBuckets(Grid grid, Block block) {
+    super(tiles(grid, block.objects()));
+    this.grid = grid;
+    epoch = block.epoch();
+    partition = block.partition();
+    CloakedObjects objects = block.objects();
+    classes = new long[size()];
+    firstBuckets = new int[size()];
+    squares = new short[objects.size()];
+    weights = new int[objects.size()];
+    IntList bucketStarts = new IntArrayList();
+    int[] next = new int[1 << Motions.BITS];
+    int to = 0;
+    for (int entry = 0; entry < size(); entry++) {
+      int from = to;
+      long first = grid.region(key(entry), 0, 0);
+      Arrays.fill(next, 0);
+      for (; to < objects.size() && objects.region(to) < first + grid.regionsPerTile(); to++) {
+        next[objects.motion(to)]++;
+        classes[entry] |= 1L << objects.motion(to);
+      }
+      firstBuckets[entry] = bucketStarts.size();
+      int start = from;
+      for (long left = classes[entry]; left != 0; left &= left - 1) {
+        int motion = Long.numberOfTrailingZeros(left);
+        int size = next[motion];
+        bucketStarts.add(start);
+        next[motion] = start;
+        start += size;
+      }
+      for (int i = from; i < to; i++) {
+        int at = next[objects.motion(i)]++;
+        squares[at] = square(objects.region(i) - first);
+        weights[at] = objects.weight(i);
       }
     }
-    for (int bucket = 1; bucket < starts.length; bucket++) {
-      starts[bucket] += starts[bucket - 1];
-    }
-    int size = starts[sums.length];
-    west = new int[size];
-    south = new int[size];
-    east = new int[size];
-    north = new int[size];
-    weight = new int[size];
-    blocks.forEach(block -> place(block.objects()));
-  }
-
-  /** Fills each bucket from its end, which leaves {@code starts} at its start. */
-  private void place(CloakedObjects objects) {
-    for (int i = 0; i < objects.size(); i++) {
-      int bucket = bucketOf(objects, i);
-      int at = --starts[bucket];
-      Box box = grid.box(objects.region(i));
-      west[at] = box.west();
-      south[at] = box.south();
-      east[at] = box.east();
-      north[at] = box.north();
-      weight[at] = objects.weight(i);
-      sums[bucket] += objects.weight(i);
-    }
-  }
-
-  private int bucketOf(CloakedObjects objects, int i) {
-    int tile = grid.tile(objects.region(i));
-    int shift = level - grid.topLevel();
-    int row = (tile / grid.tileColumns()) >> shift;
-    return (objects.motion(i) * rows + row) * columns + ((tile % grid.tileColumns()) >> shift);
-  }
-
-  /** Visits each bucket of a class that holds something, and may meet the target on its way. */
-  void forEach(int motion, OverlapTimes overlap, IntConsumer visitor) {
-    int lastRow = rowAt(overlap.northmost());
-    for (int row = rowAt(overlap.southmost()); row <= lastRow; row++) {
-      if (!overlap.meetsRow(grid.rowEdge(row << level), grid.rowEdge((row + 1) << level))) {
-        continue;
+    bucketStarts.add(objects.size());
+    starts = bucketStarts.toIntArray();
+    sums = new int[starts.length - 1];
+    for (int bucket = 0; bucket < sums.length; bucket++) {
+      for (int i = starts[bucket]; i < starts[bucket + 1]; i++) {
+        sums[bucket] += weights[i];
       }
-      int base = (motion * rows + row) * columns;
-      int last = base + columnAt(overlap.eastmostInRow());
-      for (int bucket = base + columnAt(overlap.westmostInRow()); bucket <= last; bucket++) {
-        if (sums[bucket] != 0) {
-          visitor.accept(bucket);
+    }
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public int partition() {
+    return partition;
+  }
+
+  public int objects() {
+    return weights.length;
+  }
+
+  public int heapBytes() {
+    return BYTES_WHEN_EMPTY
+        + size() * (2 * Integer.BYTES + Long.BYTES)
+        + sums.length * 2 * Integer.BYTES
+        + objects() * (Short.BYTES + Integer.BYTES);
+  }
+
+  /** Visits each bucket of some classes, a bit each, that may meet the target on its way. */
+  void forEach(Approach approach, long motions, BucketVisitor visitor) {
+    int last = approach.lastTile();
+    for (int entry = ceiling(approach.firstTile()); entry < size() && key(entry) <= last; entry++) {
+      TileCells cells = grid.cellsOf(key(entry));
+      Box box = cells.box(0, 0, 1 << grid.topLevel());
+      for (long left = classes[entry] & motions & approach.headings(box);
+          left != 0;
+          left &= left - 1) {
+        int motion = Long.numberOfTrailingZeros(left);
+        OverlapTimes overlap = approach.overlap(motion);
+        if (overlap.meets(box.west(), box.south(), box.east(), box.north())) {
+          int bucket = firstBuckets[entry] + Long.bitCount(classes[entry] & ((1L << motion) - 1));
+          visitor.visit(motion, overlap, new Bucket(cells, box, bucket));
         }
       }
     }
   }
 
-  Box box(int bucket) {
-    int column = bucket % columns;
-    int row = bucket / columns % rows;
-    return new Box(
-        grid.columnEdge(column << level),
-        grid.rowEdge(row << level),
-        grid.columnEdge((column + 1) << level),
-        grid.rowEdge((row + 1) << level));
+  private short square(long node) {
+    return (short)
+        ((grid.level(node) << SIDE_BITS | grid.rowInTile(node)) << SIDE_BITS
+            | grid.columnInTile(node));
   }
 
-  int sum(int bucket) {
-    return sums[bucket];
-  }
-
-  /** The first object of a bucket. */
-  int start(int bucket) {
-    return starts[bucket];
-  }
-
-  /** The object after a bucket's last. */
-  int end(int bucket) {
-    return starts[bucket + 1];
-  }
-
-  private int columnAt(double x) {
-    return grid.columnAt((int) Math.max(0, x)) >> level;
-  }
-
-  private int rowAt(double y) {
-    return grid.rowAt((int) Math.max(0, y)) >> level;
+  private static int[] tiles(Grid grid, CloakedObjects objects) {
+    IntList tiles = new IntArrayList();
+    long nextTile = 0;
+    for (int i = 0; i < objects.size(); i++) {
+      if (objects.region(i) >= nextTile) {
+        int tile = grid.tile(objects.region(i));
+        tiles.add(tile);
+        nextTile = grid.region(tile + 1, 0, 0);
+      }
+    }
+    return tiles.toIntArray();
   }
 }

@@ -1,11 +1,12 @@
 package throng.index.prediction;
 
 import java.util.Arrays;
-import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import throng.index.area.AreaException;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Bounds;
+import throng.model.Box;
 import throng.model.Grid;
 
 /** The cells of a heat map: columns from west to east, and rows from south to north. */
@@ -24,7 +25,10 @@ public final class Raster {
     this.ys = ys;
   }
 
-  /** The quadtree's squares of {@code 2^level} cells a side that meet a view. */
+  /**
+   * The quadtree's squares of {@code 2^level} cells a side that meet a view. Where it spans several
+   * bands of the grid, the columns are those of its middle.
+   */
   public static Raster cells(ReferenceFrame frame, Bounds view, int level) {
     Grid grid = frame.grid();
     double west = Math.max(0, grid.x(view.west()));
@@ -34,14 +38,8 @@ public final class Raster {
     if (!(west < east && south < north)) {
       throw AreaException.outside("bbox", "lies outside the service area");
     }
-    int column = grid.columnAt((int) west) >> level;
-    int row = grid.rowAt((int) south) >> level;
-    int columns = (grid.columnAt((int) Math.ceil(east) - 1) >> level) - column + 1;
-    int rows = (grid.rowAt((int) Math.ceil(north) - 1) >> level) - row + 1;
-    return new Raster(
-        grid,
-        edges(columns + 1, i -> grid.columnEdge((column + i) << level)),
-        edges(rows + 1, i -> grid.rowEdge((row + i) << level)));
+    Box box = new Rectangle(west, south, east, north).outerBox();
+    return new Raster(grid, edges(grid.columnEdges(box, level)), edges(grid.rowEdges(box, level)));
   }
 
   public int columns() {
@@ -62,15 +60,28 @@ public final class Raster {
     return grid.latitude(ys[row]);
   }
 
+  /** The part of the whole raster that is in the service area. */
+  public Rectangle served() {
+    return served(0, 0, columns(), rows());
+  }
+
   /** The part of some cells that is in the service area. It has no width or height if none is. */
   Rectangle served(int column, int row, int endColumn, int endRow) {
-    int east = grid.columnEdge(grid.columns());
-    int north = grid.rowEdge(grid.rows());
+    int east = grid.extent().east();
+    int north = grid.extent().north();
     return new Rectangle(
         within(xs[column], east),
         within(ys[row], north),
         within(xs[endColumn], east),
         within(ys[endRow], north));
+  }
+
+  /** How many tiles a cell overlaps. */
+  int tiles(int column, int row) {
+    Rectangle cell = served(column, row, column + 1, row + 1);
+    return cell.west() < cell.east() && cell.south() < cell.north()
+        ? grid.tilesIn(cell.outerBox())
+        : 0;
   }
 
   /** The column that holds a position, or else the nearest. */
@@ -92,10 +103,9 @@ public final class Raster {
     return Math.max(0, Math.min(end, position));
   }
 
-  private static double[] edges(int count, IntToDoubleFunction edge) {
-    double[] edges = new double[count];
-    Arrays.setAll(edges, edge);
-    return edges;
+  /** With too many to be a raster, it gives just enough to be refused. */
+  private static double[] edges(IntStream edges) {
+    return edges.limit(MAX_CELLS + 2).asDoubleStream().toArray();
   }
 
   private static void checkSize(int columns, int rows) {

@@ -1,15 +1,12 @@
 package throng.index.prediction;
 
-import java.util.Arrays;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.OutlineBand;
 import throng.index.geometry.OverlapTimes;
-import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Shape;
 import throng.index.geometry.Share;
 import throng.model.Box;
-import throng.model.Motions;
 
 /**
  * Sums moving objects for a run of future epochs at once. An index hands it each object that may
@@ -20,11 +17,10 @@ public final class TrajectorySum {
   /** An object that is near the area for no more steps than this is measured at each. */
   private static final int SHORT_RUN = 3;
 
-  private final ReferenceFrame frame;
   private final Shape shape;
   private final int first;
   private final int last;
-  private final OverlapTimes[] overlaps;
+
   private final OutlineCrossings crossings;
 
   /** By step from {@code first}: what the objects that are measured add. */
@@ -38,19 +34,17 @@ public final class TrajectorySum {
 
   private final Counts still = new Counts(0, 1);
 
-  /** The class that is aimed at, and how far it goes at each step. */
-  private int motion;
-
+  /** How far the class that is aimed at goes at each step. */
   private double east;
+
   private double north;
 
   public TrajectorySum(Area area, int first, int steps) {
-    frame = area.frame();
+
     shape = area.shape();
     this.first = first;
     last = first + steps - 1;
-    overlaps = new OverlapTimes[frame.motions().size()];
-    Arrays.setAll(overlaps, each -> new OverlapTimes(frame, each, shape.envelope(), first, last));
+
     crossings = new OutlineCrossings(steps == 1 ? new OutlineBand[0] : area.bands(), first, last);
     count = new long[steps];
     min = new int[steps];
@@ -61,26 +55,25 @@ public final class TrajectorySum {
   /**
    * Gets ready for objects of one motion class that lie within a box.
    *
+   * @param overlap of that class with the area's envelope, over this sum's steps
    * @return whether they are sure to stay wholly inside
    */
-  public boolean aim(int motion, Box around) {
-    this.motion = motion;
-    east = frame.stepEast(motion);
-    north = frame.stepNorth(motion);
-    return (motion == Motions.STILL || first == last || !crossings.aim(around, east, north))
+  public boolean aim(OverlapTimes overlap, Box around) {
+    east = overlap.stepEast();
+    north = overlap.stepNorth();
+    return (isStill() || first == last || !crossings.aim(around, east, north))
         && shareAt(first, around.west(), around.south(), around.east(), around.north())
             == Share.WHOLE;
   }
 
   /** Adds an object of those {@linkplain #aim aimed} at, given its region at the reference time. */
-  public void add(double w, double s, double e, double n, int weight) {
-    OverlapTimes overlap = overlaps[motion];
+  public void add(OverlapTimes overlap, double w, double s, double e, double n, int weight) {
     if (!overlap.meets(w, s, e, n)) {
       return;
     }
     int from = overlap.firstStep();
     int to = overlap.lastStep();
-    if (motion == Motions.STILL) {
+    if (isStill()) {
       still.addObject(0, weight, shape.share(w, s, e, n));
     } else if (to - from < SHORT_RUN) {
       measure(w, s, e, n, weight, from, to);
@@ -107,8 +100,8 @@ public final class TrajectorySum {
     }
   }
 
-  OverlapTimes approach(int motion) {
-    return overlaps[motion];
+  private boolean isStill() {
+    return east == 0 && north == 0;
   }
 
   /**

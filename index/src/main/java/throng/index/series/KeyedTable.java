@@ -9,7 +9,7 @@ public abstract class KeyedTable {
   int[] keys;
   int size;
 
-  KeyedTable(int[] keys) {
+  protected KeyedTable(int[] keys) {
     this.keys = keys;
     size = keys.length;
   }
@@ -25,6 +25,12 @@ public abstract class KeyedTable {
   /** The entry with a key, or a negative number. */
   public final int find(int key) {
     return Arrays.binarySearch(keys, 0, size, key);
+  }
+
+  /** The first entry whose key is at least this one, or else the size. */
+  public final int ceiling(int key) {
+    int found = find(key);
+    return found < 0 ? -found - 1 : found;
   }
 
   /** Writes the number of keys, then the step to each. */

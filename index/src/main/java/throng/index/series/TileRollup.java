@@ -41,24 +41,29 @@ public final class TileRollup {
     weights = new int[nodes + 1];
     for (int level = 0; level <= grid.topLevel(); level++) {
       for (int index = 0; index < grid.regionsPerTile(level); index++) {
-        parents[grid.region(0, level, index)] = grid.region(0, level + 1, index / 4);
+        parents[grid.node(level, index)] = grid.node(level + 1, index / 4);
       }
     }
   }
 
+  /** As {@link CloakedObjects#key}, within a tile. */
+  public static int key(int node, int motion) {
+    return (int) CloakedObjects.key(node, motion);
+  }
+
   /** Every key of a tile is below this. */
   public static int keyLimit(Grid grid) {
-    return CloakedObjects.key(grid.regionsPerTile(), 0);
+    return key(grid.regionsPerTile(), 0);
   }
 
   /** Rolls up a run of objects that are all of one tile, and gives the tile's value. */
   public int rollUp(int tile, CloakedObjects objects, int from, int to) {
-    int base = tile * nodes;
+    long base = (long) tile * nodes;
     Arrays.fill(weights, 0);
     keys.clear();
     values.clear();
     for (int i = from; i < to; i++) {
-      weights[objects.region(i) - base] += objects.weight(i) / k;
+      weights[(int) (objects.region(i) - base)] += objects.weight(i) / k;
     }
     int next = from;
     for (int node = 0; node < nodes; node++) {
@@ -66,11 +71,11 @@ public final class TileRollup {
         continue;
       }
       weights[parents[node]] += weights[node];
-      keys.add(CloakedObjects.key(node, SUBTREE));
+      keys.add(key(node, SUBTREE));
       values.add(weights[node]);
       for (; next < to && objects.region(next) == base + node; next++) {
         if (objects.motion(next) != Motions.STILL) {
-          keys.add(CloakedObjects.key(node, objects.motion(next)));
+          keys.add(key(node, objects.motion(next)));
           values.add(objects.weight(next) / k);
         }
       }
@@ -99,7 +104,7 @@ public final class TileRollup {
         weights[node] -= entries[entry];
       }
     }
-    int base = CloakedObjects.key(tile * nodes, 0);
+    long base = CloakedObjects.key((long) tile * nodes, 0);
     for (int entry = 0; entry < entries.length; entry++) {
       int key = table.key(entry);
       int value = (key & MOTION_MASK) == SUBTREE ? weights[key >> Motions.BITS] : entries[entry];

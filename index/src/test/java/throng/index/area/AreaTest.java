@@ -347,8 +347,7 @@ class AreaTest {
 
   private static Box cellAt(double longitude, double latitude) {
     return GRID.box(
-        GRID.regionAt(
-            0, GRID.columnAt((int) GRID.x(longitude)), GRID.rowAt((int) GRID.y(latitude))));
+        GRID.regionOfCell(GRID.nearestCell((int) GRID.x(longitude), (int) GRID.y(latitude)), 0));
   }
 
   private static String ring(int[][] units) {

@@ -1,9 +1,12 @@
 package throng.index.area;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import java.util.BitSet;
 import java.util.Collection;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.geometry.MotionZone;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Shape;
 import throng.index.geometry.Share;
@@ -24,15 +27,16 @@ public final class PlainScan {
     Grid grid = area.frame().grid();
     CloakedObjects objects = block.objects();
     for (int i = 0; i < objects.size(); i++) {
-      Box box = grid.box(objects.region(i));
+      Box box = grid.servedBox(objects.region(i));
+      int tile = grid.tile(objects.region(i));
       if (area.shape().share(box) == Share.WHOLE) {
         continue;
       }
       if (objects.motion(i) != Motions.STILL) {
-        into.addInflow(block.epoch(), objects.weight(i) * area.flux(box).rate(objects.motion(i)));
-      } else if (grid.level(objects.region(i)) == grid.topLevel()
-          && area.frame().mixes(grid.tile(objects.region(i)))) {
-        into.addDrift(block.epoch(), objects.weight(i) * area.flux(box).driftRate());
+        into.addInflow(
+            block.epoch(), objects.weight(i) * area.flux(tile, box).rate(objects.motion(i)));
+      } else if (grid.level(objects.region(i)) == grid.topLevel() && area.frame().mixes(tile)) {
+        into.addDrift(block.epoch(), objects.weight(i) * area.flux(tile, box).driftRate());
       }
     }
   }
@@ -44,17 +48,18 @@ public final class PlainScan {
     CloakedObjects objects = block.objects();
     BitSet occupied = new BitSet();
     for (int i = 0; i < objects.size(); i++) {
-      Box box = grid.box(objects.region(i));
-      double dx = frame.stepEast(objects.motion(i)) * (epoch - block.epoch());
-      double dy = frame.stepNorth(objects.motion(i)) * (epoch - block.epoch());
+      Box box = grid.servedBox(objects.region(i));
+      int tile = grid.tile(objects.region(i));
+      double dx = frame.zone(tile).stepEast(objects.motion(i)) * (epoch - block.epoch());
+      double dy = frame.zone(tile).stepNorth(objects.motion(i)) * (epoch - block.epoch());
       long share =
           area.shape().share(box.west() + dx, box.south() + dy, box.east() + dx, box.north() + dy);
       into.addObject(epoch, objects.weight(i), share);
-      occupied.set(grid.tile(objects.region(i)));
+      occupied.set(tile);
     }
     for (int tile = 0; tile < grid.tiles(); tile++) {
       if (!occupied.get(tile) && Partitions.ofTile(grid, tile) == block.partition()) {
-        into.addBlankTiles(epoch, Share.max(area.shape().share(grid.tileBox(tile))));
+        into.addBlankTiles(epoch, Share.max(area.shape().share(grid.servedTileBox(tile))));
       }
     }
   }
@@ -66,15 +71,17 @@ public final class PlainScan {
   public static Total people(Area area, Collection<Block> blocks, double from, double to) {
     ReferenceFrame frame = area.frame();
     Counts sum = new Counts(0, 1);
-    for (int motion = 0; motion < frame.motions().size(); motion++) {
-      Shape swept = area.swept(motion, from, to);
-      for (Block block : blocks) {
-        CloakedObjects objects = block.objects();
-        for (int i = 0; i < objects.size(); i++) {
-          if (objects.motion(i) == motion) {
-            sum.addObject(0, objects.weight(i), swept.share(frame.grid().box(objects.region(i))));
-          }
-        }
+    Grid grid = frame.grid();
+    Table<MotionZone, Integer, Shape> sweeps = HashBasedTable.create();
+    for (Block block : blocks) {
+      CloakedObjects objects = block.objects();
+      for (int i = 0; i < objects.size(); i++) {
+        MotionZone zone = frame.zone(grid.tile(objects.region(i)));
+        Shape swept =
+            sweeps
+                .row(zone)
+                .computeIfAbsent(objects.motion(i), motion -> area.swept(zone, motion, from, to));
+        sum.addObject(0, objects.weight(i), swept.share(grid.servedBox(objects.region(i))));
       }
     }
     return sum.total(0);

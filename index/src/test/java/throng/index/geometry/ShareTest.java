@@ -79,7 +79,7 @@ public class ShareTest {
             }
           }
           Geometry expected = OverlayNGRobust.union(pieces);
-          Shape swept = area.swept(motion, from, to);
+          Shape swept = area.swept(samples.frame.zone(0), motion, from, to);
           for (int i = 0; i < 60; i++) {
             Box box = near(samples, area);
             long share = swept.share(box);
@@ -105,12 +105,14 @@ public class ShareTest {
           Area area = samples.polygon();
           int motion = samples.random.nextInt(1, samples.frame.motions().size());
           ReferenceFrame frame = samples.frame;
-          double moment = 0.1 / Math.hypot(frame.stepEast(motion), frame.stepNorth(motion));
-          Shape swept = area.swept(motion, 0, moment);
+          double moment =
+              0.1 / Math.hypot(frame.zone(0).stepEast(motion), frame.zone(0).stepNorth(motion));
+          Shape swept = area.swept(samples.frame.zone(0), motion, 0, moment);
           for (int i = 0; i < 60; i++) {
             Box box = near(samples, area);
             double growth = fraction(swept.share(box)) - fraction(area.shape().share(box));
-            double rate = Math.scalb((double) area.flux(box).rate(motion), -BoundaryFlux.RATE_BITS);
+            double rate =
+                Math.scalb((double) area.flux(0, box).rate(motion), -BoundaryFlux.RATE_BITS);
             assertThat(rate).isCloseTo(growth / moment, within(0.002 + 0.02 * rate));
           }
         });
@@ -119,22 +121,20 @@ public class ShareTest {
   private static Geometry slid(IndexSamples samples, Area area, int motion, double epochs) {
     return Polygons.map(
         samples.onGrid(area),
-        x -> x - samples.frame.stepEast(motion) * epochs,
-        y -> y - samples.frame.stepNorth(motion) * epochs);
+        x -> x - samples.frame.zone(0).stepEast(motion) * epochs,
+        y -> y - samples.frame.zone(0).stepNorth(motion) * epochs);
   }
 
   /** A region in or just around an area's envelope. */
   static Box near(IndexSamples samples, Area area) {
     Grid grid = samples.grid;
     Rectangle around = area.shape().envelope();
-    double cell = grid.columnEdge(1);
+    double cell = grid.cellWidth(0);
     double x = samples.random.nextDouble(around.west() - cell, around.east() + cell);
     double y = samples.random.nextDouble(around.south() - cell, around.north() + cell);
-    return grid.box(
-        grid.regionAt(
-            samples.random.nextInt(grid.topLevel() + 1),
-            grid.columnAt((int) Math.max(0, x)),
-            grid.rowAt((int) Math.max(0, y))));
+    return grid.servedBox(
+        grid.regionOfCell(
+            grid.nearestCell((int) x, (int) y), samples.random.nextInt(grid.topLevel() + 1)));
   }
 
   public static Geometry polygon(Box box) {

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import throng.index.IndexSamples;
@@ -43,8 +42,8 @@ class HistoryTest {
         samples -> {
           List<Block> blocks = hour(samples);
           List<LiveHistory> live =
-              IntStream.range(0, Partitions.COUNT)
-                  .mapToObj(partition -> live(samples, partition, blocks))
+              Partitions.cells(samples.grid).stream()
+                  .map(partition -> live(samples, partition, blocks))
                   .toList();
           Segment.Cache cache = new Segment.Cache(samples.random.nextInt(100_000));
           List<Segment> segments =
@@ -67,7 +66,7 @@ class HistoryTest {
     Counts counts = new Counts(scanned.first() + skip, samples.random.nextInt(1, epochs));
     for (int partition : area.partitions()) {
       Counts part = new Counts(counts.first(), counts.length());
-      histories.get(partition).count(area, part);
+      histories.get(Partitions.cells(samples.grid).indexOf(partition)).count(area, part);
       Output out = new Output();
       part.write(out);
       Input in = new Input(out.toByteArray());
@@ -82,9 +81,10 @@ class HistoryTest {
     IndexSamples.forSeeds(
         30,
         samples -> {
-          List<Block> blocks = hour(samples).stream().filter(b -> b.partition() == 0).toList();
-          byte[] bytes = live(samples, 0, blocks).compact(ORIGIN);
-          assertThat(live(samples, 0, blocks).compact(ORIGIN)).isEqualTo(bytes);
+          List<Block> blocks =
+              hour(samples).stream().filter(b -> b.partition() == first(samples)).toList();
+          byte[] bytes = live(samples, first(samples), blocks).compact(ORIGIN);
+          assertThat(live(samples, first(samples), blocks).compact(ORIGIN)).isEqualTo(bytes);
 
           Segment segment = open(samples.frame, bytes, new Segment.Cache(0));
           int epochs = samples.frame.epochsPerSpan();
@@ -99,7 +99,8 @@ class HistoryTest {
     IndexSamples.forSeeds(
         5,
         samples -> {
-          Segment.Source bytes = Segment.Source.of(live(samples, 0, hour(samples)).compact(ORIGIN));
+          Segment.Source bytes =
+              Segment.Source.of(live(samples, first(samples), hour(samples)).compact(ORIGIN));
           AtomicInteger reads = new AtomicInteger();
           Segment.Source counted =
               (offset, length) -> {
@@ -125,7 +126,7 @@ class HistoryTest {
     IndexSamples.forSeeds(
         5,
         samples -> {
-          byte[] bytes = live(samples, 0, hour(samples)).compact(ORIGIN);
+          byte[] bytes = live(samples, first(samples), hour(samples)).compact(ORIGIN);
           for (int i = 0; i < 100; i++) {
             int at = samples.random.nextInt(i % 4 == 0 ? 20 : bytes.length);
             byte[] damaged = Arrays.copyOf(bytes, i % 3 == 0 ? at : bytes.length);
@@ -167,7 +168,7 @@ class HistoryTest {
   @Test
   void aBlockIsTakenOnceAndOnlyWhereItBelongs() {
     LiveHistory live = new LiveHistory(HALVERN, 0, 0);
-    int elsewhere = HALVERN.grid().regionAt(0, 64, 0);
+    long elsewhere = HALVERN.grid().regionAt(0, 64, 0);
     for (Block stray : List.of(block(360, 0, 20), block(5, 0, 19), block(5, elsewhere, 20))) {
       assertThatIllegalArgumentException().isThrownBy(() -> live.add(stray));
     }
@@ -204,7 +205,7 @@ class HistoryTest {
     return Visits.estimate(counts.total(0), counts.total(1), counts.total(0).plus(counts.total(1)));
   }
 
-  private static Block block(long epoch, int region, int weight) {
+  private static Block block(long epoch, long region, int weight) {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     objects.add(CloakedObjects.key(region, 0), weight);
     return new Block(epoch, 0, objects.build());
@@ -231,6 +232,10 @@ class HistoryTest {
     LiveHistory live = new LiveHistory(samples.frame, partition, SPAN);
     arrivals.stream().filter(block -> block.partition() == partition).forEach(live::add);
     return live;
+  }
+
+  private static int first(IndexSamples samples) {
+    return Partitions.ofTile(samples.grid, 0);
   }
 
   private static Segment open(ReferenceFrame frame, byte[] bytes, Segment.Cache cache) {

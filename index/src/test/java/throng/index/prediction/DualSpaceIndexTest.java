@@ -53,12 +53,12 @@ class DualSpaceIndexTest {
     int northAt5 = HALVERN.motions().classify(500, 0);
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     IntStream.range(0, grid.rows())
-        .map(row -> grid.regionAt(0, 0, row))
+        .mapToLong(row -> grid.regionAt(0, 0, row))
         .sorted()
         .forEach(region -> objects.add(CloakedObjects.key(region, northAt5), 20));
     List<Block> blocks = Partitions.split(grid, NOW, objects.build());
     for (double radius : new double[] {300, 5000, 100_000, 900_000}) {
-      double longitude = grid.longitude(-0.999 * radius * grid.unitsPerMetreEast());
+      double longitude = grid.longitude(-0.999 * radius * grid.unitsPerMetreEast(0));
       Area area = Area.circle(HALVERN, longitude, 45, radius, "area");
       Counts counts = new Counts(NOW + 1, 90);
 
@@ -96,13 +96,16 @@ class DualSpaceIndexTest {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     for (int cell = 0; cell < grid.regionsPerTile(0); cell++) {
       for (int motion = 0; motion < HALVERN.motions().size(); motion++) {
-        objects.add(CloakedObjects.key(grid.region(grid.tileAt(300, 300), 0, cell), motion), 20);
+        objects.add(
+            CloakedObjects.key(grid.region(grid.tileOfCell(grid.cell(300, 300)), 0, cell), motion),
+            20);
       }
     }
     DualSpaceIndex index =
         new DualSpaceIndex(HALVERN, NOW, Partitions.split(grid, NOW, objects.build()));
-    double longitude = grid.longitude(grid.columnEdge(300));
-    Area area = Area.circle(HALVERN, longitude, grid.latitude(grid.rowEdge(300)), 1500, "area");
+    double longitude = grid.longitude(300 * grid.cellWidth(0));
+    Area area =
+        Area.circle(HALVERN, longitude, grid.latitude(300 * grid.cellHeight()), 1500, "area");
     Counts whole = new Counts(NOW + 1, 90);
     index.count(area, whole);
 
@@ -124,9 +127,10 @@ class DualSpaceIndexTest {
     objects.add(CloakedObjects.key(grid.regionAt(0, 300, 300), eastAt12), 40);
     DualSpaceIndex index =
         new DualSpaceIndex(HALVERN, NOW, Partitions.split(grid, NOW, objects.build()));
-    double ahead = grid.columnEdge(300) + 6000 * grid.unitsPerMetreEast();
+    double ahead = 300 * grid.cellWidth(0) + 6000 * grid.unitsPerMetreEast(0);
     Area area =
-        Area.circle(HALVERN, grid.longitude(ahead), grid.latitude(grid.rowEdge(300)), 400, "area");
+        Area.circle(
+            HALVERN, grid.longitude(ahead), grid.latitude(300 * grid.cellHeight()), 400, "area");
 
     Counts counts = new Counts(NOW + 1, 90);
     index.count(area, counts);
@@ -144,9 +148,12 @@ class DualSpaceIndexTest {
         samples -> {
           DualSpaceIndex index = new DualSpaceIndex(samples.frame, NOW, samples.epoch(NOW));
           Raster raster = raster(samples);
-          Rest rest = new Rest(samples.grid.box(samples.region()), samples.random.nextInt(30, 200));
+          Rest rest =
+              new Rest(samples.grid.servedBox(samples.region()), samples.random.nextInt(30, 200));
           long epoch = NOW + samples.random.nextInt(10);
-          HeatMap map = index.heat(raster, epoch, rest);
+          HeatMap map = new HeatMap(raster);
+          index.heat(epoch, map);
+          map.addRest(samples.frame, rest);
           Geometry served = ShareTest.polygon(samples.grid.extent());
           for (int i = 0; i < 30; i++) {
             int column = samples.random.nextInt(raster.columns());

@@ -101,7 +101,7 @@ class VerdictTest {
 
     assertThat(cluster.totals()).isEqualTo(Map.of(Verdict.COUNTED, 4L));
     var objects = cluster.archive.blocks(cluster.sent.get(0).epoch).get(0).objects();
-    assertThat(objects.keys().asList()).containsExactly(0);
+    assertThat(objects.keys().asList()).containsExactly(0L);
   }
 
   @Test

@@ -30,7 +30,7 @@ class ReportValuesTest {
     cluster.finish(feed);
 
     var objects = cluster.archive.blocks(cluster.sent.get(0).epoch).get(0).objects();
-    assertThat(objects.keys().asList()).map(key -> key & 63).containsExactly(motion);
+    assertThat(objects.keys().asList()).map(key -> (int) (key & 63)).containsExactly(motion);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import throng.index.geometry.MotionZone;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Block;
 import throng.model.Box;
@@ -64,7 +65,8 @@ record CsvRows(Workload workload, Path dir) {
         int motion = key % (1 << Motions.BITS);
         int epoch = from + ((int) object >>> EPOCH_SHIFT);
         long weight = object % (1 << EPOCH_SHIFT);
-        Box box = grid.box(region);
+        Box box = grid.servedBox(region);
+        MotionZone zone = frame.zone(grid.tile(region));
         out.write(
             box.west()
                 + ","
@@ -78,7 +80,7 @@ record CsvRows(Workload workload, Path dir) {
                 + ",");
         out.write(
             withSteps
-                ? frame.stepEast(motion) + "," + frame.stepNorth(motion) + "\n"
+                ? zone.stepEast(motion) + "," + zone.stepNorth(motion) + "\n"
                 : epoch + "," + motion + "," + grid.tile(region) + "\n");
       }
     } catch (IOException e) {

@@ -62,8 +62,8 @@ final class DuckDb implements AutoCloseable {
   /** Ranges that the least and greatest value of a row group can rule out. */
   private String ranges(Box box) {
     Grid grid = rows.workload().frame.grid();
-    int first = grid.tileAt(grid.columnAt(box.west()), grid.rowAt(box.south()));
-    int last = grid.tileAt(grid.columnAt(box.east()), grid.rowAt(box.north()));
+    int first = grid.nearestTile(box.west(), box.south());
+    int last = grid.nearestTile(box.east(), box.north());
     return "tile BETWEEN %s AND %s AND west >= %s"
         .formatted(first, last, grid.tileBox(first).west());
   }

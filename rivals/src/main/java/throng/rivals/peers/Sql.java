@@ -87,12 +87,11 @@ final class Sql {
 
   /** A condition for the tiles under a box. No region crosses a tile's edge. */
   static String tiles(Grid grid, Box box) {
-    int west = grid.columnAt(box.west());
-    int east = grid.columnAt(box.east());
-    int level = grid.topLevel();
-    return IntStream.rangeClosed(grid.rowAt(box.south()) >> level, grid.rowAt(box.north()) >> level)
-        .map(tileRow -> tileRow << level)
-        .flatMap(row -> IntStream.rangeClosed(grid.tileAt(west, row), grid.tileAt(east, row)))
+    return IntStream.rangeClosed(grid.tileRowAt(box.south()), grid.tileRowAt(box.north()))
+        .flatMap(
+            row ->
+                IntStream.rangeClosed(
+                    grid.tileInRow(row, box.west()), grid.tileInRow(row, box.east())))
         .mapToObj(Integer::toString)
         .collect(joining(", ", "tile IN (", ")"));
   }

@@ -86,8 +86,8 @@ final class Workload {
     Fix fix = new Fix();
     city.report(
         random.nextInt(city.phones()), frame.epochs(), firstEpoch + random.nextInt(epochs), fix);
-    int width = (int) (kind.metresEast * grid.unitsPerMetreEast());
-    int height = (int) (kind.metresNorth * grid.unitsPerMetreNorth());
+    int width = (int) (kind.metresEast * grid.unitsPerMetreEast(0));
+    int height = (int) (kind.metresNorth * grid.unitsPerMetreNorth(0));
     int west = start(grid.x(fix.longitude()), width, grid.extent().east());
     int south = start(grid.y(fix.latitude()), height, grid.extent().north());
     int first = kind.predicted() ? epochs : random.nextInt(epochs - kind.epochs + 1);

@@ -48,7 +48,7 @@ final class DifferenceObserver implements Observer {
     return IntStream.range(0, rise.length)
         .filter(region -> rise[region] * sign > 0)
         .boxed()
-        .min(Comparator.comparingInt(night.grid::level))
+        .min(Comparator.comparingInt(region -> night.grid.level(region)))
         .filter(region -> night.grid.level(region) <= NEAR_LEVEL)
         .filter(region -> region == night.phones.region(key, night.grid.level(region)))
         .isPresent();

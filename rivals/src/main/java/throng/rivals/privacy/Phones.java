@@ -59,6 +59,6 @@ final class Phones {
   /** The region of a level that holds a key. */
   int region(int key, int level) {
     int index = (key >>> Motions.BITS) % grid.regionsPerTile(0);
-    return grid.region(Tally.tile(grid, key), level, index >> (2 * level));
+    return (int) grid.region(Tally.tile(grid, key), level, index >> (2 * level));
   }
 }

@@ -67,14 +67,15 @@ record PlainScheme(Parameters parameters) implements Scheme {
         int motion = users.getIntKey() % (1 << Motions.BITS);
         if (users.getIntValue() >= parameters.k()) {
           objects.put(
-              CloakedObjects.key(grid.region(tile, level, index), motion), users.getIntValue());
+              (int) CloakedObjects.key(grid.region(tile, level, index), motion),
+              users.getIntValue());
         } else {
           parents.addTo(Tally.key(index / 4, motion), users.getIntValue());
         }
       }
       waiting = parents;
     }
-    int mixed = CloakedObjects.key(grid.region(tile, grid.topLevel(), 0), Motions.STILL);
+    int mixed = (int) CloakedObjects.key(grid.region(tile, grid.topLevel(), 0), Motions.STILL);
     int left = waiting.values().intStream().sum() + objects.remove(mixed);
     if (left > 0) {
       objects.put(mixed, left + (left < parameters.k() ? objects.remove(objects.lastIntKey()) : 0));

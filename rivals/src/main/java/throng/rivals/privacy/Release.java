@@ -24,11 +24,11 @@ record Release(CloakedObjects objects, @Nullable Rest rest) {
   int[] sums(Grid grid) {
     int[] sums = new int[grid.tiles() * grid.regionsPerTile()];
     for (int i = 0; i < objects.size(); i++) {
-      int region = objects.region(i);
+      long region = objects.region(i);
       int tile = grid.tile(region);
       int level = grid.level(region);
-      for (int index = region - grid.region(tile, level, 0); level <= grid.topLevel(); index /= 4) {
-        sums[grid.region(tile, level++, index)] += objects.weight(i);
+      for (int index = grid.index(region); level <= grid.topLevel(); index /= 4) {
+        sums[(int) grid.region(tile, level++, index)] += objects.weight(i);
       }
     }
     return sums;

@@ -138,7 +138,7 @@ final class RoadTracker {
     List<Car> cars = new ArrayList<>();
     for (int x = -reach; x <= reach; x++) {
       for (int y = -reach; y <= reach; y++) {
-        int cell =
+        long cell =
             grid.cellAt(
                 FixReducer.units(longitude + x * east), FixReducer.units(latitude + y * north));
         for (int pace = 0; cell >= 0 && pace < PACES.length; pace++) {
@@ -147,7 +147,7 @@ final class RoadTracker {
             if (car.on(AVENUES)) {
               states.put(car, cars.size());
               cars.add(car);
-              tiles.add(cell / grid.regionsPerTile(0));
+              tiles.add(grid.tileOfCell(cell));
             }
           }
         }

@@ -104,10 +104,10 @@ final class Sharpness {
   }
 
   private void spread(double[][] cells, Box box, double people) {
-    int west = grid.columnAt(box.west());
-    int east = grid.columnAt(box.east() - 1) + 1;
-    int south = grid.rowAt(box.south());
-    int north = grid.rowAt(box.north() - 1) + 1;
+    int west = box.west() / grid.cellWidth(0);
+    int east = Math.min(grid.columns(), box.east() / grid.cellWidth(0));
+    int south = box.south() / grid.cellHeight();
+    int north = Math.min(grid.rows(), box.north() / grid.cellHeight());
     for (int column = west; column < east; column++) {
       for (int row = south; row < north; row++) {
         cells[column][row] += people / (east - west) / (north - south);
