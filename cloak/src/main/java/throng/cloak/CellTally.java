@@ -1,0 +1,158 @@
+package throng.cloak;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import throng.model.Grid;
+import throng.model.Input;
+import throng.model.Motions;
+import throng.model.Output;
+import throng.model.Partitions;
+
+/**
+ * Users per finest cell and motion class. Tallies of different users add up, which is why proxies
+ * can be sharded by phone. A tally is nearly a list of positions, and stays on the trusted side.
+ *
+ * <p>The bytes go in key order. Each entry is twice the step from the last key, plus one if the
+ * number of users follows; otherwise there is one user.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record CellTally(byte[] bytes) {
+  /** A pass of the sort has at most two to this power of buckets, which fit the cache. */
+  private static final int MAX_DIGIT_BITS = 12;
+
+  /** One number for a cell, as {@link Grid#cellAt} gives it, and a motion class. */
+  public static long key(long cell, int motion) {
+    return cell << Motions.BITS | motion;
+  }
+
+  public static int tile(Grid grid, long key) {
+    return (int) (key >>> tileShift(grid));
+  }
+
+  /** The bits of a key below its tile. */
+  static int tileShift(Grid grid) {
+    return 2 * grid.topLevel() + Motions.BITS;
+  }
+
+  /** Counts the first {@code size} keys, one a user, and leaves them as they are. */
+  public static CellTally of(Grid grid, long[] keys, int size) {
+    Writer writer = new Writer();
+    count(grid, keys, size, tile -> writer);
+    return writer.finish();
+  }
+
+  /** As {@link #of}, with a tally for each partition that has a user. */
+  public static SortedMap<Integer, CellTally> byPartition(Grid grid, long[] keys, int size) {
+    Int2ObjectMap<Writer> writers = new Int2ObjectOpenHashMap<>();
+    count(
+        grid,
+        keys,
+        size,
+        tile -> writers.computeIfAbsent(Partitions.ofTile(grid, tile), unused -> new Writer()));
+    SortedMap<Integer, CellTally> tallies = new TreeMap<>();
+    writers.forEach((partition, writer) -> tallies.put(partition, writer.finish()));
+    return tallies;
+  }
+
+  /** Counts tile by tile, so that the counters stay in the processor's cache. */
+  private static void count(Grid grid, long[] keys, int size, IntFunction<Writer> writerOfTile) {
+    int shift = tileShift(grid);
+    long[] sorted = sortByTile(grid, keys, size);
+    int[] users = new int[1 << shift];
+    long[] classesAt = new long[grid.regionsPerTile(0)];
+    long[] cellsUsed = new long[(classesAt.length + Long.SIZE - 1) / Long.SIZE];
+    for (int i = 0; i < size; ) {
+      long tile = sorted[i] >>> shift;
+      for (; i < size && sorted[i] >>> shift == tile; i++) {
+        int inTile = (int) sorted[i] & users.length - 1;
+        int cell = inTile >>> Motions.BITS;
+        users[inTile]++;
+        classesAt[cell] |= 1L << inTile % Long.SIZE;
+        cellsUsed[cell / Long.SIZE] |= 1L << cell % Long.SIZE;
+      }
+      Writer writer = writerOfTile.apply((int) tile);
+      for (int word = 0; word < cellsUsed.length; word++) {
+        for (long cells = cellsUsed[word]; cells != 0; cells &= cells - 1) {
+          int cell = word * Long.SIZE + Long.numberOfTrailingZeros(cells);
+          for (long classes = classesAt[cell]; classes != 0; classes &= classes - 1) {
+            int inTile = cell << Motions.BITS | Long.numberOfTrailingZeros(classes);
+            writer.add(tile << shift | inTile, users[inTile]);
+            users[inTile] = 0;
+          }
+          classesAt[cell] = 0;
+        }
+        cellsUsed[word] = 0;
+      }
+    }
+  }
+
+  /** A radix sort on the tile's bits alone: one pass for a city, and two for a country. */
+  private static long[] sortByTile(Grid grid, long[] keys, int size) {
+    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(grid.tiles());
+    int passes = (bits + MAX_DIGIT_BITS - 1) / MAX_DIGIT_BITS;
+    int digitBits = (bits + passes - 1) / passes;
+    int mask = (1 << digitBits) - 1;
+    long[] from = keys;
+    for (int pass = 0; pass < passes; pass++) {
+      int shift = tileShift(grid) + pass * digitBits;
+      int[] next = new int[mask + 2];
+      for (int i = 0; i < size; i++) {
+        next[((int) (from[i] >>> shift) & mask) + 1]++;
+      }
+      for (int digit = 1; digit < next.length; digit++) {
+        next[digit] += next[digit - 1];
+      }
+      long[] to = new long[size];
+      for (int i = 0; i < size; i++) {
+        to[next[(int) (from[i] >>> shift) & mask]++] = from[i];
+      }
+      from = to;
+    }
+    return from;
+  }
+
+  private static final class Writer {
+    private final Output out = new Output();
+    private long last;
+
+    void add(long key, int users) {
+      out.unsigned(key - last << 1 | (users > 1 ? 1 : 0));
+      if (users > 1) {
+        out.unsigned(users);
+      }
+      last = key;
+    }
+
+    CellTally finish() {
+      return new CellTally(out.toByteArray());
+    }
+  }
+
+  /** Walks a tally in key order. */
+  static final class Cursor {
+    /** The key after the last. */
+    static final long END = Long.MAX_VALUE;
+
+    private final Input in;
+    long key;
+    int users;
+
+    Cursor(CellTally tally) {
+      in = new Input(tally.bytes);
+      advance();
+    }
+
+    void advance() {
+      if (in.remaining() == 0) {
+        key = END;
+      } else {
+        long entry = in.unsigned();
+        key = Math.addExact(key, entry >>> 1);
+        users = (entry & 1) == 0 ? 1 : in.upTo(Integer.MAX_VALUE);
+      }
+    }
+  }
+}
