@@ -67,3 +67,26 @@ tests:
       - expr: count(ALERTS{alertname="ThrongCoverageLow", alertstate="firing"})
         eval_time: 4m
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: reports that are moved page nobody, and those that are refused do
+    interval: 1m
+    input_series:
+      - {series: 'throng_reports_received_total{instance="p1", receipt="held"}', values: 0+1000x20}
+      - {series: 'throng_late_reports_total{instance="p1", outcome="moved"}', values: 0+300x20}
+      - {series: 'throng_late_reports_total{instance="p2", outcome="refused"}', values: 0+1x10 30+20x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="ThrongReportsLate"}', eval_time: 10m, exp_samples: []}
+      - expr: count(ALERTS{alertname="ThrongReportsLate", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - name: a feed whose every report is too old pages, as does shedding
+    interval: 1m
+    input_series:
+      - {series: 'throng_late_reports_total{instance="p1", outcome="refused"}', values: 0+50x10}
+      - {series: 'throng_ledger_leader{instance="p1"}', values: 1x10}
+      - {series: 'throng_admitted{instance="p1"}', values: 1 1 0.5x8}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname=~"ThrongReportsLate|ThrongShedding", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{}', value: 2}]

@@ -43,12 +43,27 @@ groups:
           summary: No report is being counted.
       - alert: ThrongReportsLost
         expr: >
-          sum(rate(throng_reports_received_total{receipt=~"late|overloaded"}[5m]))
+          sum(rate(throng_reports_received_total{receipt="overloaded"}[5m]))
           / sum(rate(throng_reports_received_total[5m])) > 0.005
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: More than 0.5% of reports miss their epoch.
+          summary: Proxies have no room for more than 0.5% of reports.
+      - alert: ThrongReportsLate
+        # Feeds refuse most of these themselves, so the proxies never receive them.
+        expr: >
+          sum(rate(throng_late_reports_total{outcome="refused"}[5m]))
+          > 0.005 * (sum(rate(throng_reports_received_total[5m])) or vector(0))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: More than 0.5% of reports are too old to count. Check the feeds' delay and clocks, or raise carry.
+      - alert: ThrongShedding
+        expr: throng_admitted < 1 and on(instance) throng_ledger_leader == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The proxies take only some of the phones. Add proxies, or memory.
       - alert: ThrongCoverageLow
         # A gap has no coverage; other alerts are for those.
         expr: (0 < throng_coverage < 0.99) and on(instance) throng_ledger_leader == 1

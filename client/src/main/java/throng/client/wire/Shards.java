@@ -2,6 +2,7 @@ package throng.client.wire;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import throng.model.Node;
@@ -17,9 +18,11 @@ public final class Shards {
   public static final int BITS = 7;
   public static final int COUNT = 1 << BITS;
 
+  private final Sites sites;
   private final List<List<Node>> preferences;
 
   public Shards(List<Node> proxies) {
+    sites = new Sites(proxies);
     List<Node> serving = proxies.stream().filter(proxy -> !proxy.draining()).toList();
     List<Node> draining = proxies.stream().filter(Node::draining).toList();
     preferences =
@@ -35,17 +38,28 @@ public final class Shards {
     return phone * GOLDEN_RATIO;
   }
 
-  /** Every proxy, best first. A shard's holders are the first two that are up. */
+  public Sites sites() {
+    return sites;
+  }
+
+  /**
+   * Every proxy, best first. A shard's holders are the first that is up, and the first that is up
+   * in another site.
+   */
   public List<Node> preference(int shard) {
     return preferences.get(shard);
   }
 
-  /** Proxies take turns at being first, and each one's shards fall back evenly on the others. */
-  private static List<Node> order(int shard, List<Node> serving, List<Node> draining) {
+  /** Proxies take turns at being first, and each one's shards fall back evenly on other sites. */
+  private List<Node> order(int shard, List<Node> serving, List<Node> draining) {
     List<Node> order = new ArrayList<>(serving);
     if (!order.isEmpty()) {
       Collections.rotate(order, -shard);
-      Collections.rotate(order.subList(1, order.size()), -(shard / order.size()));
+      String first = order.get(0).name();
+      List<Node> rest = order.subList(1, order.size());
+      rest.sort(Comparator.comparing(proxy -> !sites.apart(first, proxy.name())));
+      int apart = (int) rest.stream().filter(proxy -> sites.apart(first, proxy.name())).count();
+      Collections.rotate(rest.subList(0, apart), -(shard / order.size()));
     }
     order.addAll(draining);
     return List.copyOf(order);

@@ -15,13 +15,19 @@ public final class Shedding {
   /** The arc turns once in 2 to the power of this many epochs: 11 hours, at 10 s. */
   private static final int TURN_BITS = 12;
 
-  /** Not the multiplier of {@link Shards}, so that every shard loses the same share. */
+  /** Spreads the admitted phones through their shard's order, which is by their mix. */
   private static final long MULTIPLIER = 0xd6e8feb86659fd93L;
 
   private Shedding() {}
 
   public static boolean admits(long phone, long epoch, int admitted) {
-    long point = (phone * MULTIPLIER + (epoch << (Long.SIZE - TURN_BITS))) >>> Integer.SIZE;
+    return admitsMixed(Shards.mix(phone), epoch, admitted);
+  }
+
+  /** As {@link #admits}, given a phone's {@link Shards#mix}, with or without its shard's bits. */
+  public static boolean admitsMixed(long mixed, long epoch, int admitted) {
+    long point =
+        ((mixed << Shards.BITS) * MULTIPLIER + (epoch << (Long.SIZE - TURN_BITS))) >>> Integer.SIZE;
     return (point * ALL) >>> Integer.SIZE < admitted;
   }
 }
