@@ -56,6 +56,9 @@ final class ReportAccumulator {
   private long newest = Epochs.NONE;
   private boolean ended;
 
+  /** Whether a row has left no room. It saves a caller taking the lock twice for each report. */
+  private volatile boolean filled;
+
   /**
    * All that was added since the last time.
    *
@@ -194,6 +197,9 @@ final class ReportAccumulator {
   private void added() {
     unreceipted++;
     unanswered++;
+    if (full()) {
+      filled = true;
+    }
     if (++buffered == FLUSH_ROWS) {
       loop.execute(flush);
     }
@@ -230,15 +236,19 @@ final class ReportAccumulator {
   }
 
   synchronized boolean hasRoom() {
+    return !full();
+  }
+
+  private boolean full() {
     if (unreceipted >= MAX_UNRECEIPTED_ROWS) {
-      return false;
+      return true;
     }
     if (!feedClock) {
-      return unanswered < MAX_UNANSWERED_ROWS;
+      return unanswered >= MAX_UNANSWERED_ROWS;
     }
     // Waiting for an epoch that only this feed's own progress can close would never end.
     int most = maxEpochsBehind();
-    return unansweredParcels.size() <= most || unansweredParcels.headMap(position).size() <= most;
+    return unansweredParcels.size() > most && unansweredParcels.headMap(position).size() > most;
   }
 
   private int maxEpochsBehind() {
@@ -248,9 +258,14 @@ final class ReportAccumulator {
     return unanswered < MANY_ROWS ? MAX_EPOCHS_BEHIND : MAX_LARGE_EPOCHS_BEHIND;
   }
 
-  synchronized void awaitRoom() throws InterruptedException {
-    while (!hasRoom()) {
-      wait();
+  void awaitRoom() throws InterruptedException {
+    if (filled) {
+      synchronized (this) {
+        while (!hasRoom()) {
+          wait();
+        }
+        filled = false;
+      }
     }
   }
 
