@@ -30,14 +30,14 @@ public final class IndexSamples {
       new ReferenceFrame(
           Parameters.defaults(new Bounds(9.62, 44.73, 10.38, 45.27), ClockSource.WALL));
 
+  /** Where the first two bands of the grid end, with the default cells. */
+  private static final double[] BAND_EDGES = {36.96, 50.29, -36.96, -50.29};
+
   public final Random random;
   public final ReferenceFrame frame;
   public final Grid grid;
 
   private final Map<Long, Integer> weights = new TreeMap<>();
-
-  /** Where the first two bands of the grid end, with the default cells. */
-  private static final double[] BAND_EDGES = {36.96, 50.29, -36.96, -50.29};
 
   /**
    * Both grids, either hemisphere, tiles of 1 to 64 cells a side, and edges that cut tiles short.

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.city.Fix;
+import throng.city.Simulation;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Grid;
@@ -38,14 +39,17 @@ enum Outlines {
 
   /** Encoded areas, each centred on a random phone, so that busy places are asked about most. */
   List<byte[]> draw(Recording recording, int count) {
+    return draw(recording.frame, recording.simulation, recording.firstEpoch, count);
+  }
+
+  List<byte[]> draw(ReferenceFrame frame, Simulation simulation, long epoch, int count) {
     Random random = new Random(1);
     Fix fix = new Fix();
     return Stream.generate(
             () -> {
-              int phone = random.nextInt(recording.simulation.phones());
-              recording.simulation.report(
-                  phone, recording.frame.epochs(), recording.firstEpoch, fix);
-              return around(recording.frame, fix.longitude(), fix.latitude()).encode();
+              int phone = random.nextInt(simulation.phones());
+              simulation.report(phone, frame.epochs(), epoch, fix);
+              return around(frame, fix.longitude(), fix.latitude()).encode();
             })
         .limit(count)
         .toList();

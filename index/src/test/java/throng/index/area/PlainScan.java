@@ -1,8 +1,12 @@
 package throng.index.area;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
@@ -19,6 +23,10 @@ import throng.model.Partitions;
 
 /** Counts by looking at every object in turn. This is what an index must equal, bit for bit. */
 public final class PlainScan {
+  /** The tiles of each partition that an area overlaps. Finding them looks at every tile. */
+  private static final LoadingCache<Area, int[]> OVERLAPPED =
+      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(PlainScan::overlapped));
+
   private PlainScan() {}
 
   /** As {@link throng.index.history.History#count}, for one block. */
@@ -46,7 +54,7 @@ public final class PlainScan {
     ReferenceFrame frame = area.frame();
     Grid grid = frame.grid();
     CloakedObjects objects = block.objects();
-    BitSet occupied = new BitSet();
+    IntSet occupied = new IntOpenHashSet();
     for (int i = 0; i < objects.size(); i++) {
       Box box = grid.servedBox(objects.region(i));
       int tile = grid.tile(objects.region(i));
@@ -55,13 +63,22 @@ public final class PlainScan {
       long share =
           area.shape().share(box.west() + dx, box.south() + dy, box.east() + dx, box.north() + dy);
       into.addObject(epoch, objects.weight(i), share);
-      occupied.set(tile);
+      occupied.add(tile);
     }
+    into.addBlankTiles(epoch, OVERLAPPED.getUnchecked(area)[block.partition()]);
+    for (int tile : occupied) {
+      into.addBlankTiles(epoch, -Share.max(area.shape().share(grid.servedTileBox(tile))));
+    }
+  }
+
+  private static int[] overlapped(Area area) {
+    Grid grid = area.frame().grid();
+    int[] tiles = new int[Partitions.CELLS_END];
     for (int tile = 0; tile < grid.tiles(); tile++) {
-      if (!occupied.get(tile) && Partitions.ofTile(grid, tile) == block.partition()) {
-        into.addBlankTiles(epoch, Share.max(area.shape().share(grid.servedTileBox(tile))));
-      }
+      tiles[Partitions.ofTile(grid, tile)] +=
+          Share.max(area.shape().share(grid.servedTileBox(tile)));
     }
+    return tiles;
   }
 
   /**
