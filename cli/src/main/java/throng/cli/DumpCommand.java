@@ -1,5 +1,6 @@
 package throng.cli;
 
+import com.google.common.primitives.Booleans;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -30,10 +31,19 @@ final class DumpCommand extends ClusterCommand {
   @Option(names = "--places", description = "Print the counts of named places instead.")
   private boolean places;
 
+  @Option(names = "--epochs", description = "Print each epoch's rules, rest and coverage instead.")
+  private boolean summaries;
+
+  @Option(names = "--coverage", description = "Print the phones missing in each district instead.")
+  private boolean coverage;
+
   @Override
   public void run() throws IOException {
     if (from == null && to != null) {
       throw new IllegalArgumentException("--to needs --from");
+    }
+    if (Booleans.countTrue(places, summaries, coverage) > 1) {
+      throw new IllegalArgumentException("give only one of --places, --epochs and --coverage");
     }
     try (AdminClient admin = AdminClient.open(dir())) {
       Epochs epochs = admin.parameters().epochs();
@@ -60,6 +70,10 @@ final class DumpCommand extends ClusterCommand {
       CsvDump dump = new CsvDump(admin.parameters(), out);
       if (places) {
         dump.places(stored, first, last, stored.catalog().places());
+      } else if (summaries) {
+        dump.epochs(stored, first, last);
+      } else if (coverage) {
+        dump.districts(stored, first, last);
       } else {
         dump.objects(stored, first, last);
       }

@@ -27,7 +27,7 @@ import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
 import throng.gateway.read.StorageReaders;
 import throng.index.area.Area;
-import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
 import throng.index.prediction.DualSpaceIndex;
 import throng.protocol.ReplicaReader;
 
@@ -46,12 +46,12 @@ public final class CountExecutor {
   private static final long MAX_HEDGE_MILLIS = 2000;
   private static final long MIN_DEADLINE_MILLIS = 4000;
 
-  private final ReferenceFrame frame;
+  private final ReferenceFrames frames;
   private final StorageReaders readers;
   private final NamedPlaces places;
 
-  CountExecutor(ReferenceFrame frame, StorageReaders readers, NamedPlaces places) {
-    this.frame = frame;
+  CountExecutor(StorageReaders readers, NamedPlaces places) {
+    this.frames = readers.follower().frames();
     this.readers = readers;
     this.places = places;
   }
@@ -74,12 +74,18 @@ public final class CountExecutor {
         .thenApply(window -> plan(question, window).withForecast(question.forecast()));
   }
 
+  /** The highest k of a window's epochs. */
+  public int k(Window window) {
+    long last = Math.min(window.end() - 1, window.newest());
+    return readers.follower().catalog().rulesAt(frames.parameters(), last).k();
+  }
+
   /** Answers a plan, for work that has already been charged and has its turn. */
   public <T> CompletableFuture<T> answer(
       QuestionPlan plan, QuestionWorker worker, Function<Answer, T> finish) {
-    AnswerBuilder builder = new AnswerBuilder(plan, frame, EpochEstimator.FROM_CELLS);
+    AnswerBuilder builder = new AnswerBuilder(plan, EpochEstimator.FROM_CELLS);
     return readPast(plan, builder, worker)
-        .thenCompose(done -> newest(plan.window()))
+        .thenCompose(done -> newest(plan))
         .thenCompose(
             newest ->
                 distinct(plan)
@@ -110,18 +116,19 @@ public final class CountExecutor {
       return worker.compute(last);
     }
     Window window = plan.window();
+    QuestionPlan ahead = plan.predictedIn(newest.get().frame()).orElseThrow();
     List<DualSpaceIndex> parts =
-        newest.get().index().split(plan.area(), window.split(), window.predicted(), MAX_PARTS);
+        newest.get().index().split(ahead.area(), window.split(), window.predicted(), MAX_PARTS);
     Function<Prediction, T> then =
         whole -> {
           add.accept(whole);
           return last.get();
         };
     if (parts.size() == 1) {
-      return worker.offLoop().compute(() -> then.apply(Prediction.of(plan, parts.get(0))));
+      return worker.offLoop().compute(() -> then.apply(Prediction.of(ahead, parts.get(0))));
     }
     return parts.stream()
-        .map(part -> worker.offLoop().compute(() -> Prediction.of(plan, part)))
+        .map(part -> worker.offLoop().compute(() -> Prediction.of(ahead, part)))
         .reduce((some, more) -> some.thenCombine(more, Prediction::plus))
         .orElseThrow()
         .thenCompose(whole -> worker.compute(() -> then.apply(whole)));
@@ -129,11 +136,13 @@ public final class CountExecutor {
 
   private QuestionPlan plan(Question question, Window window) {
     if (question.where() instanceof Where.Drawn drawn) {
-      return QuestionPlan.of(frame.epochs(), drawn.area(), null, window, question.stepMillis());
+      // A question that is asked again may have been read before the rules changed.
+      Area area = drawn.area().in(readers.follower().frame()).orElse(drawn.area());
+      return QuestionPlan.of(frames.epochs(), area, null, window, question.stepMillis());
     }
     String name = ((Where.Named) question.where()).name();
     return QuestionPlan.of(
-        frame.epochs(), places.parts(name, window), window, question.stepMillis());
+        frames.epochs(), places.parts(name, window), window, question.stepMillis());
   }
 
   private CompletableFuture<Void> readPast(
@@ -166,7 +175,7 @@ public final class CountExecutor {
     if (from == end) {
       return completedFuture(null);
     }
-    long pageEnd = from + PAGE_EPOCHS - Math.floorMod(from + PAGE_EPOCHS, frame.epochsPerSpan());
+    long pageEnd = from + PAGE_EPOCHS - Math.floorMod(from + PAGE_EPOCHS, frames.epochsPerSpan());
     long to = Math.min(end, pageEnd);
     return readers
         .past()
@@ -181,11 +190,15 @@ public final class CountExecutor {
     return new ReplicaReader.Timeouts(hedge, MIN_DEADLINE_MILLIS + 10 * hedge);
   }
 
-  /** What an open window is predicted from, unless that is a gap. */
-  private CompletableFuture<Optional<EpochSnapshot>> newest(Window window) {
+  /** What an open window is predicted from, unless that is a gap or does not serve the area. */
+  private CompletableFuture<Optional<EpochSnapshot>> newest(QuestionPlan plan) {
+    Window window = plan.window();
     return window.closed()
         ? completedFuture(Optional.empty())
-        : readers.snapshots().read(window.newest());
+        : readers
+            .snapshots()
+            .read(window.newest())
+            .thenApply(found -> found.filter(newest -> plan.area().in(newest.frame()).isPresent()));
   }
 
   /** What a forecast needs of the past, if there is a newest epoch to make one from. */
@@ -208,6 +221,7 @@ public final class CountExecutor {
         .read(window.first(), window.end())
         .thenCombine(
             readers.placeCounts().read(place, window.first(), window.end()),
-            (summaries, counts) -> DistinctVisitors.count(plan, frame.k(), summaries, counts));
+            (summaries, counts) ->
+                DistinctVisitors.count(plan, frames.parameters().k(), summaries, counts));
   }
 }

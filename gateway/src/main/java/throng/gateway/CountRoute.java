@@ -15,7 +15,6 @@ import throng.gateway.question.Problem;
 import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.ManifestFollower;
-import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
@@ -23,14 +22,13 @@ import throng.net.http.Response;
 final class CountRoute implements RequestPipeline.Handler {
   private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
 
-  private final ReferenceFrame frame;
   private final ManifestFollower follower;
   private final CountExecutor countExecutor;
   private final AnswerCache answerCache = new AnswerCache();
 
-  CountRoute(ReferenceFrame frame, ManifestFollower follower, CountExecutor countExecutor) {
+  CountRoute(ManifestFollower follower, CountExecutor countExecutor) {
     this.follower = follower;
-    this.frame = frame;
+
     this.countExecutor = countExecutor;
   }
 
@@ -76,7 +74,7 @@ final class CountRoute implements RequestPipeline.Handler {
   }
 
   private Question read(byte[] body, boolean csv) {
-    Question question = Question.read(frame, body);
+    Question question = Question.read(follower.frame(), body);
     if (csv && question.stepMillis() == 0) {
       throw Problem.invalid("step", "is needed for CSV, which holds only the series");
     }

@@ -16,7 +16,6 @@ import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Partners;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
-import throng.index.geometry.ReferenceFrame;
 import throng.model.Durations;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -38,18 +37,18 @@ public final class GatewayService implements Service {
   private GatewayService(NodeContext context, Routes http) throws IOException {
     this.context = context;
     Parameters parameters = context.settings().parameters();
-    ReferenceFrame frame = new ReferenceFrame(parameters);
-    StorageReaders readers = StorageReaders.open(context, frame);
+
+    StorageReaders readers = StorageReaders.open(context);
     follower = readers.follower();
     partners = new Partners(context.loop(), follower);
     audit = new AuditLog(context.loop(), context.data().resolve("audit"), AuditLog.MAX_FILE_BYTES);
-    NamedPlaces places = new NamedPlaces(frame, follower);
-    CountExecutor countExecutor = new CountExecutor(frame, readers, places);
+    NamedPlaces places = new NamedPlaces(follower);
+    CountExecutor countExecutor = new CountExecutor(readers, places);
 
     RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
-    CountRoute counts = new CountRoute(frame, follower, countExecutor);
+    CountRoute counts = new CountRoute(follower, countExecutor);
     pipeline.on("POST", "/v1/count", counts);
-    pipeline.on("POST", "/v1/grid", new GridRoute(parameters, frame, readers));
+    pipeline.on("POST", "/v1/grid", new GridRoute(parameters, readers));
     pipeline.on(
         "GET",
         "/v1/info",
@@ -57,7 +56,7 @@ public final class GatewayService implements Service {
             completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller.key()))));
     pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list()));
     new Camara(context, pipeline, http, partners)
-        .addRoutes(frame, readers.resolver(), countExecutor);
+        .addRoutes(follower::frame, readers.resolver(), countExecutor);
     Response openApi =
         Response.of(
             200,
@@ -66,7 +65,7 @@ public final class GatewayService implements Service {
     pipeline.onPublic("/openapi.json", openApi);
     MapPage.serve(http);
     registerMetrics(readers);
-    warmUp = new WarmUp(context.loop(), frame, readers, partners, counts);
+    warmUp = new WarmUp(context.loop(), readers, partners, counts);
     warmUp.start();
   }
 

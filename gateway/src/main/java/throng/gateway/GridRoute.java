@@ -9,7 +9,6 @@ import throng.gateway.question.GridQuestion;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Window;
 import throng.gateway.read.StorageReaders;
-import throng.index.geometry.ReferenceFrame;
 import throng.model.Parameters;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -17,19 +16,20 @@ import throng.net.http.Response;
 /** {@code POST /v1/grid}: a heat map of one epoch, stored or predicted. */
 final class GridRoute implements RequestPipeline.Handler {
   private final Parameters parameters;
-  private final ReferenceFrame frame;
+
   private final StorageReaders readers;
 
-  GridRoute(Parameters parameters, ReferenceFrame frame, StorageReaders readers) {
+  GridRoute(Parameters parameters, StorageReaders readers) {
     this.parameters = parameters;
-    this.frame = frame;
+
     this.readers = readers;
   }
 
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
-        .read(request.body(), body -> GridQuestion.read(parameters, frame, body))
+        .read(
+            request.body(), body -> GridQuestion.read(parameters, readers.follower().frame(), body))
         .thenCompose(question -> ask(caller, question));
   }
 
@@ -49,6 +49,11 @@ final class GridRoute implements RequestPipeline.Handler {
         .thenCompose(
             source ->
                 worker.compute(
-                    () -> AnswerJson.response(GridAnswer.of(frame, question, window, source))));
+                    () ->
+                        AnswerJson.response(
+                            GridAnswer.of(
+                                source.map(found -> question.in(found.frame())).orElse(question),
+                                window,
+                                source))));
   }
 }

@@ -41,7 +41,6 @@ final class NamedPlaces {
       @JsonProperty("distinct_from") @Nullable Instant from,
       @JsonProperty("distinct_until") @Nullable Instant until) {}
 
-  private final ReferenceFrame frame;
   private final ManifestFollower follower;
 
   /** By shape, since a restore can give an id to another place. */
@@ -57,8 +56,8 @@ final class NamedPlaces {
 
   private @Nullable Catalog listed;
 
-  NamedPlaces(ReferenceFrame frame, ManifestFollower follower) {
-    this.frame = frame;
+  NamedPlaces(ManifestFollower follower) {
+
     this.follower = follower;
   }
 
@@ -81,7 +80,9 @@ final class NamedPlaces {
       long end =
           i + 1 == named.size()
               ? window.end()
-              : Math.min(window.split(), named.get(i + 1).fromSlot() * frame.epochs().perSlot());
+              : Math.min(
+                  window.split(),
+                  named.get(i + 1).fromSlot() * follower.frames().epochs().perSlot());
       if (first < end) {
         parts.add(new QuestionPlan.Part(first, end, area(named.get(i)), named.get(i)));
         first = end;
@@ -91,7 +92,12 @@ final class NamedPlaces {
   }
 
   private Area area(Place place) {
-    return areas.asMap().computeIfAbsent(place.shape(), shape -> Area.of(frame, place));
+    ReferenceFrame frame = follower.frame();
+    return areas
+        .asMap()
+        .compute(
+            place.shape(),
+            (shape, known) -> known != null && known.isIn(frame) ? known : Area.of(frame, place));
   }
 
   Response list() {

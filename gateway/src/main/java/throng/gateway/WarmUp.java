@@ -38,7 +38,7 @@ final class WarmUp {
   private static final PartnerKey KEY = new PartnerKey("rehearsal", "", 1e9, 1e9, false);
 
   private final Loop loop;
-  private final ReferenceFrame frame;
+
   private final StorageReaders readers;
   private final Partners partners;
   private final CountRoute route;
@@ -46,14 +46,9 @@ final class WarmUp {
   private long untilMillis = Long.MAX_VALUE;
   private boolean over;
 
-  WarmUp(
-      Loop loop,
-      ReferenceFrame frame,
-      StorageReaders readers,
-      Partners partners,
-      CountRoute route) {
+  WarmUp(Loop loop, StorageReaders readers, Partners partners, CountRoute route) {
     this.loop = loop;
-    this.frame = frame;
+
     this.readers = readers;
     this.partners = partners;
     this.route = route;
@@ -86,13 +81,16 @@ final class WarmUp {
 
   private void begin(Optional<EpochSnapshot> newest) {
     WarmUpQuestions questions =
-        new WarmUpQuestions(frame, newest.map(EpochSnapshot::blocks).orElse(List.of()));
+        new WarmUpQuestions(
+            newest.map(EpochSnapshot::frame).orElse(readers.follower().frame()),
+            newest.map(EpochSnapshot::blocks).orElse(List.of()));
     nextLong(questions, questions.objects() > 0 ? LONG_QUESTIONS : 0);
   }
 
   /** These get half the time at most. A history of a day or less has none. */
   private void nextLong(WarmUpQuestions questions, int left) {
     StoredRange range = readers.follower().range();
+    ReferenceFrame frame = readers.follower().frame();
     int hour = frame.epochsPerSpan();
     long to = Math.floorDiv(range.newest(), hour) * hour;
     long from =

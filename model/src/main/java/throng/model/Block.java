@@ -34,6 +34,14 @@ public record Block(long epoch, int partition, CloakedObjects objects) {
     return FORMAT.wrap(out.toByteArray(), version);
   }
 
+  /** The k that a block was encoded with. */
+  public static int kOf(byte[] bytes) {
+    Input body = Format.peek(bytes);
+    body.signed();
+    body.unsigned();
+    return body.upTo(Integer.MAX_VALUE);
+  }
+
   public static Block decode(byte[] bytes) {
     return FORMAT.readVersioned(bytes, Block::read);
   }

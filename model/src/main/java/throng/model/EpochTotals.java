@@ -10,6 +10,16 @@ public sealed interface EpochTotals {
   /** The rest object's weight, or 0 if there is none. */
   int restWeight();
 
+  /** The rest object, on the epoch's grid. */
+  @Nullable Rest restOn(Grid grid);
+
+  /** Whether two epochs of one cluster were made under the same rules. */
+  default boolean hasRulesOf(EpochTotals other) {
+    return this instanceof V2 these && other instanceof V2 those
+        ? these.rules.equals(those.rules)
+        : this instanceof V1 && other instanceof V1;
+  }
+
   /** The coverage of the whole service area. */
   double overallCoverage();
 
@@ -36,6 +46,11 @@ public sealed interface EpochTotals {
     }
 
     @Override
+    public @Nullable Rest restOn(Grid grid) {
+      return rest;
+    }
+
+    @Override
     public double overallCoverage() {
       return (double) wholeShards / shards;
     }
@@ -59,6 +74,11 @@ public sealed interface EpochTotals {
     @Override
     public Rules rules(Parameters parameters) {
       return rules;
+    }
+
+    @Override
+    public @Nullable Rest restOn(Grid grid) {
+      return restWeight == 0 ? null : new Rest(grid.extent(), restWeight);
     }
 
     @Override

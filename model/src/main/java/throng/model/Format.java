@@ -54,7 +54,7 @@ public record Format(String name, String magic, int oldest, int current) {
   public <T> T readVersioned(byte[] bytes, Reader<T> reader) {
     int end = bytes.length - Integer.BYTES;
     ByteBuffer in = ByteBuffer.wrap(bytes);
-    if (end < HEADER || in.getInt(0) != magicNumber()) {
+    if (end < HEADER || !isKindOf(bytes)) {
       throw FormatException.corrupt("not a " + name);
     }
     if (in.getInt(end) != checksum(bytes)) {
@@ -67,6 +67,16 @@ public record Format(String name, String magic, int oldest, int current) {
       throw FormatException.corrupt("a " + name + " has bytes after its end");
     }
     return value;
+  }
+
+  /** Whether some bytes begin with this format's magic. */
+  public boolean isKindOf(byte[] bytes) {
+    return bytes.length >= HEADER && ByteBuffer.wrap(bytes).getInt(0) == magicNumber();
+  }
+
+  /** The body of an envelope of any format, unchecked. */
+  public static Input peek(byte[] envelope) {
+    return new Input(envelope, HEADER, envelope.length - Integer.BYTES);
   }
 
   /** The version of an envelope that has been read. */

@@ -27,9 +27,6 @@ public final class Partitions {
   /** Version 1's partitions are those below this. */
   public static final int COUNT = SMALL_PATTERN * SMALL_PATTERN;
 
-  /** The set of version 1's partitions, where bit {@code i} stands for partition {@code i}. */
-  public static final int ALL = (1 << COUNT) - 1;
-
   /** Every partition of cells is below this. */
   public static final int CELLS_END = COUNT + LARGE_PATTERN * LARGE_PATTERN;
 

@@ -1,8 +1,8 @@
 package throng.model;
 
 /**
- * The still object that pools what every released tile had left over.
+ * The still object that pools the phones which are in no other.
  *
- * @param box the box around all tiles with k or more users
+ * @param box the service area; in version 1, the box around all tiles with k or more users
  */
 public record Rest(Box box, int weight) {}

@@ -33,9 +33,9 @@ public final class BackupProtocol {
    *
    * @param contradicts whether something else was published for that manifest's epoch
    * @param manifests whether it has all of those manifests
-   * @param lacking a bit for each partition that lacks a block of a manifest that it has
+   * @param lacking the partitions that lack a block of a manifest that it has
    */
-  public record Holding(boolean contradicts, boolean manifests, int lacking) {}
+  public record Holding(boolean contradicts, boolean manifests, List<Integer> lacking) {}
 
   public static final RpcMethod<ManifestId, Holding> HOLDING =
       RpcMethod.of(61, "restore-holding", ManifestId.class, Holding.class, Role.OPERATOR);

@@ -1,14 +1,17 @@
 package throng.protocol;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import throng.model.Block;
+import throng.model.BlockId;
 import throng.model.ManifestId;
 import throng.model.Partitions;
+import throng.model.PlaceBlock;
 import throng.net.rpc.Network;
 
 /** Reads the stored objects back from storage, whole epochs at a time. Use it on its loop. */
@@ -19,9 +22,16 @@ public final class BlockReader {
   /**
    * All that is stored for one epoch.
    *
-   * @param blocks one for each partition in order, or none for a gap
+   * @param blocks one for each partition of cells in order, or none for a gap
+   * @param placeBlocks likewise for the partitions of places
    */
-  public record StoredEpoch(EpochSummary summary, List<Block> blocks) {}
+  public record StoredEpoch(
+      EpochSummary summary, List<Block> blocks, List<PlaceBlock> placeBlocks) {
+    /** An epoch with no block of places. */
+    public StoredEpoch(EpochSummary summary, List<Block> blocks) {
+      this(summary, blocks, List.of());
+    }
+  }
 
   private final Network network;
   private final ReplicaReader replicas;
@@ -39,43 +49,57 @@ public final class BlockReader {
    * and not expired, and is held in memory: about 8 bytes an object.
    */
   public CompletableFuture<List<StoredEpoch>> read(long from, long to) {
+    return read(from, to, partition -> true);
+  }
+
+  /** As {@link #read(long, long)}, with the blocks of only some partitions. */
+  public CompletableFuture<List<StoredEpoch>> read(long from, long to, IntPredicate wanted) {
     AnchoredRead<ReadProtocol.Range> range =
         new AnchoredRead<>(anchor, new ReadProtocol.Range(from, to));
     return replicas
         .any(
             TIMEOUTS,
             server -> network.call(server, ReadProtocol.FULL_SUMMARIES, range, CALL_MILLIS))
-        .thenCombine(blocks(from, to), BlockReader::join);
+        .thenCompose(summaries -> withBlocks(summaries, from, to, wanted));
   }
 
-  private CompletableFuture<Map<Long, List<Block>>> blocks(long from, long to) {
-    Map<Long, List<Block>> byEpoch = new TreeMap<>();
+  private CompletableFuture<List<StoredEpoch>> withBlocks(
+      List<EpochSummary> summaries, long from, long to, IntPredicate wanted) {
+    List<Integer> partitions =
+        summaries.stream()
+            .flatMap(summary -> summary.partitions().stream())
+            .distinct()
+            .filter(wanted::test)
+            .toList();
+    Table<Long, Integer, byte[]> blocks = TreeBasedTable.create();
     return replicas
         .gather(
-            Slice.covering(replicas.placement(), Partitions.ALL, from, to),
+            Slice.covering(replicas.placement(), partitions, from, to),
             TIMEOUTS,
             (server, slices) ->
                 network.call(
                     server, ReadProtocol.BLOCKS, new AnchoredRead<>(anchor, slices), CALL_MILLIS),
             held -> {
               for (byte[] bytes : held.value()) {
-                Block block = Block.decode(bytes);
-                byEpoch.computeIfAbsent(block.epoch(), epoch -> new ArrayList<>()).add(block);
+                blocks.put(BlockId.of(bytes).epoch(), held.slice().partition(), bytes);
               }
             })
-        .thenApply(done -> byEpoch);
+        .thenApply(
+            done ->
+                summaries.stream().map(each -> decode(each, blocks.row(each.epoch()))).toList());
   }
 
-  private static List<StoredEpoch> join(
-      List<EpochSummary> summaries, Map<Long, List<Block>> blocks) {
-    return summaries.stream()
-        .map(
-            summary ->
-                new StoredEpoch(
-                    summary,
-                    blocks.getOrDefault(summary.epoch(), List.of()).stream()
-                        .sorted(Comparator.comparingInt(Block::partition))
-                        .toList()))
-        .toList();
+  private static StoredEpoch decode(EpochSummary summary, Map<Integer, byte[]> encoded) {
+    List<Block> blocks = new ArrayList<>();
+    List<PlaceBlock> placeBlocks = new ArrayList<>();
+    encoded.forEach(
+        (partition, bytes) -> {
+          if (Partitions.holdsPlaces(partition)) {
+            placeBlocks.add(PlaceBlock.decode(bytes));
+          } else {
+            blocks.add(Block.decode(bytes));
+          }
+        });
+    return new StoredEpoch(summary, blocks, placeBlocks);
   }
 }

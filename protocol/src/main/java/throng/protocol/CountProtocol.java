@@ -14,7 +14,7 @@ import throng.net.rpc.RpcMethod;
 @SuppressWarnings("ArrayRecordComponent")
 public final class CountProtocol {
   /**
-   * An area over some slices.
+   * An area over some slices, which are all of one frame.
    *
    * @param area as from {@link Area#encode}
    */

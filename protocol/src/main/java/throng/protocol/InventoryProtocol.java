@@ -1,6 +1,7 @@
 package throng.protocol;
 
 import java.util.List;
+import java.util.Map;
 import throng.model.Digest;
 import throng.model.Gap;
 import throng.model.Role;
@@ -41,15 +42,18 @@ public final class InventoryProtocol {
    *
    * @param previous the epoch of the manifest before, whose digest is {@code previousDigest}
    */
-  public record Released(long epoch, long previous, Digest previousDigest) {}
+  public record Released(
+      long epoch, long previous, Digest previousDigest, List<Integer> partitions) {}
 
   /**
    * What a server has of a span.
    *
-   * @param mayHold for each partition, a {@link java.util.BitSet} of the epochs whose blocks it
-   *     holds, or may hold in a log that it lacks the manifests to read
+   * @param held by partition, a {@link java.util.BitSet} of the epochs whose blocks it holds
+   * @param unmatched the epochs of which it may hold any block, in a log that it lacks the
+   *     manifests to read
    */
-  public record Holding(List<Released> released, List<byte[]> mayHold) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Holding(List<Released> released, Map<Integer, byte[]> held, byte[] unmatched) {}
 
   public static final RpcMethod<Span, Holding> HOLDING =
       RpcMethod.of(71, "holding", Span.class, Holding.class, Role.OPERATOR);

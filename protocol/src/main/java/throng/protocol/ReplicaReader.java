@@ -14,7 +14,6 @@ import java.util.function.Function;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Node;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.net.loop.Loop;
 
@@ -45,9 +44,11 @@ public final class ReplicaReader {
     CompletableFuture<List<SliceResult<R>>> ask(Node server, List<Slice> slices);
   }
 
+  private record Ranked(int partition, long span) {}
+
   private final Loop loop;
   private final Placement placement;
-  private final LoadingCache<Long, List<Node>> rankings;
+  private final LoadingCache<Ranked, List<Node>> rankings;
   private final Map<String, Long> suspectUntil = new HashMap<>();
   private int turn;
 
@@ -58,12 +59,12 @@ public final class ReplicaReader {
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(CACHED_RANKINGS)
-            .build(
-                CacheLoader.from(
-                    key ->
-                        placement.rank(
-                            Math.floorMod(key, Partitions.COUNT),
-                            Math.floorDiv(key, Partitions.COUNT))));
+            .build(CacheLoader.from(key -> List.copyOf(placement.rank(key.partition, key.span))));
+  }
+
+  /** As {@link Placement#rank}, from a cache. */
+  public List<Node> rank(int partition, long span) {
+    return rankings.getUnchecked(new Ranked(partition, span));
   }
 
   public Placement placement() {
@@ -85,7 +86,7 @@ public final class ReplicaReader {
   public <R> CompletableFuture<R> any(
       Timeouts timeouts, Function<Node, CompletableFuture<R>> call) {
     // Staying with a few servers keeps connections few and their caches warm.
-    Slice token = Slice.covering(placement, 1, 0, 1).get(0);
+    Slice token = Slice.covering(placement, List.of(0), 0, 1).get(0);
     List<R> answer = new ArrayList<>(1);
     Source<R> source =
         (server, slices) ->
@@ -100,8 +101,7 @@ public final class ReplicaReader {
    * suspects last among the first {@code likely}.
    */
   private List<Node> order(Slice slice, int likely) {
-    List<Node> order =
-        new ArrayList<>(rankings.getUnchecked(slice.span() * Partitions.COUNT + slice.partition()));
+    List<Node> order = new ArrayList<>(rank(slice.partition(), slice.span()));
     Collections.rotate(order.subList(0, Math.min(Placement.COPIES, order.size())), turn);
     long now = loop.elapsedMillis();
     suspectUntil.values().removeIf(until -> until <= now);

@@ -2,12 +2,13 @@ package throng.protocol;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import throng.model.BlockId;
 import throng.model.Epochs;
 import throng.model.FormatException;
 import throng.model.Input;
 import throng.model.Output;
-import throng.model.Partitions;
 import throng.model.Placement;
 
 /**
@@ -23,12 +24,16 @@ public record Slice(int partition, long span, BitSet epochs) {
   static final VarintCodec<Slice> WIRE = new VarintCodec<>(Slice::write, Slice::read);
   static final VarintCodec<List<Slice>> LIST = WIRE.list(ReadProtocol.MAX_SLICES);
 
-  /**
-   * The slices of the epochs {@code [from, to)}.
-   *
-   * @param partitions a bit for each partition, such as {@link Partitions#ALL}
-   */
-  public static List<Slice> covering(Placement placement, int partitions, long from, long to) {
+  /** Every epoch of a partition's span. */
+  public static Slice whole(Placement placement, int partition, long span) {
+    BitSet epochs = new BitSet();
+    epochs.set(0, (int) placement.firstEpoch(1));
+    return new Slice(partition, span, epochs);
+  }
+
+  /** The slices of some partitions in the epochs {@code [from, to)}. */
+  public static List<Slice> covering(
+      Placement placement, Collection<Integer> partitions, long from, long to) {
     List<Slice> slices = new ArrayList<>();
     for (long epoch = from; epoch < to; ) {
       long span = placement.span(epoch);
@@ -36,11 +41,7 @@ public record Slice(int partition, long span, BitSet epochs) {
       long end = Math.min(to, placement.firstEpoch(span + 1));
       BitSet epochs = new BitSet();
       epochs.set((int) (epoch - first), (int) (end - first));
-      for (int partition = 0; partition < Partitions.COUNT; partition++) {
-        if (((partitions >> partition) & 1) != 0) {
-          slices.add(new Slice(partition, span, epochs));
-        }
-      }
+      partitions.forEach(partition -> slices.add(new Slice(partition, span, epochs)));
       epoch = end;
     }
     return slices;
@@ -87,7 +88,7 @@ public record Slice(int partition, long span, BitSet epochs) {
   }
 
   private static Slice read(Input in) {
-    int partition = in.upTo(Partitions.COUNT - 1);
+    int partition = in.upTo(BlockId.PARTITION_LIMIT - 1);
     long span = in.signed();
     if (span != (int) span) {
       throw FormatException.corrupt("a span is out of range");

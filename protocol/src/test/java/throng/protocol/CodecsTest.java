@@ -14,13 +14,17 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import throng.index.counts.Counts;
+import throng.model.BlockId;
+import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.Digest;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
 import throng.model.FormatException;
 import throng.model.ManifestId;
-import throng.model.Partitions;
 import throng.model.PlaceCount;
 import throng.model.Rest;
+import throng.model.Rules;
 import throng.model.Signed;
 import throng.net.rpc.Codec;
 
@@ -96,7 +100,7 @@ class CodecsTest {
       int start = random.nextBoolean() ? 0 : random.nextInt(Slice.MAX_EPOCHS);
       epochs.flip(start, random.nextInt(start, Slice.MAX_EPOCHS + 1));
     }
-    return new Slice(random.nextInt(Partitions.COUNT), random.nextInt(), epochs);
+    return new Slice(random.nextInt(BlockId.PARTITION_LIMIT), random.nextInt(), epochs);
   }
 
   private static List<EpochSummary> summaries(RandomGenerator random) {
@@ -104,17 +108,31 @@ class CodecsTest {
     long epoch = random.nextInt();
     for (int left = random.nextInt(12); left > 0; left--) {
       epoch += random.nextInt(1, 3);
-      Rest rest = new Rest(new Box(0, 0, 9, 9 + random.nextInt(2)), random.nextInt(1, 9000));
+      List<Integer> partitions = List.of(16, 17, 1024).subList(0, random.nextInt(4));
       summaries.add(
           new EpochSummary(
-              epoch,
-              random.nextBoolean(),
-              random.nextInt(4) == 0 ? null : rest,
-              random.nextInt(2),
-              64,
-              random.nextBoolean() ? List.of() : List.of(new PlaceCount(1, List.of(40, 0)))));
+              epoch, partitions, random.nextBoolean() ? firstTotals(random) : totals(random)));
     }
     return summaries;
+  }
+
+  private static EpochTotals firstTotals(RandomGenerator random) {
+    Rest rest = new Rest(new Box(0, 0, 9, 9 + random.nextInt(2)), random.nextInt(1, 9000));
+    return new EpochTotals.V1(
+        random.nextInt(4) == 0 ? null : rest,
+        random.nextInt(2),
+        64,
+        random.nextBoolean() ? List.of() : List.of(new PlaceCount(1, List.of(40, 0))));
+  }
+
+  private static EpochTotals totals(RandomGenerator random) {
+    EpochCoverage.District district = new EpochCoverage.District(3, 900, random.nextInt(2));
+    return new EpochTotals.V2(
+        new Rules(2, new Bounds(9.62, 44, 10, 45), 20 + random.nextInt(2), 0.5, 30_000),
+        random.nextInt(2),
+        random.nextInt(9000),
+        random.nextInt(900),
+        random.nextBoolean() ? EpochCoverage.FULL : new EpochCoverage(9000, 50, List.of(district)));
   }
 
   private static byte[] bytes(RandomGenerator random) {

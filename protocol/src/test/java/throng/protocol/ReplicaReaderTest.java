@@ -3,6 +3,7 @@ package throng.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ContiguousSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,13 +18,14 @@ import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.Parameters;
-import throng.model.Partitions;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.testkit.World;
 
 class ReplicaReaderTest {
+  private static final int PARTITIONS = 16;
+
   private static final Parameters PARAMETERS =
       Parameters.defaults(new Bounds(9, 44, 10, 45), ClockSource.FEED);
   private static final int SPAN = 360;
@@ -53,10 +55,11 @@ class ReplicaReaderTest {
 
     /** Gives how often each partition's epochs were answered for. */
     int[][] gather(int partitions, int from, int to) {
-      int[][] times = new int[Partitions.COUNT][to];
+      int[][] times = new int[PARTITIONS][to];
       world.await(
           replicas.gather(
-              Slice.covering(replicas.placement(), partitions, from, to),
+              Slice.covering(
+                  replicas.placement(), ContiguousSet.closedOpen(0, partitions), from, to),
               TIMEOUTS,
               this::ask,
               held -> {
@@ -108,12 +111,12 @@ class ReplicaReaderTest {
       }
       int to = SPAN * random.nextInt(2, 20);
       if (reachable.cardinality() < SPAN) {
-        assertThatThrownBy(() -> stage.gather(Partitions.ALL, 7, to), "seed %d", seed)
+        assertThatThrownBy(() -> stage.gather(PARTITIONS, 7, to), "seed %d", seed)
             .hasMessageContaining("no storage server that answers");
       } else {
         complete++;
         int[] once = IntStream.range(0, to).map(epoch -> epoch < 7 ? 0 : 1).toArray();
-        for (int[] times : stage.gather(Partitions.ALL, 7, to)) {
+        for (int[] times : stage.gather(PARTITIONS, 7, to)) {
           assertThat(times).as("seed %d", seed).isEqualTo(once);
         }
       }

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.ManifestId;
@@ -62,7 +62,7 @@ public final class StorageService implements Service {
   private static final long ROUND_MILLIS = 2000;
 
   private final NodeContext context;
-  private final ReferenceFrame frame;
+  private final ReferenceFrames frames;
   private final StorageMetrics metrics;
   private final LocalStore store;
   private final WriteHandler writes;
@@ -81,15 +81,15 @@ public final class StorageService implements Service {
 
   private StorageService(NodeContext context, Device device) throws IOException {
     this.context = context;
-    frame = new ReferenceFrame(context.settings().parameters());
+    frames = new ReferenceFrames(context.settings().parameters());
     metrics = StorageMetrics.register(context.metrics(), context.data());
     store =
         LocalStore.open(
-            context, device, frame, new DamageListener(context.loop(), metrics.damagedFiles()));
+            context, device, frames, new DamageListener(context.loop(), metrics.damagedFiles()));
     assignment = layoutOf(store.catalogs().current(), Set.of());
     writes =
         new WriteHandler(
-            context.loop(), frame, context.publisherKey(), store, metrics, this::isConfirmed);
+            context.loop(), frames, context.publisherKey(), store, metrics, this::isConfirmed);
     scrubber = new Scrubber(context.loop(), store);
     audit = new FolderAudit(context.loop(), store, scrubber);
     upgrade = new SegmentUpgrade(context.loop(), store.blockStore(), scrubber);
@@ -101,7 +101,7 @@ public final class StorageService implements Service {
             new SpanMaintenance.Tools(context, store, writes, scrubber, metrics), () -> assignment);
     catchUp = new StartupCatchUp(context, store, forks, maintenance::takeStock);
     reads = new ReadHandler(context.loop(), store, assignment.replicas().placement(), scrubber);
-    sums = new SumHandler(context.loop(), frame, reads);
+    sums = new SumHandler(context.loop(), frames.epochsPerSpan(), reads);
   }
 
   /** Opens the data folder and starts to answer calls. Call it on the node's loop. */
@@ -221,7 +221,7 @@ public final class StorageService implements Service {
                 store.catalogs().after(-1),
                 assignment.catalog().version(),
                 catchUp.problem().isEmpty() && forks.isConfirmed()));
-    new RestoreHandler(context.loop(), frame, assignment.replicas().placement(), store, writes)
+    new RestoreHandler(context.loop(), frames, assignment.replicas().placement(), store, writes)
         .serve(router);
     new InventoryHandler(store, assignment.replicas().placement(), maintenance, audit, this::doubts)
         .serve(router);
@@ -285,7 +285,7 @@ public final class StorageService implements Service {
     }
     long newest = store.chain().newest();
     if (newest != Epochs.NONE) {
-      metrics.newest().set(frame.epochs().startMillis(newest) / 1000.0);
+      metrics.newest().set(frames.epochs().startMillis(newest) / 1000.0);
     }
     metrics.hoursPending().set(maintenance.spansPending());
     metrics.blocksShort().set(maintenance.blocksShort());
@@ -300,7 +300,7 @@ public final class StorageService implements Service {
 
   private void warmUp(Slice slice) {
     warmedUp = true;
-    sums.warmUp(store.chain().headId(), slice, context.settings().parameters().bounds());
+    sums.warmUp(store.chain().headId(), slice);
   }
 
   private void updateLayout() {
@@ -321,7 +321,7 @@ public final class StorageService implements Service {
 
   private ReplicaAssignment layoutOf(Catalog catalog, Set<String> absent) {
     return new ReplicaAssignment(
-        catalog, absent, new ReplicaReader(context.loop(), catalog, frame.epochs()));
+        catalog, absent, new ReplicaReader(context.loop(), catalog, frames.epochs()));
   }
 
   private static CompletableFuture<Empty> confirm(CompletableFuture<?> synced) {

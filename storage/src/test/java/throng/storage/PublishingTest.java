@@ -111,7 +111,8 @@ class PublishingTest {
   void aBlockCountsOnlyOnceItsManifestNamesIt() {
     Release abandoned = cluster.releases.draft(FIRST, false);
     Release decided = cluster.releases.decide(FIRST, false);
-    List<Slice> all = Slice.covering(cluster.placement(), Partitions.ALL, FIRST, FIRST + 1);
+    List<Slice> all =
+        Slice.covering(cluster.placement(), StorageCluster.PARTITIONS, FIRST, FIRST + 1);
     send(abandoned.blocks());
     assertThat(
             cluster.world.await(

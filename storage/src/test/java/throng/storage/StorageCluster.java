@@ -49,6 +49,7 @@ public final class StorageCluster {
   public static final Parameters PARAMETERS = parameters(ClockSource.FEED);
 
   static final ReferenceFrame FRAME = new ReferenceFrame(PARAMETERS);
+  public static final List<Integer> PARTITIONS = Partitions.cells(FRAME.grid());
   public static final int SPAN = FRAME.epochsPerSpan();
   public static final long FIRST = FRAME.epochs().at(World.START_MILLIS);
 
@@ -200,7 +201,7 @@ public final class StorageCluster {
                 .map(at -> new BlockReader.StoredEpoch(EpochSummary.of(at.manifest()), at.blocks()))
                 .toList());
     Area area = Area.circle(FRAME, 9.79, 44.85, world.random().nextInt(500, 9000), "area");
-    List<Slice> slices = Slice.covering(placement(), Partitions.ALL, from, to);
+    List<Slice> slices = Slice.covering(placement(), PARTITIONS, from, to);
     Counts counts = new Counts(from, (int) (to - from));
     world.await(
         replicas.gather(
@@ -222,7 +223,7 @@ public final class StorageCluster {
   List<String> holders(int partition, long span) {
     long first = placement().firstEpoch(span);
     long end = Math.min(first + SPAN, releases.all().lastKey() + 1);
-    List<Slice> wanted = Slice.covering(placement(), 1 << partition, first, end);
+    List<Slice> wanted = Slice.covering(placement(), List.of(partition), first, end);
     return servers().stream()
         .filter(SimMachine::isUp)
         .filter(

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import throng.model.CloakedObjects;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -83,7 +84,7 @@ public final class OldHours {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     weights.forEach(objects::add);
     return new StoredEpoch(
-        new EpochSummary(epoch, false, null, 1, 1, List.of()),
+        new EpochSummary(epoch, List.of(0), new EpochTotals.V1(null, 1, 1, List.of())),
         Partitions.split(grid, epoch, objects.build()));
   }
 

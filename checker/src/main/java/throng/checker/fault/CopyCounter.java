@@ -2,6 +2,7 @@ package throng.checker.fault;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -78,7 +79,8 @@ public final class CopyCounter {
   }
 
   private void want(long from, long to) {
-    slices.addAll(Slice.covering(placement, Partitions.ALL, from, to));
+    slices.addAll(
+        Slice.covering(placement, ContiguousSet.closedOpen(0, Partitions.COUNT), from, to));
   }
 
   private void note(Block block) {

@@ -11,6 +11,7 @@ import throng.checker.evidence.Reports.Fate;
 import throng.checker.evidence.TimeInterval;
 import throng.client.Verdict;
 import throng.model.Block;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Parameters;
@@ -110,7 +111,7 @@ public final class CoverageCheck {
     private long unclaimed;
 
     Losses(StoredEpoch stored) {
-      Rest rest = stored.summary().rest();
+      Rest rest = ((EpochTotals.V1) stored.summary().totals()).rest();
       unclaimed = rest == null ? 0 : rest.weight();
       for (Block block : stored.blocks()) {
         for (int i = 0; i < block.objects().size(); i++) {

@@ -7,6 +7,7 @@ import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.Reports.Fate;
 import throng.client.Verdict;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
@@ -55,7 +56,7 @@ public final class ReportCheck {
         });
     assignment.check(
         release == null ? List.of() : release.blocks(),
-        release == null ? null : release.summary().rest());
+        release == null ? null : ((EpochTotals.V1) release.summary().totals()).rest());
     tiles.check();
     checkSecondRows(epoch);
   }

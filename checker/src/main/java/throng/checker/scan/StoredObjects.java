@@ -24,6 +24,7 @@ import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
@@ -137,7 +138,7 @@ public final class StoredObjects {
         add(epoch, shape, stored.weight(i));
       }
     }
-    Rest rest = manifest.rest();
+    Rest rest = ((EpochTotals.V1) manifest.totals()).rest();
     if (rest != null) {
       add(epoch, new ObjectShape(degrees(rest.box()), 0, 0, true), rest.weight());
     }

@@ -21,6 +21,7 @@ import throng.cluster.folder.ClusterSpec;
 import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
@@ -106,7 +107,8 @@ class CoverageCheckTest {
     objects.add(CloakedObjects.key(GRID.regionAt(0, 0, 0), Motions.STILL), weight);
     StoredEpoch stored =
         new StoredEpoch(
-            new EpochSummary(0, false, null, coveragePercent, 100, List.of()),
+            new EpochSummary(
+                0, List.of(0), new EpochTotals.V1(null, coveragePercent, 100, List.of())),
             List.of(new Block(0, 0, objects.build())));
     Findings findings = new Findings();
     new CoverageCheck(PARAMETERS, reports, beyondBudget, cutOff, findings).check(List.of(stored));

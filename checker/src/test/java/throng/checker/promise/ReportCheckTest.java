@@ -25,6 +25,7 @@ import throng.cluster.folder.ClusterSpec;
 import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
@@ -144,7 +145,7 @@ class ReportCheckTest {
     weights.forEach(objects::add);
     StoredEpoch stored =
         new StoredEpoch(
-            new EpochSummary(0, false, rest, 1, 1, List.of()),
+            new EpochSummary(0, List.of(0), new EpochTotals.V1(rest, 1, 1, List.of())),
             List.of(new Block(0, 0, objects.build())));
     Findings findings = new Findings();
     new ReportCheck(PARAMETERS, reports, findings).check(new TreeMap<>(Map.of(0L, stored)));

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,6 @@ import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
 import throng.model.Gap;
 import throng.model.Node;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.net.CallException;
@@ -98,18 +98,28 @@ final class StorageSurvey {
     Collection<Holding> holdings =
         ask(shortfalls.keySet(), InventoryProtocol.HOLDING, new InventoryProtocol.Span(span))
             .values();
-    List<BitSet> held = new ArrayList<>();
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
-      held.add(new BitSet());
-      for (Holding holding : holdings) {
-        held.get(partition).or(BitSet.valueOf(holding.mayHold().get(partition)));
-      }
+    BitSet unmatched = new BitSet();
+    Map<Integer, BitSet> held = new HashMap<>();
+    for (Holding holding : holdings) {
+      unmatched.or(BitSet.valueOf(holding.unmatched()));
+      holding
+          .held()
+          .forEach(
+              (partition, epochs) ->
+                  held.computeIfAbsent(partition, none -> new BitSet()).or(BitSet.valueOf(epochs)));
     }
     long first = new Placement(catalog, admin.parameters().epochs()).firstEpoch(span);
     NavigableMap<Long, Released> lost = new TreeMap<>();
     holdings.forEach(holding -> holding.released().forEach(each -> lost.put(each.epoch(), each)));
     lost.keySet().removeIf(catalog.gapEpochs()::contains);
-    lost.keySet().removeIf(epoch -> held.stream().allMatch(at -> at.get((int) (epoch - first))));
+    lost.values()
+        .removeIf(
+            epoch -> {
+              int offset = (int) (epoch.epoch() - first);
+              return unmatched.get(offset)
+                  || epoch.partitions().stream()
+                      .allMatch(at -> held.containsKey(at) && held.get(at).get(offset));
+            });
     return lost.values().stream()
         .findFirst()
         .map(at -> new Gap(at.epoch(), lost.lastKey() + 1, at.previous(), at.previousDigest()));

@@ -188,9 +188,9 @@ public final class Backup {
         files.writeManifests(
             manifests.values().stream().sorted(Comparator.comparingLong(Manifest::epoch)).toList());
       }
-      if (!chain.released().isEmpty()) {
-        partitions.each(partition -> copy(files, chain, partition)).forEach(copied::addAndGet);
-      }
+      partitions
+          .each(chain.partitions(), partition -> copy(files, chain, partition))
+          .forEach(copied::addAndGet);
       return new CheckedSpan(last, chain.before(), files.stamp(), System.currentTimeMillis());
     }
 
@@ -211,6 +211,7 @@ public final class Backup {
       Set<Digest> held = files.log(partition).digests();
       List<Manifest> lacking =
           chain.released().stream()
+              .filter(manifest -> manifest.blocks().containsKey(partition))
               .filter(manifest -> !held.contains(manifest.blocks().get(partition)))
               .toList();
       long bytes = 0;

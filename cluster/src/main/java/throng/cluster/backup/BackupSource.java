@@ -82,9 +82,7 @@ final class BackupSource {
 
   /** A segment that passes a check, unless none is compacted yet, or it is too large for a call. */
   Optional<byte[]> segment(long span, int partition, Consumer<byte[]> check) throws IOException {
-    Slice whole =
-        Slice.covering(spans, 1 << partition, spans.firstEpoch(span), spans.firstEpoch(span + 1))
-            .get(0);
+    Slice whole = Slice.whole(spans, partition, span);
     try {
       return gather(ReadProtocol.SEGMENTS, whole, held -> check.accept(held.value())).stream()
           .findFirst();

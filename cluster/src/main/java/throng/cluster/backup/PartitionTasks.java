@@ -10,8 +10,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import throng.model.Partitions;
 
 /** Works on a span's partitions side by side. */
 final class PartitionTasks implements AutoCloseable {
@@ -25,11 +23,9 @@ final class PartitionTasks implements AutoCloseable {
   private final ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE);
 
   /** Returns when every partition is done, with their results in order, or the first failure. */
-  <T> List<T> each(Task<T> task) throws IOException {
+  <T> List<T> each(List<Integer> partitions, Task<T> task) throws IOException {
     List<Callable<T>> tasks =
-        IntStream.range(0, Partitions.COUNT)
-            .<Callable<T>>mapToObj(partition -> () -> task.run(partition))
-            .toList();
+        partitions.stream().<Callable<T>>map(partition -> () -> task.run(partition)).toList();
     try {
       List<T> results = new ArrayList<>();
       for (Future<T> result : threads.invokeAll(tasks)) {

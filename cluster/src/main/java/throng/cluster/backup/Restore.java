@@ -105,7 +105,8 @@ public final class Restore implements Closeable {
         damage.add("the manifests of " + hourOf(next) + ", which vouch for all before them");
         break;
       }
-      List<Copy> copies = partitions.each(partition -> copyIn(files, chain, partition));
+      List<Copy> copies =
+          partitions.each(chain.partitions(), partition -> copyIn(files, chain, partition));
       if (copies.contains(Copy.DAMAGED)) {
         damage.add("blocks of " + hourOf(next));
       }

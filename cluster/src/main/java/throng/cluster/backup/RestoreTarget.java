@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.folder.TopologyRules;
@@ -17,7 +16,6 @@ import throng.model.Digest;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.net.CallException;
@@ -72,7 +70,7 @@ final class RestoreTarget {
   /**
    * Gives the servers what they lack of a span, and returns whether they lacked anything.
    *
-   * @param copies how the backup holds each partition
+   * @param copies how the backup holds each of the chain's partitions, in order
    */
   boolean fill(BackupSpan files, SpanChain chain, List<Restore.Copy> copies) throws IOException {
     boolean gave = false;
@@ -95,14 +93,16 @@ final class RestoreTarget {
             .toList();
     List<byte[]> encoded = newestFirst.stream().map(Manifest::encode).toList();
     Map<Node, Holding> after = call(lacking, BackupProtocol.MANIFESTS, encoded);
+    List<Integer> named = chain.partitions();
     partitions.each(
+        named,
         partition -> {
           List<Node> needy =
               keepers(partition, files.number()).stream()
                   .filter(server -> lacks(after.get(server), partition))
                   .toList();
           if (!needy.isEmpty()) {
-            give(needy, files, chain, partition, copies.get(partition));
+            give(needy, files, chain, partition, copies.get(named.indexOf(partition)));
           }
           return needy;
         });
@@ -112,12 +112,11 @@ final class RestoreTarget {
   private boolean isWhole(@Nullable Holding holding, Node server, long span) {
     return holding != null
         && holding.manifests()
-        && IntStream.range(0, Partitions.COUNT)
-            .noneMatch(at -> lacks(holding, at) && keepers(at, span).contains(server));
+        && holding.lacking().stream().noneMatch(at -> keepers(at, span).contains(server));
   }
 
   private static boolean lacks(@Nullable Holding holding, int partition) {
-    return holding != null && (holding.lacking() >> partition & 1) != 0;
+    return holding != null && holding.lacking().contains(partition);
   }
 
   private void give(

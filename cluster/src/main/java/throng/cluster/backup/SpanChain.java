@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import throng.model.Catalog;
 import throng.model.Digest;
 import throng.model.Gap;
@@ -54,7 +55,18 @@ record SpanChain(List<Manifest> manifests, List<Manifest> released, ManifestId b
 
   /** The digests of the blocks that a partition must have, oldest first. */
   List<Digest> blocks(int partition) {
-    return released.stream().map(manifest -> manifest.blocks().get(partition)).toList();
+    return released.stream()
+        .flatMap(manifest -> Stream.ofNullable(manifest.blocks().get(partition)))
+        .toList();
+  }
+
+  /** Those that must have any block, in order. */
+  List<Integer> partitions() {
+    return released.stream()
+        .flatMap(manifest -> manifest.blocks().keySet().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** The oldest epoch that has not expired when this is the newest manifest. */

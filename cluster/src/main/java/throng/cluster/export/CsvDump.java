@@ -11,34 +11,42 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import throng.index.geometry.ReferenceFrames;
 import throng.model.Block;
 import throng.model.Box;
 import throng.model.CloakedObjects;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
+import throng.model.Partitions;
 import throng.model.Place;
 import throng.model.PlaceCount;
 import throng.model.Rest;
+import throng.model.Rules;
 import throng.protocol.BlockReader.StoredEpoch;
+import throng.protocol.EpochSummary;
 
 /** Writes what storage holds as CSV. */
 public final class CsvDump {
   private final Epochs epochs;
-  private final Grid grid;
+  private final Parameters parameters;
+  private final ReferenceFrames frames;
   private final Motions motions;
   private final CsvWriter csv;
 
   /** Objects share few edges and vectors, and formatting them would take most of the time. */
-  private final Map<Integer, String> longitudes = new HashMap<>();
+  private final Map<Double, String> edges = new HashMap<>();
 
-  private final Map<Integer, String> latitudes = new HashMap<>();
   private final Map<Double, String> speeds = new HashMap<>();
 
   public CsvDump(Parameters parameters, Writer out) {
     epochs = parameters.epochs();
-    grid = parameters.grid();
+    this.parameters = parameters;
+    frames = new ReferenceFrames(parameters);
     motions = parameters.motions();
     csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
   }
@@ -47,8 +55,76 @@ public final class CsvDump {
   public void objects(StoredEpochs stored, long first, long last) throws IOException {
     csv.writeRecord(
         "epoch", "west", "south", "east", "north", "east_mps", "north_mps", "weight", "kind");
-    stored.read(first, last, this::write);
+    stored.read(first, last, partition -> !Partitions.holdsPlaces(partition), this::write);
     csv.flush();
+  }
+
+  /** What each epoch's manifest says: its rules, its rest object and its coverage. */
+  public void epochs(StoredEpochs stored, long first, long last) throws IOException {
+    csv.writeRecord(
+        "epoch",
+        "version",
+        "west",
+        "south",
+        "east",
+        "north",
+        "k",
+        "holdback",
+        "carry_s",
+        "gap",
+        "rest",
+        "releasing_tiles",
+        "admitted",
+        "reached",
+        "coverage");
+    stored.summaries(first, last, this::writeEpoch);
+    csv.flush();
+  }
+
+  private void writeEpoch(EpochSummary summary) {
+    Rules rules = summary.totals().rules(parameters);
+    Optional<EpochTotals.V2> stated =
+        summary.totals() instanceof EpochTotals.V2 second ? Optional.of(second) : Optional.empty();
+    csv.writeRecord(
+        time(epochs.startMillis(summary.epoch())),
+        number(rules.version()),
+        number(rules.bounds().west()),
+        number(rules.bounds().south()),
+        number(rules.bounds().east()),
+        number(rules.bounds().north()),
+        number(rules.k()),
+        number(rules.holdback()),
+        number(rules.carryMillis() / 1000.0),
+        Boolean.toString(summary.gap()),
+        number(summary.totals().restWeight()),
+        stated.map(totals -> number(totals.releasingTiles())).orElse(""),
+        stated.map(totals -> share(totals.coverage().admitted())).orElse(""),
+        stated.map(totals -> share(totals.coverage().reached())).orElse(""),
+        number(summary.coverage()));
+  }
+
+  /** The districts of the epochs in which some show missing phones. */
+  public void districts(StoredEpochs stored, long first, long last) throws IOException {
+    csv.writeRecord("epoch", "west", "south", "east", "north", "present", "missing");
+    stored.summaries(first, last, this::writeDistricts);
+    csv.flush();
+  }
+
+  private void writeDistricts(EpochSummary summary) {
+    if (summary.totals() instanceof EpochTotals.V2 totals) {
+      Grid grid = frames.of(totals).grid();
+      for (EpochCoverage.District district : totals.coverage().districts()) {
+        Box box = grid.districtBox(district.district());
+        csv.writeRecord(
+            time(epochs.startMillis(summary.epoch())),
+            edge(grid.longitude(box.west())),
+            edge(grid.latitude(box.south())),
+            edge(grid.longitude(box.east())),
+            edge(grid.latitude(box.north())),
+            number(district.present()),
+            number(district.missing()));
+      }
+    }
   }
 
   /** The counts of named places, for the slots that end in these epochs. */
@@ -77,43 +153,48 @@ public final class CsvDump {
 
   private void write(StoredEpoch stored) throws IOException {
     String epoch = time(epochs.startMillis(stored.summary().epoch()));
+    Grid grid = frames.of(stored.summary().totals()).grid();
     for (Block block : stored.blocks()) {
       CloakedObjects objects = block.objects();
       for (int i = 0; i < objects.size(); i++) {
-        write(epoch, grid.box(objects.region(i)), objects.motion(i), objects.weight(i), "cell");
+        write(
+            epoch, grid, grid.box(objects.region(i)), objects.motion(i), objects.weight(i), "cell");
       }
     }
-    Rest rest = stored.summary().rest();
+    Rest rest = stored.summary().totals().restOn(grid);
     if (rest != null) {
-      write(epoch, rest.box(), Motions.STILL, rest.weight(), "rest");
+      write(epoch, grid, rest.box(), Motions.STILL, rest.weight(), "rest");
     }
     csv.flush();
   }
 
-  private void write(String epoch, Box box, int motion, int weight, String kind) {
+  private void write(String epoch, Grid grid, Box box, int motion, int weight, String kind) {
     csv.writeRecord(
         epoch,
-        longitude(box.west()),
-        latitude(box.south()),
-        longitude(box.east()),
-        latitude(box.north()),
+        edge(grid.longitude(box.west())),
+        edge(grid.latitude(box.south())),
+        edge(grid.longitude(box.east())),
+        edge(grid.latitude(box.north())),
         speed(motions.east(motion)),
         speed(motions.north(motion)),
         Integer.toString(weight),
         kind);
   }
 
-  private String longitude(int x) {
-    return longitudes.computeIfAbsent(x, same -> degrees(grid.longitude(x)));
-  }
-
-  private String latitude(int y) {
-    return latitudes.computeIfAbsent(y, same -> degrees(grid.latitude(y)));
+  private String edge(double degrees) {
+    return edges.computeIfAbsent(degrees, CsvDump::degrees);
   }
 
   private String speed(double metresPerSecond) {
-    return speeds.computeIfAbsent(
-        metresPerSecond, mps -> BigDecimal.valueOf(mps).stripTrailingZeros().toPlainString());
+    return speeds.computeIfAbsent(metresPerSecond, CsvDump::number);
+  }
+
+  private static String share(int tenThousandths) {
+    return number((double) tenThousandths / EpochCoverage.WHOLE);
+  }
+
+  private static String number(double value) {
+    return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
   }
 
   private static String degrees(double degrees) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import throng.cluster.admin.AdminClient;
 import throng.model.Catalog;
@@ -124,6 +125,12 @@ public final class StoredEpochs {
 
   /** Reads the epochs from {@code first} to {@code last}, both included, that have a manifest. */
   public void read(long first, long last, Sink<StoredEpoch> sink) throws IOException {
+    read(first, last, partition -> true, sink);
+  }
+
+  /** As {@link #read(long, long, Sink)}, with the blocks of only some partitions. */
+  public void read(long first, long last, IntPredicate partitions, Sink<StoredEpoch> sink)
+      throws IOException {
     BlockReader reader = new BlockReader(endpoint.network(), replicas, anchor);
     long[] unread = {first};
     summaries(
@@ -136,7 +143,7 @@ public final class StoredEpochs {
             long end =
                 1 + Math.min(summary.epoch() + EPOCHS_AT_ONCE, Math.min(last, extent.newest));
             long to = catalog.outsideGaps(summary.epoch(), end).get(0).upperEndpoint();
-            for (StoredEpoch epoch : onLoop(() -> reader.read(summary.epoch(), to))) {
+            for (StoredEpoch epoch : onLoop(() -> reader.read(summary.epoch(), to, partitions))) {
               sink.accept(epoch);
             }
             unread[0] = to;

@@ -16,9 +16,9 @@ import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
+import throng.index.counts.RestShare;
 import throng.index.counts.Total;
 import throng.index.counts.Visits;
-import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Forecast;
 import throng.model.Durations;
 import throng.protocol.EpochSummary;
@@ -33,11 +33,12 @@ public final class AnswerBuilder {
 
   private final QuestionPlan plan;
   private final Window window;
-  private final ReferenceFrame frame;
+
   private final EpochEstimator estimator;
   private final PartialSum[] steps;
   private final List<Answer.Gap> gaps = new ArrayList<>();
   private long next;
+  private boolean clipped;
   private @Nullable Total firstEpoch;
   private Total lastStoredEpoch = Total.ZERO;
   private Approximation firstEstimate = NOBODY;
@@ -49,10 +50,10 @@ public final class AnswerBuilder {
   /** Those who meet the area in the predicted part; in a mixed window, from the newest epoch on. */
   private @Nullable Total passing;
 
-  public AnswerBuilder(QuestionPlan plan, ReferenceFrame frame, EpochEstimator estimator) {
+  public AnswerBuilder(QuestionPlan plan, EpochEstimator estimator) {
     this.estimator = estimator;
     this.plan = plan;
-    this.frame = frame;
+    clipped = plan.clipped();
     window = plan.window();
     next = window.first();
     steps = new PartialSum[(int) Math.max(1, plan.points())];
@@ -62,7 +63,8 @@ public final class AnswerBuilder {
   /** Adds stored epochs, which lie in one of the plan's parts. */
   public void add(SpanCounts spanCounts) {
     Counts counts = spanCounts.counts().get();
-    Area area = plan.areaAt(counts.first());
+    Area area = spanCounts.area();
+    clipped |= area.clipped();
     for (EpochSummary summary : spanCounts.present()) {
       EpochEstimate estimate = estimator.estimate(area, counts, summary);
       lastStoredEpoch = addEpoch(summary.epoch(), counts, estimate, area, summary);
@@ -78,15 +80,23 @@ public final class AnswerBuilder {
   public AnswerBuilder add(
       EpochSnapshot newest, Prediction prediction, Optional<List<SpanCounts>> history) {
     stored = whole().total();
-    forecast = new Forecaster(plan, estimator, history).forecast(newest, prediction.counts());
+    QuestionPlan ahead = plan.predictedIn(newest.frame()).orElseThrow();
+    forecast = new Forecaster(ahead, estimator, history).forecast(newest, prediction.counts());
     for (long epoch = window.split(); epoch < window.end(); epoch++) {
       EpochEstimate estimate =
           forecast.isPresent()
               ? new EpochEstimate(forecast.get().estimate(epoch), Basis.RELEASED)
               : new EpochEstimate(NOBODY, Basis.UNFORESEEN);
-      addEpoch(epoch, prediction.counts(), estimate, plan.area(), newest.summary());
+      addEpoch(epoch, prediction.counts(), estimate, ahead.area(), newest.summary());
     }
-    passing = prediction.passing().plus(plan.area().rest(newest.summary().rest()));
+    passing =
+        prediction
+            .passing()
+            .plus(
+                ahead
+                    .area()
+                    .rest(newest.summary().totals(), prediction.counts(), window.split())
+                    .total());
     return this;
   }
 
@@ -107,9 +117,9 @@ public final class AnswerBuilder {
             null,
             List.copyOf(gaps),
             whole.coverage(),
-            whole.withheldAtMost(frame.k()),
+            whole.withheldAtMost(),
             whole.dataShare(window.length()),
-            plan.clipped());
+            clipped);
     return plan.forecast() ? new ForecastFields(plan).addTo(answer, forecast) : answer;
   }
 
@@ -117,13 +127,14 @@ public final class AnswerBuilder {
       long epoch, Counts counts, EpochEstimate estimate, Area area, EpochSummary source) {
     skipTo(epoch);
     next = epoch + 1;
-    Total total = counts.total(epoch).plus(area.rest(source.rest()));
+    RestShare rest = area.rest(source.totals(), counts, epoch);
+    Total total = counts.total(epoch).plus(rest.total());
     if (firstEpoch == null) {
       firstEpoch = total;
       firstEstimate = estimate.present();
     }
     steps[(int) plan.pointOf(epoch)].add(
-        epoch, total, estimate, source.coverage(), counts.blankTiles(epoch));
+        epoch, total, estimate, area.coverage(source.totals()), rest.withheldAtMost());
     return total;
   }
 
@@ -229,7 +240,7 @@ public final class AnswerBuilder {
               end > window.newest() + 1,
               null,
               step.coverage(),
-              step.withheldAtMost(frame.k()),
+              step.withheldAtMost(),
               step.dataShare(end - first),
               mean.estimate()));
       first = end;

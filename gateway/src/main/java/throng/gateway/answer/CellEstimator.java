@@ -13,7 +13,9 @@ final class CellEstimator {
   private CellEstimator() {}
 
   static EpochEstimate estimate(Area area, Counts counts, EpochSummary summary) {
-    double count = counts.count(summary.epoch()) + area.rest(summary.rest()).count();
+    double count =
+        counts.count(summary.epoch())
+            + area.rest(summary.totals(), counts, summary.epoch()).total().count();
     return new EpochEstimate(
         new Approximation(count, Math.sqrt(COUNT_VARIANCE * count)), EpochEstimate.Basis.COUNT);
   }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
+import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.prediction.Forecast;
 import throng.protocol.EpochSummary;
@@ -32,7 +33,7 @@ record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<Spa
     if (history.isEmpty() || now.basis() == EpochEstimate.Basis.BLANK) {
       return Optional.empty();
     }
-    double coverage = reached(newest.summary());
+    double coverage = reached(plan.area(), newest.summary());
     Map<Long, Double> stored = coverage < MIN_COVERAGE ? Map.of() : stored(history.get());
     return Optional.of(
         new Forecast(
@@ -51,9 +52,9 @@ record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<Spa
     for (SpanCounts span : spans) {
       Counts counts = span.counts().get();
       for (EpochSummary summary : span.present()) {
-        double coverage = reached(summary);
+        double coverage = reached(span.area(), summary);
         if (coverage >= MIN_COVERAGE) {
-          EpochEstimate estimate = estimator.estimate(plan.area(), counts, summary);
+          EpochEstimate estimate = estimator.estimate(span.area(), counts, summary);
           stored.put(summary.epoch(), estimate.present().value() / coverage);
         }
       }
@@ -61,8 +62,8 @@ record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<Spa
     return stored;
   }
 
-  private double reached(EpochSummary summary) {
-    return summary.coverage();
+  private static double reached(Area area, EpochSummary summary) {
+    return area.coverage(summary.totals());
   }
 
   private Counts moved(EpochSnapshot newest, long epoch) {

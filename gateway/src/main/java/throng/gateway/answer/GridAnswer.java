@@ -11,13 +11,15 @@ import java.util.function.BiFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Envelope;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
+import throng.index.area.Area;
+import throng.index.geometry.Polygons;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
-import throng.model.Rest;
 
 /**
  * A heat map of one epoch, field for field as partners get it.
@@ -47,7 +49,8 @@ public record GridAnswer(
 
   /** {@code source} is the window's one epoch or, if that is predicted, the newest. */
   public static GridAnswer of(
-      ReferenceFrame frame, GridQuestion question, Window window, Optional<EpochSnapshot> source) {
+      GridQuestion question, Window window, Optional<EpochSnapshot> source) {
+    ReferenceFrame frame = question.frame();
     Raster raster = question.raster();
     long epoch = window.first();
     return new GridAnswer(
@@ -55,7 +58,7 @@ public record GridAnswer(
         window.closed(),
         window.closed() ? null : frame.epochs().start(window.newest()),
         !window.closed(),
-        source.map(snapshot -> snapshot.summary().coverage()).orElse(null),
+        source.map(snapshot -> coverage(raster, snapshot)).orElse(null),
         question.cell(),
         edges(raster.columns(), raster::longitude),
         edges(raster.rows(), raster::latitude),
@@ -67,6 +70,21 @@ public record GridAnswer(
             : null);
   }
 
+  /** That of the whole view. */
+  private static double coverage(Raster raster, EpochSnapshot snapshot) {
+    if (snapshot.summary().districts() == 0) {
+      return snapshot.summary().coverage();
+    }
+    Envelope view =
+        new Envelope(
+            raster.longitude(0),
+            raster.longitude(raster.columns()),
+            raster.latitude(0),
+            raster.latitude(raster.rows()));
+    return Area.of(snapshot.frame(), Polygons.FACTORY.toGeometry(view), "bbox")
+        .coverage(snapshot.summary().totals());
+  }
+
   private static List<BigDecimal> edges(int cells, IntToDoubleFunction edge) {
     return IntStream.rangeClosed(0, cells).mapToDouble(edge).mapToObj(Decimals::degrees).toList();
   }
@@ -75,15 +93,12 @@ public record GridAnswer(
       ReferenceFrame frame, Raster raster, EpochSnapshot snapshot, long epoch) {
     HeatMap map = new HeatMap(raster);
     snapshot.index().heat(epoch, map);
-    Rest rest = snapshot.summary().rest();
-    if (rest != null) {
-      map.addRest(frame, rest);
-    }
+    map.addRest(frame, snapshot.summary().totals());
     return new Cells(
         rows(raster, (column, row) -> Decimals.of(map.count(column, row))),
         rows(raster, map::min),
         rows(raster, map::max),
-        rows(raster, (column, row) -> (frame.k() - 1L) * map.blankTiles(column, row)));
+        rows(raster, map::withheldAtMost));
   }
 
   private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {

@@ -17,15 +17,15 @@ final class PartialSum {
   private long peakMin;
   private long peakMax;
   private double coverage = 1;
-  private int blankTiles;
+  private long withheld;
 
   /** Adds an epoch that is not a gap. */
   void add(
-      long epoch, Total numbers, EpochEstimate estimate, double itsCoverage, int itsBlankTiles) {
+      long epoch, Total numbers, EpochEstimate estimate, double itsCoverage, long itsWithheld) {
     total = total.plus(numbers);
     present++;
     estimates.add(estimate);
-    addExtremes(numbers.count(), epoch, numbers.min(), numbers.max(), itsCoverage, itsBlankTiles);
+    addExtremes(numbers.count(), epoch, numbers.min(), numbers.max(), itsCoverage, itsWithheld);
   }
 
   void add(PartialSum later) {
@@ -33,15 +33,11 @@ final class PartialSum {
     present += later.present;
     estimates.add(later.estimates);
     addExtremes(
-        later.peak,
-        later.peakEpoch,
-        later.peakMin,
-        later.peakMax,
-        later.coverage,
-        later.blankTiles);
+        later.peak, later.peakEpoch, later.peakMin, later.peakMax, later.coverage, later.withheld);
   }
 
-  private void addExtremes(double count, long at, long min, long max, double covered, int blank) {
+  private void addExtremes(
+      double count, long at, long min, long max, double covered, long mostWithheld) {
     if (count > peak) {
       peak = count;
       peakEpoch = at;
@@ -49,7 +45,7 @@ final class PartialSum {
     peakMin = Math.max(peakMin, min);
     peakMax = Math.max(peakMax, max);
     coverage = Math.min(coverage, covered);
-    blankTiles = Math.max(blankTiles, blank);
+    withheld = Math.max(withheld, mostWithheld);
   }
 
   boolean isEmpty() {
@@ -95,8 +91,8 @@ final class PartialSum {
     return isEmpty() ? null : coverage;
   }
 
-  @Nullable Long withheldAtMost(int k) {
-    return isEmpty() ? null : (k - 1L) * blankTiles;
+  @Nullable Long withheldAtMost() {
+    return isEmpty() ? null : withheld;
   }
 
   /** The share of so many epochs that these are. */

@@ -55,7 +55,7 @@ public final class RegionList {
             "cell");
       }
     }
-    Rest rest = snapshot.summary().rest();
+    Rest rest = snapshot.summary().totals().restOn(frame.grid());
     if (rest != null) {
       regionList.add(rest.box(), frame.zone(0), Motions.STILL, rest.weight(), "rest");
     }

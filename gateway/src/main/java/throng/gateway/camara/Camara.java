@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
@@ -41,7 +42,7 @@ public final class Camara {
 
   /** Adds both APIs, and the endpoint that gives out their tokens. */
   public void addRoutes(
-      ReferenceFrame frame, WindowResolver resolver, CountExecutor countExecutor) {
+      Supplier<ReferenceFrame> frame, WindowResolver resolver, CountExecutor countExecutor) {
     TokenRoute token = new TokenRoute(tokens, List.of(DensityRoute.SCOPE, DeviceCountRoute.SCOPE));
     pipeline.on("POST", "/oauth2/token", token::authenticate, token, TokenRoute::refuse);
     add(

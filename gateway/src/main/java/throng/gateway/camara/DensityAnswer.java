@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.Estimate;
 import throng.index.area.Area;
-import throng.index.geometry.ReferenceFrame;
 
 /** The answer to a {@link DensityQuestion}, field for field as partners get it. */
 record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
@@ -46,14 +45,14 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
     }
 
     /** The estimate and its range. Version 1 has none: its withheld go into the maximum. */
-    static Value of(String geohash, Area served, Answer answer, ReferenceFrame frame) {
+    static Value of(String geohash, Area served, Answer answer, int k) {
       BigDecimal mean = answer.mean().count();
-      if (mean == null || !CoverageThreshold.suffices(answer, frame.k())) {
+      if (mean == null || !CoverageThreshold.suffices(answer, k)) {
         return without(geohash, DataType.NO_DATA);
       }
       Estimate estimate = answer.mean().estimate();
       double people = estimate == null ? mean.doubleValue() : estimate.value();
-      if (people < frame.k()) {
+      if (people < k) {
         return without(geohash, DataType.LOW_DENSITY);
       }
       double km2 = CamaraShapes.squareMetres(served) / SQUARE_METRES_PER_KM2;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
 import throng.gateway.answer.AnswerJson;
@@ -27,7 +28,8 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** Population Density Data 0.3: one count for each geohash cell in each hour. */
-record DensityRoute(ReferenceFrame frame, WindowResolver resolver, CountExecutor countExecutor)
+record DensityRoute(
+    Supplier<ReferenceFrame> frame, WindowResolver resolver, CountExecutor countExecutor)
     implements RequestPipeline.Handler {
   static final String SCOPE = "population-density-data:read";
 
@@ -43,7 +45,7 @@ record DensityRoute(ReferenceFrame frame, WindowResolver resolver, CountExecutor
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
-        .read(request.body(), body -> DensityQuestion.read(frame, body))
+        .read(request.body(), body -> DensityQuestion.read(frame.get(), body))
         .thenCompose(question -> window(question).thenCompose(w -> ask(caller, question, w)));
   }
 
@@ -58,14 +60,14 @@ record DensityRoute(ReferenceFrame frame, WindowResolver resolver, CountExecutor
                 throw DensityQuestion.TOO_EARLY.because(String.valueOf(problem.getMessage()));
               }
               if (problem.kind() == Problem.Kind.INVALID) {
-                question.checkPeriod(frame.epochs(), resolver.newest());
+                question.checkPeriod(frame.get().epochs(), resolver.newest());
               }
               return CompletableFuture.failedFuture(failure);
             });
   }
 
   private CompletableFuture<Response> ask(Caller caller, DensityQuestion question, Window window) {
-    question.checkPeriod(frame.epochs(), window.newest());
+    question.checkPeriod(frame.get().epochs(), window.newest());
     if (question.served().isEmpty()) {
       return completedFuture(AnswerJson.response(DensityAnswer.OUTSIDE));
     }
@@ -76,14 +78,15 @@ record DensityRoute(ReferenceFrame frame, WindowResolver resolver, CountExecutor
 
   /** By hour, and then by cell. All have the same newest epoch, however long they take. */
   private List<Part> parts(DensityQuestion question, long newest) {
-    List<Cell> cells = question.cells(frame);
+    List<Cell> cells = question.cells(frame.get());
     List<Part> parts = new ArrayList<>();
     for (Period hour : question.period().hours()) {
       Window window =
-          hour.when().window(frame.epochs(), newest, DensityQuestion.START, DensityQuestion.END);
+          hour.when()
+              .window(frame.get().epochs(), newest, DensityQuestion.START, DensityQuestion.END);
       for (Cell cell : cells) {
         Optional<QuestionPlan> plan =
-            cell.served().map(area -> QuestionPlan.of(frame.epochs(), area, null, window, 0));
+            cell.served().map(area -> QuestionPlan.of(frame.get().epochs(), area, null, window, 0));
         parts.add(new Part(cell.geohash(), plan));
       }
     }
@@ -132,7 +135,8 @@ record DensityRoute(ReferenceFrame frame, WindowResolver resolver, CountExecutor
       return completedFuture(Value.without(part.geohash(), DataType.NO_DATA));
     }
     QuestionPlan plan = part.plan().get();
+    int k = countExecutor.k(plan.window());
     return countExecutor.answer(
-        plan, worker, answer -> Value.of(part.geohash(), plan.area(), answer, frame));
+        plan, worker, answer -> Value.of(part.geohash(), plan.area(), answer, k));
   }
 }

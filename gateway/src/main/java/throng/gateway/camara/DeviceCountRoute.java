@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
@@ -21,7 +22,8 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** Region Device Count 0.2: the {@code people} of one count. */
-record DeviceCountRoute(ReferenceFrame frame, WindowResolver resolver, CountExecutor countExecutor)
+record DeviceCountRoute(
+    Supplier<ReferenceFrame> frame, WindowResolver resolver, CountExecutor countExecutor)
     implements RequestPipeline.Handler {
   static final String SCOPE = "region-device-count:count";
 
@@ -40,7 +42,7 @@ record DeviceCountRoute(ReferenceFrame frame, WindowResolver resolver, CountExec
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
-        .read(request.body(), body -> DeviceCountQuestion.read(frame, body))
+        .read(request.body(), body -> DeviceCountQuestion.read(frame.get(), body))
         .thenCompose(question -> ask(caller, question))
         .thenApply(AnswerJson::response);
   }
@@ -52,8 +54,12 @@ record DeviceCountRoute(ReferenceFrame frame, WindowResolver resolver, CountExec
     Area area = question.served().get();
     return resolver
         .window(question.when(), DeviceCountQuestion.START, DeviceCountQuestion.END)
-        .thenApply(window -> QuestionPlan.of(frame.epochs(), area, null, window, 0))
-        .thenCompose(plan -> countExecutor.count(caller, plan, this::devices))
+        .thenApply(window -> QuestionPlan.of(frame.get().epochs(), area, null, window, 0))
+        .thenCompose(
+            plan -> {
+              int k = countExecutor.k(plan.window());
+              return countExecutor.count(caller, plan, answer -> devices(answer, k));
+            })
         .exceptionallyCompose(DeviceCountRoute::outOfReach);
   }
 
@@ -68,14 +74,14 @@ record DeviceCountRoute(ReferenceFrame frame, WindowResolver resolver, CountExec
     };
   }
 
-  private Devices devices(Answer answer) {
+  private static Devices devices(Answer answer, int k) {
     BigDecimal people = answer.people().count();
-    if (people == null || !CoverageThreshold.suffices(answer, frame.k())) {
+    if (people == null || !CoverageThreshold.suffices(answer, k)) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
     Estimate estimate = answer.people().estimate();
     double devices = estimate == null ? people.doubleValue() : estimate.value();
-    if (devices < frame.k()) {
+    if (devices < k) {
       return new Devices(Status.DENSITY_BELOW_PRIVACY_THRESHOLD, null);
     }
     return new Devices(

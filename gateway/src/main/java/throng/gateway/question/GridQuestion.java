@@ -3,6 +3,7 @@ package throng.gateway.question;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.AreaException;
 import throng.index.geometry.ReferenceFrame;
@@ -15,8 +16,15 @@ import throng.model.Parameters;
  *
  * @param cell the least side of the raster's cells, in metres
  * @param regions whether the cloaked objects in the view are wanted too
+ * @param source reads it again in another frame
  */
-public record GridQuestion(Raster raster, long cell, When when, boolean regions) {
+public record GridQuestion(
+    ReferenceFrame frame,
+    Raster raster,
+    long cell,
+    When when,
+    boolean regions,
+    Function<ReferenceFrame, GridQuestion> source) {
   private static final List<String> FIELDS =
       List.of("bbox", "cell", "time", "regions", "max_staleness");
 
@@ -28,10 +36,13 @@ public record GridQuestion(Raster raster, long cell, When when, boolean regions)
 
   /** Reads the body of {@code POST /v1/grid}. */
   public static GridQuestion read(Parameters parameters, ReferenceFrame frame, byte[] body) {
-    Fields fields = Fields.read(body, FIELDS);
+    return read(parameters, frame, Fields.read(body, FIELDS));
+  }
+
+  private static GridQuestion read(Parameters parameters, ReferenceFrame frame, Fields fields) {
     When when = new When(fields.start("time"), null, fields.millis("max_staleness"));
     JsonNode bbox = fields.get("bbox");
-    Bounds view = bbox == null ? parameters.bounds() : bounds(bbox);
+    Bounds view = bbox == null ? frame.rules().bounds() : bounds(bbox);
     JsonNode cell = fields.get("cell");
     int level = cell == null ? 0 : level(cell, parameters.minCell());
     Raster raster =
@@ -46,7 +57,17 @@ public record GridQuestion(Raster raster, long cell, When when, boolean regions)
       raster = raster(frame, view, ++level, DEFAULT_CELLS);
     }
     return new GridQuestion(
-        raster, (long) parameters.minCell() << level, when, fields.flag("regions"));
+        frame,
+        raster,
+        (long) parameters.minCell() << level,
+        when,
+        fields.flag("regions"),
+        other -> read(parameters, other, fields));
+  }
+
+  /** This question on the grid of the epoch that answers it. */
+  public GridQuestion in(ReferenceFrame other) {
+    return other.rules().equals(frame.rules()) ? this : source.apply(other);
   }
 
   public int cells() {

@@ -1,9 +1,12 @@
 package throng.gateway.question;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.Area;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Place;
@@ -67,8 +70,17 @@ public record QuestionPlan(
     return parts.get(parts.size() - 1).area;
   }
 
-  public Area areaAt(long epoch) {
-    return parts.stream().filter(part -> epoch < part.end).findFirst().orElseThrow().area;
+  /** This plan with {@link #area} in the frame that is predicted from, if that serves any of it. */
+  public Optional<QuestionPlan> predictedIn(ReferenceFrame frame) {
+    Part last = parts.get(parts.size() - 1);
+    return last.area
+        .in(frame)
+        .map(
+            area -> {
+              List<Part> moved = new ArrayList<>(parts);
+              moved.set(parts.size() - 1, new Part(last.first, last.end, area, last.place));
+              return new QuestionPlan(epochs, moved, window, step, forecast);
+            });
   }
 
   /** The named place, if it is the same one throughout. */

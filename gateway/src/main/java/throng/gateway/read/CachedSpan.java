@@ -1,15 +1,18 @@
 package throng.gateway.read;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.LiveHistory;
 import throng.model.Block;
-import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.protocol.Slice;
 
@@ -20,20 +23,16 @@ final class CachedSpan {
 
   private final long span;
   private final long firstEpoch;
-  private final List<LiveHistory> indexes = new ArrayList<>();
+  private final Map<Integer, LiveHistory> indexes = new ConcurrentHashMap<>();
 
   /** The epochs of each index, kept here so that the loop need not wait for an index's lock. */
-  private final List<BitSet> held = new ArrayList<>();
+  private final Map<Integer, BitSet> held = new HashMap<>();
 
   private long objects;
 
-  CachedSpan(ReferenceFrame frame, long span) {
+  CachedSpan(long span, int epochsPerSpan) {
     this.span = span;
-    firstEpoch = span * frame.epochsPerSpan();
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
-      indexes.add(new LiveHistory(frame, partition, span));
-      held.add(new BitSet());
-    }
+    firstEpoch = span * epochsPerSpan;
   }
 
   long objects() {
@@ -42,7 +41,7 @@ final class CachedSpan {
 
   /** Those of some epochs, counted from the span's first, that a partition lacks. */
   Slice missing(int partition, BitSet epochs) {
-    return new Slice(partition, span, epochs).without(held.get(partition));
+    return new Slice(partition, span, epochs).without(held(partition));
   }
 
   boolean holds(List<Integer> partitions, BitSet epochs) {
@@ -50,26 +49,35 @@ final class CachedSpan {
   }
 
   /** Indexes blocks off the loop, reading each once. It is harmless to add one twice. */
-  CompletableFuture<Void> add(Loop loop, List<Block> blocks) {
-    return loop.offload(() -> blocks.stream().map(this::index).toList())
+  CompletableFuture<Void> add(Loop loop, ReferenceFrame frame, List<Block> blocks) {
+    return loop.offload(() -> blocks.stream().map(block -> index(frame, block)).toList())
         .thenAccept(all -> all.forEach(this::note));
   }
 
   /** Whole only where this {@link #holds} every epoch that is not a gap. */
   Counts count(Area area, long from, long to) {
     Counts counts = new Counts(from, (int) (to - from));
-    area.partitions().forEach(partition -> indexes.get(partition).count(area, counts));
+    area.partitions()
+        .forEach(partition -> requireNonNull(indexes.get(partition)).count(area, counts));
     return counts;
   }
 
-  private Added index(Block block) {
-    boolean isNew = indexes.get(block.partition()).add(block);
+  private Added index(ReferenceFrame frame, Block block) {
+    boolean isNew =
+        indexes
+            .computeIfAbsent(
+                block.partition(), partition -> new LiveHistory(frame, partition, span))
+            .add(block);
     return new Added(
         block.partition(), (int) (block.epoch() - firstEpoch), isNew ? block.objects().size() : 0);
   }
 
+  private BitSet held(int partition) {
+    return held.computeIfAbsent(partition, none -> new BitSet());
+  }
+
   private void note(Added added) {
-    held.get(added.partition).set(added.offset);
+    held(added.partition).set(added.offset);
     objects += added.newObjects;
   }
 }

@@ -2,6 +2,8 @@ package throng.gateway.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,6 +16,7 @@ import java.util.function.Supplier;
 import throng.gateway.question.QuestionWorker;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
+import throng.index.geometry.ReferenceFrame;
 import throng.index.history.Segment;
 import throng.model.FormatException;
 import throng.model.Placement;
@@ -63,13 +66,42 @@ public final class HistoryReader {
   public CompletableFuture<List<SpanCounts>> read(
       Area area, long from, long to, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
     Supplier<CompletableFuture<List<SpanCounts>>> read =
-        () ->
-            summaries
-                .read(from, to)
-                .thenCompose(found -> new Read(area, from, to, timeouts, worker).start(found));
+        () -> summaries.read(from, to).thenCompose(found -> read(area, found, timeouts, worker));
     return newestEpoch
         .settled(to)
         .thenCompose(settled -> follower.propagation().read(to - 1, read));
+  }
+
+  private CompletableFuture<List<SpanCounts>> read(
+      Area area, List<EpochSummary> found, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    return RulesRun.split(follower.frames(), found).stream()
+        .map(run -> read(area, run, timeouts, worker))
+        .reduce(
+            (earlier, later) ->
+                earlier.thenCombine(
+                    later, (some, more) -> ImmutableList.copyOf(Iterables.concat(some, more))))
+        .orElseGet(() -> CompletableFuture.completedFuture(List.of()));
+  }
+
+  /** Epochs whose service area the area misses have no data for it. */
+  private CompletableFuture<List<SpanCounts>> read(
+      Area area, RulesRun run, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    if (area.isIn(run.frame())) {
+      return new Read(area, run, timeouts, worker).start();
+    }
+    return worker
+        .compute(() -> covered(area, run.frame()))
+        .thenCompose(
+            then ->
+                then.isEmpty()
+                    ? CompletableFuture.completedFuture(List.of())
+                    : new Read(then.get(), run, timeouts, worker).start());
+  }
+
+  private static Optional<Area> covered(Area area, ReferenceFrame frame) {
+    Optional<Area> then = area.in(frame);
+    then.ifPresent(Area::cover);
+    return then;
   }
 
   /** How many objects this gateway holds in memory. */
@@ -82,19 +114,10 @@ public final class HistoryReader {
     return segments.size();
   }
 
-  /** Which of {@code length} epochs are not gaps, counted from {@code first}. */
-  static BitSet present(List<EpochSummary> found, long first, int length) {
-    BitSet offsets = new BitSet(length);
-    for (EpochSummary summary : SummaryCache.within(found, first, first + length)) {
-      offsets.set((int) (summary.epoch() - first), !summary.gap());
-    }
-    return offsets;
-  }
-
   private final class Read {
     private final ReplicaReader replicas = follower.replicas();
     private final Placement spans = replicas.placement();
-    private final int perSpan = (int) spans.firstEpoch(1);
+    private final RulesRun run;
     private final List<Slice> slices = new ArrayList<>();
     private final Map<Long, Counts> counts = new HashMap<>();
     private final Area area;
@@ -103,20 +126,19 @@ public final class HistoryReader {
     private final ReplicaReader.Timeouts timeouts;
     private final QuestionWorker worker;
 
-    Read(Area area, long from, long to, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    Read(Area area, RulesRun run, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
       this.area = area;
-      this.from = from;
-      this.to = to;
+      this.run = run;
+      this.from = run.first();
+      this.to = run.end();
       this.timeouts = timeouts;
       this.worker = worker;
     }
 
-    CompletableFuture<List<SpanCounts>> start(List<EpochSummary> found) {
+    CompletableFuture<List<SpanCounts>> start() {
       List<SpanCounts> spanCountses = new ArrayList<>();
       for (long span = spans.span(from); span <= spans.span(to - 1); span++) {
-        List<EpochSummary> present =
-            new ArrayList<>(SummaryCache.within(found, first(span), end(span)));
-        present.removeIf(EpochSummary::gap);
+        List<EpochSummary> present = SummaryCache.within(run.present(), first(span), end(span));
         if (!present.isEmpty()) {
           spanCountses.add(stretch(span, present));
         }
@@ -125,15 +147,15 @@ public final class HistoryReader {
     }
 
     private SpanCounts stretch(long span, List<EpochSummary> present) {
-      BitSet epochs = present(present, spans.firstEpoch(span), perSpan);
+      BitSet epochs = run.offsetsIn(span);
       Optional<Supplier<Counts>> here = recent.counter(area, first(span), end(span), epochs);
       if (here.isPresent()) {
-        return new SpanCounts(present, here.get());
+        return new SpanCounts(area, present, here.get());
       }
       Counts gathered = new Counts(first(span), (int) (end(span) - first(span)));
       counts.put(span, gathered);
       area.partitions().forEach(partition -> slices.add(new Slice(partition, span, epochs)));
-      return new SpanCounts(present, () -> gathered);
+      return new SpanCounts(area, present, () -> gathered);
     }
 
     /** Counts the slices that have a good copy here, and gives the others. */
@@ -144,7 +166,7 @@ public final class HistoryReader {
       List<Slice> others = new ArrayList<>();
       List<Copied> copies = new ArrayList<>();
       for (Slice slice : slices) {
-        Segment segment = segments.find(slice);
+        Segment segment = segments.find(slice, run.frame());
         if (segment == null) {
           others.add(slice);
         } else {

@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.gateway.question.Problem;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.FormatException;
@@ -46,6 +48,8 @@ public final class ManifestFollower {
   private final ManifestPropagation propagation;
   private final List<Consumer<Manifest>> listeners = new ArrayList<>();
   private final List<Runnable> caches = new ArrayList<>();
+  private final ReferenceFrames frames;
+  private volatile ReferenceFrame frame;
   private Lineage lineage;
   private int history;
 
@@ -60,6 +64,8 @@ public final class ManifestFollower {
   ManifestFollower(NodeContext context) {
     this.context = context;
     catalog = context.settings().catalog();
+    frames = new ReferenceFrames(context.settings().parameters());
+    frame = frames.of(frames.parameters().initialRules());
     catalogSeen = catalog.version();
     declared = catalog.gapEpochs();
     replicas = replicasOf(catalog);
@@ -77,6 +83,18 @@ public final class ManifestFollower {
   /** Has a cache emptied whenever the history changes. */
   void onNewHistory(Runnable clear) {
     caches.add(clear);
+  }
+
+  public ReferenceFrames frames() {
+    return frames;
+  }
+
+  /**
+   * The frame of the newest epoch, in which questions are read: no earlier one serves more ground.
+   * Any thread may ask.
+   */
+  public ReferenceFrame frame() {
+    return frame;
   }
 
   /** A number that changes whenever the history does. */
@@ -231,7 +249,8 @@ public final class ManifestFollower {
       verify(signed);
       lineage.add(manifest);
       range = new StoredRange(manifest.epoch(), range.first(), manifest.expiredBefore());
-      propagation.expect(manifest.epoch(), replicas.placement());
+      frame = frames.of(manifest.totals());
+      propagation.expect(manifest, replicas);
       context.loop().schedule(RELAY_AFTER_MILLIS, () -> relay(manifest.id(), signed));
       listeners.forEach(listener -> listener.accept(manifest));
     }

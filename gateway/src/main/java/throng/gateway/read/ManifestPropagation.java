@@ -7,12 +7,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Node;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.net.loop.Loop;
+import throng.protocol.ReplicaReader;
 
 /**
  * Knows which servers have each new manifest. The gateway learns of one from the quickest of all
@@ -49,10 +49,11 @@ final class ManifestPropagation {
   }
 
   /** Starts to wait for one home of each partition to show a new epoch. */
-  void expect(long epoch, Placement placement) {
+  void expect(Manifest manifest, ReplicaReader replicas) {
+    long epoch = manifest.epoch();
     List<List<Node>> homes =
-        IntStream.range(0, Partitions.COUNT)
-            .mapToObj(partition -> placement.rank(partition, placement.span(epoch)))
+        manifest.blocks().keySet().stream()
+            .map(partition -> replicas.rank(partition, replicas.placement().span(epoch)))
             .map(ranking -> ranking.subList(0, Math.min(Placement.COPIES, ranking.size())))
             .toList();
     // Neither is this far unless the history has changed.

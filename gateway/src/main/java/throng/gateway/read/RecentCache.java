@@ -14,7 +14,6 @@ import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Block;
-import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.protocol.EpochSummary;
 import throng.protocol.ReplicaReader;
@@ -39,7 +38,7 @@ final class RecentCache {
   private static final ReplicaReader.Timeouts BACKFILL = new ReplicaReader.Timeouts(3000, 30_000);
 
   private final Loop loop;
-  private final ReferenceFrame frame;
+  private final int epochsPerSpan;
   private final ManifestFollower follower;
   private final SummaryCache summaries;
   private final SnapshotCache snapshots;
@@ -56,14 +55,13 @@ final class RecentCache {
 
   RecentCache(
       Loop loop,
-      ReferenceFrame frame,
       ManifestFollower follower,
       SummaryCache summaries,
       SnapshotCache snapshots,
       NewestEpoch newestEpoch,
       long maxObjects) {
     this.loop = loop;
-    this.frame = frame;
+    this.epochsPerSpan = follower.frames().epochsPerSpan();
     this.follower = follower;
     this.summaries = summaries;
     this.snapshots = snapshots;
@@ -114,11 +112,11 @@ final class RecentCache {
   /** An hour before {@code now}. */
   private long oldestWanted() {
     StoredRange range = follower.range();
-    return Math.max(range.expiredBefore(), range.newest() + 1 - frame.epochsPerSpan());
+    return Math.max(range.expiredBefore(), range.newest() + 1 - epochsPerSpan);
   }
 
   private long spanOf(long epoch) {
-    return Math.floorDiv(epoch, frame.epochsPerSpan());
+    return Math.floorDiv(epoch, epochsPerSpan);
   }
 
   /** Lets go of what is no longer wanted, and fetches the newest epoch. */
@@ -141,7 +139,7 @@ final class RecentCache {
 
   private CompletableFuture<Void> keep(long span, Optional<EpochSnapshot> snapshot) {
     return snapshot.isPresent() && hasRoom(span)
-        ? span(span).add(loop, snapshot.get().blocks())
+        ? span(span).add(loop, snapshot.get().frame(), snapshot.get().blocks())
         : completedFuture(null);
   }
 
@@ -163,21 +161,26 @@ final class RecentCache {
 
   /** Says whether it found anything to fetch. */
   private CompletableFuture<Boolean> fetchSome(List<EpochSummary> found, long from, long to) {
+    List<RulesRun> runs = Lists.reverse(RulesRun.split(follower.frames(), found));
     for (long number = spanOf(to - 1); number >= spanOf(from) && hasRoom(number); number--) {
       CachedSpan span = span(number);
-      BitSet wanted =
-          HistoryReader.present(found, number * frame.epochsPerSpan(), frame.epochsPerSpan());
-      for (int partition = 0; partition < Partitions.COUNT; partition++) {
-        Slice missing = span.missing(partition, wanted);
-        if (!missing.isEmpty()) {
-          return snapshots
-              .blocks(List.of(missing), BACKFILL)
-              .thenCompose(encoded -> span.add(loop, Lists.transform(encoded, Block::decode)))
-              .thenApply(added -> true);
+      for (RulesRun run : runs) {
+        BitSet wanted = run.offsetsIn(number);
+        for (int partition : run.present().get(0).cellPartitions()) {
+          Slice missing = span.missing(partition, wanted);
+          if (!missing.isEmpty()) {
+            return fetch(span, run.frame(), missing).thenApply(added -> true);
+          }
         }
       }
     }
     return completedFuture(false);
+  }
+
+  private CompletableFuture<Void> fetch(CachedSpan span, ReferenceFrame frame, Slice slice) {
+    return snapshots
+        .blocks(List.of(slice), BACKFILL)
+        .thenCompose(encoded -> span.add(loop, frame, Lists.transform(encoded, Block::decode)));
   }
 
   /** Whether a span may grow, once any older one has made way for it. */
@@ -190,6 +193,6 @@ final class RecentCache {
   }
 
   private CachedSpan span(long number) {
-    return spans.computeIfAbsent(number, key -> new CachedSpan(frame, key));
+    return spans.computeIfAbsent(number, key -> new CachedSpan(key, epochsPerSpan));
   }
 }

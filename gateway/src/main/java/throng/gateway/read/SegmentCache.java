@@ -38,26 +38,26 @@ final class SegmentCache {
   private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(1000, 10_000);
 
   private final NodeContext context;
-  private final ReferenceFrame frame;
+
   private final ManifestFollower follower;
   private final SegmentFiles files;
   private final Cache<SegmentId, Integer> questions =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_TALLIES).build();
   private boolean fetching;
 
-  SegmentCache(NodeContext context, ReferenceFrame frame, ManifestFollower follower) {
+  SegmentCache(NodeContext context, ManifestFollower follower) {
     this.context = context;
-    this.frame = frame;
+
     this.follower = follower;
     files =
         new SegmentFiles(
-            context.loop(), frame, context.data().resolve("segments"), SegmentFiles.MAX_BYTES);
+            context.loop(), context.data().resolve("segments"), SegmentFiles.MAX_BYTES);
     follower.onManifest(manifest -> files.dropBefore(spans().span(manifest.expiredBefore())));
     follower.onNewHistory(() -> files.dropBefore(Long.MAX_VALUE));
   }
 
   /** The segment that a question needs, if it is here. If not, it may be for a later one. */
-  @Nullable Segment find(Slice slice) {
+  @Nullable Segment find(Slice slice, ReferenceFrame frame) {
     SegmentId key = keyOf(slice);
     Segment segment = files.find(key);
     if (segment == null
@@ -65,7 +65,7 @@ final class SegmentCache {
         && questions.asMap().merge(key, 1, Integer::sum)
             >= (files.isFull() ? QUESTIONS_TO_REPLACE : QUESTIONS_TO_FETCH)
         && !fetching) {
-      fetch(key);
+      fetch(key, frame);
     }
     return segment;
   }
@@ -79,15 +79,10 @@ final class SegmentCache {
     return files.size();
   }
 
-  private void fetch(SegmentId key) {
+  private void fetch(SegmentId key, ReferenceFrame frame) {
     fetching = true;
     questions.invalidate(key);
-    List<Slice> whole =
-        Slice.covering(
-            spans(),
-            1 << key.partition(),
-            spans().firstEpoch(key.span()),
-            spans().firstEpoch(key.span() + 1));
+    List<Slice> whole = List.of(Slice.whole(spans(), key.partition(), key.span()));
     List<SliceResult<byte[]>> found = new ArrayList<>();
     int history = follower.history();
     context
@@ -95,8 +90,9 @@ final class SegmentCache {
         .when(
             follower
                 .replicas()
-                .gather(whole, TIMEOUTS, this::read, found::add)
-                .thenCompose(done -> files.add(key, found.get(0).value()))
+                .gather(
+                    whole, TIMEOUTS, (server, slices) -> read(server, slices, frame), found::add)
+                .thenCompose(done -> files.add(key, frame, found.get(0).value()))
                 .thenRun(
                     () -> {
                       if (history != follower.history()) {
@@ -108,7 +104,8 @@ final class SegmentCache {
   }
 
   /** Checks the answer before the search sees it, so that a damaged one sends the search on. */
-  private CompletableFuture<List<SliceResult<byte[]>>> read(Node server, List<Slice> slices) {
+  private CompletableFuture<List<SliceResult<byte[]>>> read(
+      Node server, List<Slice> slices, ReferenceFrame frame) {
     return context
         .network()
         .call(
@@ -116,10 +113,11 @@ final class SegmentCache {
             ReadProtocol.SEGMENTS,
             follower.anchored(slices, slices),
             TIMEOUTS.deadlineMillis())
-        .thenCompose(answers -> context.loop().offload(() -> verified(answers)));
+        .thenCompose(answers -> context.loop().offload(() -> verified(answers, frame)));
   }
 
-  private List<SliceResult<byte[]>> verified(List<SliceResult<byte[]>> answers) {
+  private static List<SliceResult<byte[]>> verified(
+      List<SliceResult<byte[]>> answers, ReferenceFrame frame) {
     for (SliceResult<byte[]> answer : answers) {
       Slice slice = answer.slice();
       if (!slice.isEmpty()) {

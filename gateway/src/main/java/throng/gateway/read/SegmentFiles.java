@@ -46,7 +46,7 @@ final class SegmentFiles {
   private record Written(Copy copy, long freeBytes) {}
 
   private final Loop loop;
-  private final ReferenceFrame frame;
+
   private final Path folder;
   private final long maxBytes;
   private final CompletableFuture<?> emptied;
@@ -56,9 +56,9 @@ final class SegmentFiles {
   private long weight;
   private boolean full;
 
-  SegmentFiles(Loop loop, ReferenceFrame frame, Path folder, long maxBytes) {
+  SegmentFiles(Loop loop, Path folder, long maxBytes) {
     this.loop = loop;
-    this.frame = frame;
+
     this.folder = folder;
     this.maxBytes = maxBytes;
     emptied = onDisk(this::empty);
@@ -80,9 +80,9 @@ final class SegmentFiles {
   }
 
   /** Writes a segment that is not here. */
-  CompletableFuture<Void> add(SegmentId key, byte[] bytes) {
+  CompletableFuture<Void> add(SegmentId key, ReferenceFrame frame, byte[] bytes) {
     return emptied
-        .thenCompose(done -> onDisk(() -> write(key, bytes)))
+        .thenCompose(done -> onDisk(() -> write(key, frame, bytes)))
         .thenAccept(
             written -> {
               copies.put(key, written.copy);
@@ -116,7 +116,7 @@ final class SegmentFiles {
   }
 
   /** Each file has a new name, so that deleting an earlier copy can't take it away. */
-  private Written write(SegmentId key, byte[] bytes) throws IOException {
+  private Written write(SegmentId key, ReferenceFrame frame, byte[] bytes) throws IOException {
     Files.createDirectories(folder);
     Path file = Files.createTempFile(folder, key.span + "." + key.partition + ".", ".copy");
     try {

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.net.node.NodeContext;
 import throng.protocol.EpochSummary;
@@ -22,7 +21,7 @@ import throng.protocol.Slice;
 
 /**
  * Whole epochs, fetched once and indexed here. In 15 minutes a vehicle crosses half the city, so a
- * prediction needs every partition, and asking for it would be 16 calls a question.
+ * prediction needs every partition, and asking for it would be a call for each.
  */
 public final class SnapshotCache {
   /** A few megabytes each. */
@@ -31,19 +30,15 @@ public final class SnapshotCache {
   private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(40, 5000);
 
   private final NodeContext context;
-  private final ReferenceFrame frame;
+
   private final ManifestFollower follower;
   private final SummaryCache summaries;
   private final Cache<Long, CompletableFuture<Optional<EpochSnapshot>>> cache =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED).build();
 
-  SnapshotCache(
-      NodeContext context,
-      ReferenceFrame frame,
-      ManifestFollower follower,
-      SummaryCache summaries) {
+  SnapshotCache(NodeContext context, ManifestFollower follower, SummaryCache summaries) {
     this.context = context;
-    this.frame = frame;
+
     this.follower = follower;
     this.summaries = summaries;
     follower.onNewHistory(cache::invalidateAll);
@@ -92,7 +87,7 @@ public final class SnapshotCache {
   private CompletableFuture<EpochSnapshot> fetch(EpochSummary summary) {
     long epoch = summary.epoch();
     Placement placement = follower.replicas().placement();
-    return blocks(Slice.covering(placement, Partitions.ALL, epoch, epoch + 1), TIMEOUTS)
+    return blocks(Slice.covering(placement, summary.cellPartitions(), epoch, epoch + 1), TIMEOUTS)
         .thenCompose(encoded -> context.loop().offload(() -> index(summary, encoded)));
   }
 
@@ -102,6 +97,8 @@ public final class SnapshotCache {
             .map(Block::decode)
             .sorted(Comparator.comparingInt(Block::partition))
             .toList();
-    return new EpochSnapshot(summary, blocks, new DualSpaceIndex(frame, summary.epoch(), blocks));
+    ReferenceFrame frame = follower.frames().of(summary.totals());
+    return new EpochSnapshot(
+        frame, summary, blocks, new DualSpaceIndex(frame, summary.epoch(), blocks));
   }
 }

@@ -1,6 +1,5 @@
 package throng.gateway.read;
 
-import throng.index.geometry.ReferenceFrame;
 import throng.net.node.NodeContext;
 
 /** A gateway's ways of reading storage. Use them on the loop. */
@@ -14,18 +13,17 @@ public record StorageReaders(
     ForecastInputs forecastInputs) {
 
   /** Starts following storage. */
-  public static StorageReaders open(NodeContext context, ReferenceFrame frame) {
-    return open(context, frame, RecentCache.MAX_OBJECTS);
+  public static StorageReaders open(NodeContext context) {
+    return open(context, RecentCache.MAX_OBJECTS);
   }
 
-  static StorageReaders open(NodeContext context, ReferenceFrame frame, long maxHeldObjects) {
+  static StorageReaders open(NodeContext context, long maxHeldObjects) {
     ManifestFollower follower = new ManifestFollower(context);
     SummaryCache summaries = new SummaryCache(context.network(), follower);
-    SnapshotCache snapshots = new SnapshotCache(context, frame, follower, summaries);
+    SnapshotCache snapshots = new SnapshotCache(context, follower, summaries);
     NewestEpoch newest = new NewestEpoch(context.loop(), follower);
     RecentCache recent =
-        new RecentCache(
-            context.loop(), frame, follower, summaries, snapshots, newest, maxHeldObjects);
+        new RecentCache(context.loop(), follower, summaries, snapshots, newest, maxHeldObjects);
     HistoryReader past =
         new HistoryReader(
             context.network(),
@@ -33,12 +31,12 @@ public record StorageReaders(
             summaries,
             newest,
             recent,
-            new SegmentCache(context, frame, follower));
+            new SegmentCache(context, follower));
     return new StorageReaders(
         follower,
         new WindowResolver(context.settings().parameters(), follower, newest, recent::asked),
         summaries,
-        new PlaceCounts(context.network(), frame.epochs(), follower),
+        new PlaceCounts(context.network(), follower.frames().epochs(), follower),
         past,
         snapshots,
         new ForecastInputs(context.loop(), follower, past));

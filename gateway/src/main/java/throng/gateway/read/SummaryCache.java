@@ -24,10 +24,12 @@ import throng.protocol.ReplicaReader;
  * recent past make no call for it.
  */
 public final class SummaryCache {
-  /** 92 days of 10-second epochs. */
+  /** 92 days of 10-second epochs, if few have missing phones. */
   private static final long MAX_CACHED_BYTES = 80 << 20;
 
   private static final int BYTES_PER_EPOCH = 70;
+
+  private static final int BYTES_PER_DISTRICT = 28;
 
   /** For each span of a call. Asking a second server too soon would only double the work. */
   private static final long HEDGE_MILLIS = 40;
@@ -35,7 +37,13 @@ public final class SummaryCache {
   private static final long DEADLINE_MILLIS = 5000;
 
   /** The summaries of a span's epochs before {@code end}, or the call for them. */
-  private record Known(long end, CompletableFuture<List<EpochSummary>> summaries) {}
+  private record Known(long end, CompletableFuture<List<EpochSummary>> summaries) {
+    int districts() {
+      return summaries.isDone() && !summaries.isCompletedExceptionally()
+          ? summaries.join().stream().mapToInt(EpochSummary::districts).sum()
+          : 0;
+    }
+  }
 
   private final Network network;
   private final ManifestFollower follower;
@@ -50,7 +58,10 @@ public final class SummaryCache {
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_CACHED_BYTES)
-            .weigher((Long span, Known known) -> BYTES_PER_EPOCH * (int) spans.firstEpoch(1))
+            .weigher(
+                (Long span, Known known) ->
+                    BYTES_PER_EPOCH * (int) spans.firstEpoch(1)
+                        + known.districts() * BYTES_PER_DISTRICT)
             .build();
     follower.onManifest(this::append);
     follower.onNewHistory(cache::invalidateAll);
@@ -139,6 +150,8 @@ public final class SummaryCache {
     long end = Math.min(range.to(), spans.firstEpoch(span + 1));
     Known known = new Known(end, call.thenApply(all -> List.copyOf(within(all, first, end))));
     cache.put(span, known);
+    // Weighs it again, once there is something to weigh.
+    known.summaries.thenRun(() -> cache.asMap().replace(span, known, known));
     return known;
   }
 

@@ -34,7 +34,7 @@ class HistoryReaderTest {
   private final ReferenceFrame frame = new ReferenceFrame(cluster.world.parameters());
   private final Area everywhere = Area.circle(frame, 10.1, 45.07, 50_000, "area");
   private final StorageReaders readers =
-      StorageReaders.open(cluster.world.client("small", Role.GATEWAY).context(), frame, ROOM);
+      StorageReaders.open(cluster.world.client("small", Role.GATEWAY).context(), ROOM);
 
   @Test
   void aGatewayWithoutRoomForTheLastHourStaysWithinBoundsAndExact() {
@@ -55,8 +55,7 @@ class HistoryReaderTest {
     cluster.publisher.publish(START - 6, START);
     cluster.publisher.expiredBefore = START - 3;
     cluster.publisher.publish(START);
-    StorageReaders late =
-        StorageReaders.open(cluster.world.client("late", Role.GATEWAY).context(), frame);
+    StorageReaders late = StorageReaders.open(cluster.world.client("late", Role.GATEWAY).context());
     cluster.world.runFor(1000);
 
     assertThat(cluster.world.await(late.summaries().read(START - 6, START))).hasSize(6);

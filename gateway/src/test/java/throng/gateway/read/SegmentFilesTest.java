@@ -24,7 +24,7 @@ class SegmentFilesTest {
   private final NodeContext context = world.client("small", Role.GATEWAY).context();
   private final Path folder = context.data().resolve("segments");
   private final SegmentFiles files =
-      new SegmentFiles(context.loop(), frame, folder, 2L * SegmentFiles.LEAST_WEIGHT);
+      new SegmentFiles(context.loop(), folder, 2L * SegmentFiles.LEAST_WEIGHT);
 
   @Test
   void theSegmentThatWasUsedLongestAgoMakesRoom() throws IOException {
@@ -46,7 +46,9 @@ class SegmentFilesTest {
     SegmentId key = new SegmentId(span, 0);
     world.await(
         files.add(
-            key, new LiveHistory(frame, 0, span).compact(new Segment.Origin(Digest.NONE, 1))));
+            key,
+            frame,
+            new LiveHistory(frame, 0, span).compact(new Segment.Origin(Digest.NONE, 1))));
     return key;
   }
 }

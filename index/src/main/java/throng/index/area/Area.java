@@ -3,6 +3,9 @@ package throng.index.area;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +13,8 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
+import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
-import throng.index.counts.Total;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Disc;
 import throng.index.geometry.MotionZone;
@@ -25,9 +28,10 @@ import throng.index.geometry.Shape;
 import throng.index.geometry.SweptOutline;
 import throng.index.geometry.Translation;
 import throng.model.Box;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Place;
-import throng.model.Rest;
+import throng.model.Rules;
 
 /**
  * The place that a question is about, projected onto the grid and clipped to the service area.
@@ -61,6 +65,8 @@ public final class Area {
   private final Shape shape;
   private final boolean clipped;
   private final byte[] encoded;
+  private final Function<ReferenceFrame, Area> source;
+  private final Map<Rules, Optional<Area>> inOtherFrames = new ConcurrentHashMap<>(1);
   private final Supplier<AreaCover> cover;
   private final int outlineCells;
   private final int innerCells;
@@ -68,13 +74,18 @@ public final class Area {
   /** The rest object's region seldom changes from one epoch to the next. */
   private volatile @Nullable Measured lastRest;
 
-  /** {@code shapeOf} picks the best way to measure the geometry, given its outline. */
+  /**
+   * {@code shapeOf} picks the best way to measure the geometry, given its outline. {@code source}
+   * reads the same input in another frame.
+   */
   Area(
       ReferenceFrame frame,
       Geometry geometry,
       Function<Outline, Shape> shapeOf,
       boolean clipped,
-      byte[] encoded) {
+      byte[] encoded,
+      Function<ReferenceFrame, Area> source) {
+    this.source = source;
     this.frame = frame;
     this.geometry = geometry;
     rings = Polygons.rings(geometry);
@@ -187,17 +198,58 @@ public final class Area {
     return new Outline(SweptOutline.of(rings, -east * from, -north * from, translation));
   }
 
-  /** What the rest object, which never moves, adds to the epoch that it belongs to. */
-  public Total rest(@Nullable Rest rest) {
-    if (rest == null) {
-      return Total.ZERO;
-    }
+  /**
+   * What the rest object, which never moves, adds to an epoch.
+   *
+   * @param counts this area's, which have that epoch or one that is predicted from it
+   */
+  public RestShare rest(EpochTotals totals, Counts counts, long epoch) {
+    return RestShare.of(
+        frame,
+        totals,
+        this::shareOfRest,
+        new RestShare.Tiles(tiles(), counts.blankTiles(epoch), counts.releasingShare(epoch)));
+  }
+
+  private long shareOfRest(Box region) {
     Measured last = lastRest;
-    if (last == null || !last.box.equals(rest.box())) {
-      last = new Measured(rest.box(), shape.share(rest.box()));
+    if (last == null || !last.box.equals(region)) {
+      last = new Measured(region, shape.share(region));
       lastRest = last;
     }
-    return RestShare.of(frame, rest, last.share, tiles()).total();
+    return last.share;
+  }
+
+  /** The share of this area's phones that an epoch counted. */
+  public double coverage(EpochTotals totals) {
+    return totals instanceof EpochTotals.V2 second
+        ? second.coverage().of(district -> cover().shareOfDistrict(district))
+        : totals.overallCoverage();
+  }
+
+  /**
+   * What was asked for, as it would have been read in the frame of other epochs, or nothing if it
+   * lies outside their service area. The first call for a frame is as slow as reading it was.
+   */
+  public Optional<Area> in(ReferenceFrame other) {
+    return isIn(other)
+        ? Optional.of(this)
+        : inOtherFrames.computeIfAbsent(other.rules(), rules -> remake(other));
+  }
+
+  public boolean isIn(ReferenceFrame other) {
+    return other.rules().equals(frame.rules());
+  }
+
+  private Optional<Area> remake(ReferenceFrame other) {
+    try {
+      return Optional.of(source.apply(other));
+    } catch (AreaException e) {
+      if (e.kind() != AreaException.Kind.OUTSIDE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   public ReferenceFrame frame() {

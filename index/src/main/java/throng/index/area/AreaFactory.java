@@ -2,6 +2,7 @@ package throng.index.area;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Locale;
+import java.util.function.Function;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -59,12 +60,16 @@ final class AreaFactory {
   }
 
   Area polygons(Geometry lonLat, String field) {
+    return polygons(lonLat, field, other -> Area.of(other, lonLat, field));
+  }
+
+  private Area polygons(Geometry lonLat, String field, Function<ReferenceFrame, Area> source) {
     Geometry projected =
         Polygons.map(lonLat, x -> Polygons.snap(grid.x(x)), y -> Polygons.snap(grid.y(y)));
     boolean clipped = !isServed(projected);
     Geometry served = clipped ? Polygons.clip(projected, frame.extent()) : projected;
     if (served.getArea() > 0) {
-      return limited(polygons(served.norm(), clipped), field);
+      return limited(polygons(served.norm(), clipped, source), field);
     }
     if (!clipped) {
       throw AreaException.invalid(field, "is too thin to enclose any area");
@@ -80,9 +85,11 @@ final class AreaFactory {
       throw AreaException.invalid(
           field + ".radius", "must be a number of metres, at least " + MIN_RADIUS);
     }
+    Function<ReferenceFrame, Area> source =
+        other -> Area.circle(other, longitude, latitude, radius, field);
     GeodesicCircle circle = new GeodesicCircle(grid, longitude, latitude, radius);
     if (!circle.isOval()) {
-      return polygons(LargeCircle.draw(centre, radius, degrees), field);
+      return polygons(LargeCircle.draw(centre, radius, degrees), field, source);
     }
     Polygon whole = Polygons.FACTORY.createPolygon(circle.ring());
     boolean clipped = !isServed(whole);
@@ -99,7 +106,8 @@ final class AreaFactory {
         served,
         outline -> new Disc(circle, whole, outline, frame.extent()),
         clipped,
-        FORMAT.wrap(out.toByteArray()));
+        FORMAT.wrap(out.toByteArray()),
+        source);
   }
 
   Area decode(byte[] bytes) {
@@ -119,14 +127,16 @@ final class AreaFactory {
     if (!isServed(served) || served.getArea() <= 0) {
       throw outside("area", false);
     }
-    return limited(polygons(served, kind == CLIPPED_POLYGONS), "area");
+    Function<ReferenceFrame, Area> source =
+        other -> Area.of(other, Polygons.map(served, grid::longitude, grid::latitude), "area");
+    return limited(polygons(served, kind == CLIPPED_POLYGONS, source), "area");
   }
 
   private static double number(Input in) {
     return Double.longBitsToDouble(in.unsigned());
   }
 
-  private Area polygons(Geometry served, boolean clipped) {
+  private Area polygons(Geometry served, boolean clipped, Function<ReferenceFrame, Area> source) {
     Output out = new Output().unsigned(clipped ? CLIPPED_POLYGONS : POLYGONS);
     Polygons.write(served, out);
     return new Area(
@@ -134,7 +144,8 @@ final class AreaFactory {
         served,
         outline -> served.isRectangle() ? outline.envelope() : outline,
         clipped,
-        FORMAT.wrap(out.toByteArray()));
+        FORMAT.wrap(out.toByteArray()),
+        source);
   }
 
   private static Area limited(Area area, String field) {

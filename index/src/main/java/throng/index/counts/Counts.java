@@ -17,6 +17,7 @@ public final class Counts {
   private final long[] inflow;
   private final long[] drift;
   private final long[] blankTiles;
+  private final long[] releasing;
 
   /** All zero. */
   public Counts(long first, int length) {
@@ -27,6 +28,7 @@ public final class Counts {
     inflow = new long[length];
     drift = new long[length];
     blankTiles = new long[length];
+    releasing = new long[length];
   }
 
   public long first() {
@@ -57,6 +59,11 @@ public final class Counts {
   /** How many of the tiles that the area overlaps hold no object. */
   public int blankTiles(long epoch) {
     return (int) blankTiles[at(epoch)];
+  }
+
+  /** The area's shares of the tiles that hold an object, added up, in units of 2<sup>-32</sup>. */
+  public long releasingShare(long epoch) {
+    return releasing[at(epoch)];
   }
 
   /** Adds a part whose epochs all lie within these. */
@@ -136,11 +143,15 @@ public final class Counts {
     blankTiles[at(epoch)] += tiles;
   }
 
+  public void addReleasingShare(long epoch, long share) {
+    releasing[at(epoch)] += share;
+  }
+
   private int at(long epoch) {
     return (int) Objects.checkIndex(epoch - first, length());
   }
 
   private long[][] columns() {
-    return new long[][] {count, min, max, inflow, drift, blankTiles};
+    return new long[][] {count, min, max, inflow, drift, blankTiles, releasing};
   }
 }

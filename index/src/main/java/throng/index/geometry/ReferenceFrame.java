@@ -7,6 +7,7 @@ import java.util.List;
 import throng.model.Box;
 import throng.model.Epochs;
 import throng.model.Grid;
+import throng.model.HoldbackSpec;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Placement;
@@ -38,7 +39,10 @@ public final class ReferenceFrame {
     motions = parameters.motions();
     epochs = parameters.epochs();
     k = rules.k();
-    mostLeftOver = parameters.mostLeftOver();
+    mostLeftOver =
+        rules.version() == 1
+            ? parameters.mostLeftOver()
+            : k - 1 + HoldbackSpec.STILL.scaled(rules.holdback()).most();
     Box box = grid.extent();
     extent = new Rectangle(box.west(), box.south(), box.east(), box.north());
 
@@ -76,7 +80,7 @@ public final class ReferenceFrame {
     return epochs;
   }
 
-  /** See {@link Parameters#mostLeftOver}. */
+  /** The most phones that one tile leaves to the rest object, unless that takes a group back. */
   public int mostLeftOver() {
     return mostLeftOver;
   }

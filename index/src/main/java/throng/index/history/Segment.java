@@ -2,7 +2,6 @@ package throng.index.history;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterators;
-import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Optional;
@@ -43,7 +42,7 @@ import throng.model.Input;
  * that are wholly inside, and detail only along its outline. No question reads the sums. Any method
  * may throw a {@link FormatException}, and then has added nothing.
  */
-public final class Segment implements History {
+public final class Segment implements History, CompactedBlocks {
   /**
    * What a segment was made from.
    *
@@ -137,15 +136,11 @@ public final class Segment implements History {
 
   /** Reads the head alone: a kilobyte or two. */
   public static Segment open(ReferenceFrame frame, Source source, Cache cache) {
-    byte[] prefix = source.read(0, Integer.BYTES);
-    int length = prefix.length == Integer.BYTES ? Ints.fromByteArray(prefix) : -1;
-    if (length < 0 || length > SegmentSections.MAX_BYTES) {
-      throw FormatException.corrupt("not a segment");
-    }
+    byte[] head = SegmentSections.head(source);
     return SegmentSections.readHead(
-        source.read(Integer.BYTES, length),
+        head,
         (in, version) ->
-            new Segment(frame, source, cache, in, version, (long) Integer.BYTES + length));
+            new Segment(frame, source, cache, in, version, (long) Integer.BYTES + head.length));
   }
 
   /** A segment that shares no cache, so that reading it reads the bytes given. */
@@ -154,6 +149,7 @@ public final class Segment implements History {
   }
 
   /** This segment, which is corrupt unless it is the one that was looked for. */
+  @Override
   public Segment require(long span, int partition) {
     if (span != this.span || partition != this.partition) {
       throw FormatException.corrupt("a segment is not the one that its name says");
@@ -162,6 +158,7 @@ public final class Segment implements History {
   }
 
   /** As in {@link Origin}. Version 1 does not say, so only {@link SegmentCheck} can tell. */
+  @Override
   public Optional<Digest> lastManifest() {
     return Optional.ofNullable(lastManifest);
   }
@@ -207,17 +204,20 @@ public final class Segment implements History {
   }
 
   /** As {@link #blocks}, in the version that they were published in. */
+  @Override
   public Iterator<EncodedBlock> encodedBlocks(long first, int length) {
     return Iterators.transform(
         blocks(first, length),
         block -> new EncodedBlock(block.epoch(), block.encode(frame.k(), blockVersion)));
   }
 
-  Iterator<EncodedBlock> encodedBlocks() {
+  @Override
+  public Iterator<EncodedBlock> encodedBlocks() {
     return encodedBlocks(firstEpoch(), frame.epochsPerSpan());
   }
 
   /** Reads every piece afresh and checks its checksum. */
+  @Override
   public void verify() {
     open(frame, source, cache);
     SegmentSections.read(piece(TOTALS), this::readTotals);

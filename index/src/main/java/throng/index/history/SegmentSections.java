@@ -1,9 +1,11 @@
 package throng.index.history;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import throng.model.Format;
+import throng.model.FormatException;
 import throng.model.Input;
 import throng.model.Output;
 
@@ -20,6 +22,16 @@ final class SegmentSections {
     Output content = new Output();
     writer.accept(content);
     return FORMAT.wrap(content.toByteArray());
+  }
+
+  /** The bytes of a segment's head, which follow their length. */
+  static byte[] head(Segment.Source source) {
+    byte[] prefix = source.read(0, Integer.BYTES);
+    int length = prefix.length == Integer.BYTES ? Ints.fromByteArray(prefix) : -1;
+    if (length < 0 || length > MAX_BYTES) {
+      throw FormatException.corrupt("not a segment");
+    }
+    return source.read(Integer.BYTES, length);
   }
 
   /** Reads the head, the only piece that differs between versions. */

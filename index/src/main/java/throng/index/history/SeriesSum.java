@@ -34,6 +34,7 @@ final class SeriesSum {
   private final long[] inflow;
   private final long[] drift;
   private final long[] blankTiles;
+  private final long[] releasing;
 
   /** Takes the epoch of each of the first {@code held} slots. */
   SeriesSum(long[] epochs, int held, Counts into) {
@@ -49,6 +50,7 @@ final class SeriesSum {
     inflow = new long[slots];
     drift = new long[slots];
     blankTiles = new long[slots];
+    releasing = new long[slots];
   }
 
   /** Takes a table that has, for each tile, 1 while it holds an object. */
@@ -56,7 +58,11 @@ final class SeriesSum {
     if (slots > 0) {
       blankTiles[0] += tiles.overlappedTiles();
       tiles.forEachOverlapped(
-          occupancy, (entry, part) -> occupancy.reader(entry).addTo(blankTiles, -1));
+          occupancy,
+          (entry, part) -> {
+            occupancy.reader(entry).addTo(blankTiles, -1);
+            occupancy.reader(entry).addTo(releasing, part);
+          });
     }
     return this;
   }
@@ -84,18 +90,21 @@ final class SeriesSum {
     long flowing = 0;
     long drifting = 0;
     long blank = 0;
+    long released = 0;
     for (int slot = 0; slot < slots; slot++) {
       counted += count[slot];
       bounded += bounds[slot];
       flowing += inflow[slot];
       drifting += drift[slot];
       blank += blankTiles[slot];
+      released += releasing[slot];
       long epoch = epochs[slot];
       if (into.covers(epoch)) {
         into.add(epoch, k * counted, k * (bounded >> MIN_SHIFT), (long) k * (int) bounded);
         into.addInflow(epoch, k * flowing);
         into.addDrift(epoch, k * drifting);
         into.addBlankTiles(epoch, blank);
+        into.addReleasingShare(epoch, released);
       }
     }
   }

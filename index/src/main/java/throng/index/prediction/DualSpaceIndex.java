@@ -120,20 +120,29 @@ public final class DualSpaceIndex {
         from + into.length() - 1,
         zone -> (motion, overlap, bucket) -> addMoved(overlap, bucket, sum));
     sum.addTo(into);
-    int blank = holdsStill() ? blankTiles(area) : 0;
-    for (int i = 0; i < into.length(); i++) {
-      into.addBlankTiles(into.first() + i, blank);
+    if (holdsStill()) {
+      addTiles(area, into);
     }
   }
 
-  private int blankTiles(Area area) {
-    int[] blank = {0};
+  private void addTiles(Area area, Counts into) {
+    int overlapped = 0;
+    int[] occupied = {0};
+    long[] releasing = {0};
     for (ObjectBuckets buckets : partitions) {
       PartitionCover tiles = area.cover().of(buckets.partition());
-      blank[0] += tiles.overlappedTiles();
-      tiles.forEachOverlapped(buckets, (entry, part) -> blank[0]--);
+      overlapped += tiles.overlappedTiles();
+      tiles.forEachOverlapped(
+          buckets,
+          (entry, part) -> {
+            occupied[0]++;
+            releasing[0] += part;
+          });
     }
-    return blank[0];
+    for (int i = 0; i < into.length(); i++) {
+      into.addBlankTiles(into.first() + i, overlapped - occupied[0]);
+      into.addReleasingShare(into.first() + i, releasing[0]);
+    }
   }
 
   private static void addMoved(

@@ -5,7 +5,7 @@ import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
 import throng.model.Box;
-import throng.model.Rest;
+import throng.model.EpochTotals;
 
 /** One epoch's numbers for each cell of a {@link Raster}: those of a question about that cell. */
 public final class HeatMap {
@@ -17,6 +17,11 @@ public final class HeatMap {
   /** The tiles that each cell overlaps and that hold an object. */
   private final int[] occupiedTiles;
 
+  /** Each cell's shares of those tiles, added up. */
+  private final long[] releasingShare;
+
+  private final long[] withheld;
+
   /** All zero: every tile is blank. */
   public HeatMap(Raster raster) {
     this.raster = raster;
@@ -24,6 +29,8 @@ public final class HeatMap {
     min = new int[count.length];
     max = new int[count.length];
     occupiedTiles = new int[count.length];
+    releasingShare = new long[count.length];
+    withheld = new long[count.length];
   }
 
   public Raster raster() {
@@ -46,6 +53,11 @@ public final class HeatMap {
     return raster.tiles(column, row) - occupiedTiles[at(column, row)];
   }
 
+  /** Known once the rest object has been added. */
+  public long withheldAtMost(int column, int row) {
+    return withheld[at(column, row)];
+  }
+
   /** Adds the map of other partitions, on the same raster. */
   public void add(HeatMap other) {
     for (int at = 0; at < count.length; at++) {
@@ -53,18 +65,24 @@ public final class HeatMap {
       min[at] += other.min[at];
       max[at] += other.max[at];
       occupiedTiles[at] += other.occupiedTiles[at];
+      releasingShare[at] += other.releasingShare[at];
     }
   }
 
   /** Adds the rest object, once every partition is in. */
-  public void addRest(ReferenceFrame frame, Rest rest) {
+  public void addRest(ReferenceFrame frame, EpochTotals totals) {
     for (int row = 0; row < raster.rows(); row++) {
       for (int column = 0; column < raster.columns(); column++) {
         int tiles = raster.tiles(column, row);
         if (tiles > 0) {
+          int at = at(column, row);
           add(
-              at(column, row),
-              RestShare.of(frame, rest, cell(column, row).share(rest.box()), tiles));
+              at,
+              RestShare.of(
+                  frame,
+                  totals,
+                  cell(column, row)::share,
+                  new RestShare.Tiles(tiles, blankTiles(column, row), releasingShare[at])));
         }
       }
     }
@@ -88,7 +106,9 @@ public final class HeatMap {
         row <= lastRow;
         row++) {
       for (int column = raster.columnAt(tile.west()); column <= lastColumn; column++) {
-        occupiedTiles[at(column, row)] += Share.max(cell(column, row).share(tile));
+        long share = cell(column, row).share(tile);
+        occupiedTiles[at(column, row)] += Share.max(share);
+        releasingShare[at(column, row)] += Share.count(share);
       }
     }
   }
@@ -103,6 +123,7 @@ public final class HeatMap {
     count[at] += rest.fixedCount();
     min[at] += rest.min();
     max[at] += rest.max();
+    withheld[at] = rest.withheldAtMost();
   }
 
   private Rectangle cell(int column, int row) {

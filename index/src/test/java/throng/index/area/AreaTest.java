@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import throng.index.counts.Counts;
 import throng.index.counts.Total;
 import throng.index.geometry.Polygons;
 import throng.index.geometry.ReferenceFrame;
@@ -30,6 +31,7 @@ import throng.index.geometry.ShareTest;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.ClockSource;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Json;
 import throng.model.Parameters;
@@ -310,15 +312,19 @@ class AreaTest {
   @Test
   void aLargeRestAddsToMaxOnlyWhatTheOverlappedTilesCouldHaveLeft() {
     Area area = read(CLEAN);
-    Total large = area.rest(new Rest(GRID.extent(), 9000));
+    Total large = firstRest(area, new Rest(GRID.extent(), 9000));
     assertThat(large.count()).isCloseTo(9000 * 0.01 / (0.76 * 0.54), within(1e-5));
     assertThat(large.min()).isZero();
     assertThat(large.max()).isEqualTo(23L * area.tiles());
 
     Area small = Area.circle(HALVERN, 10, 45, 1, "area");
-    assertThat(small.rest(new Rest(GRID.extent(), 39)).max()).isEqualTo(39);
-    assertThat(small.rest(new Rest(GRID.extent(), 40)).max()).isEqualTo(23);
-    assertThat(small.rest(new Rest(GRID.tileBox(0), 40))).isEqualTo(Total.ZERO);
+    assertThat(firstRest(small, new Rest(GRID.extent(), 39)).max()).isEqualTo(39);
+    assertThat(firstRest(small, new Rest(GRID.extent(), 40)).max()).isEqualTo(23);
+    assertThat(firstRest(small, new Rest(GRID.tileBox(0), 40))).isEqualTo(Total.ZERO);
+  }
+
+  private static Total firstRest(Area area, Rest rest) {
+    return area.rest(new EpochTotals.V1(rest, 1, 1, List.of()), new Counts(0, 1), 0).total();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
 import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
@@ -21,18 +22,19 @@ import throng.model.Parameters;
 import throng.model.Partitions;
 
 class SegmentCheckTest {
-  private static final ReferenceFrame FRAME =
-      new ReferenceFrame(
+  private static final ReferenceFrames FRAMES =
+      new ReferenceFrames(
           Parameters.defaults(new Bounds(9.62, 44.73, 9.96, 44.97), ClockSource.FEED));
+  private static final ReferenceFrame FRAME = FRAMES.of(FRAMES.parameters().versionOneRules());
 
   @Test
   void onlyTheSegmentOfTheseVeryManifestsPasses() {
     List<Manifest> ours = List.of(manifest(2, Epochs.NONE));
-    SegmentCheck.verify(FRAME, segment(2, ours.get(0), 1), 0, 0, ours);
+    SegmentCheck.verify(FRAMES, segment(2, ours.get(0), 1), 0, 0, ours);
     byte[] otherBlocks = segment(3, ours.get(0), 1);
     byte[] otherHistory = segment(2, manifest(2, -5), 1);
     for (byte[] other : List.of(otherBlocks, otherHistory)) {
-      assertThatThrownBy(() -> SegmentCheck.verify(FRAME, other, 0, 0, ours))
+      assertThatThrownBy(() -> SegmentCheck.verify(FRAMES, other, 0, 0, ours))
           .hasMessage("a segment does not match its manifests");
     }
   }

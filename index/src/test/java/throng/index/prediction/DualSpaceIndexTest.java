@@ -20,6 +20,8 @@ import throng.index.geometry.ShareTest;
 import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Partitions;
 import throng.model.Rest;
@@ -150,10 +152,19 @@ class DualSpaceIndexTest {
           Raster raster = raster(samples);
           Rest rest =
               new Rest(samples.grid.servedBox(samples.region()), samples.random.nextInt(30, 200));
+          EpochTotals totals =
+              samples.grid.version() == 1
+                  ? new EpochTotals.V1(rest, 1, 1, List.of())
+                  : new EpochTotals.V2(
+                      samples.frame.rules(),
+                      0,
+                      rest.weight(),
+                      samples.grid.tiles(),
+                      EpochCoverage.FULL);
           long epoch = NOW + samples.random.nextInt(10);
           HeatMap map = new HeatMap(raster);
           index.heat(epoch, map);
-          map.addRest(samples.frame, rest);
+          map.addRest(samples.frame, totals);
           Geometry served = ShareTest.polygon(samples.grid.extent());
           for (int i = 0; i < 30; i++) {
             int column = samples.random.nextInt(raster.columns());
@@ -170,7 +181,7 @@ class DualSpaceIndexTest {
             if (Polygons.map(cell, samples.grid::x, samples.grid::y).intersects(served)) {
               Area area = Area.of(samples.frame, cell, "area");
               index.count(area, counts);
-              total = counts.total(epoch).plus(area.rest(rest));
+              total = counts.total(epoch).plus(area.rest(totals, counts, epoch).total());
             }
             assertThat(map.count(column, row)).isCloseTo(total.count(), within(0.0));
             assertThat(map.min(column, row)).isEqualTo(total.min());

@@ -153,7 +153,7 @@ final class FutureTrial {
   private static SpanCounts stored(EpochSnapshot snapshot, Area area) {
     Counts counts = new Counts(snapshot.summary().epoch(), 1);
     snapshot.index().count(area, counts);
-    return new SpanCounts(List.of(snapshot.summary()), () -> counts);
+    return new SpanCounts(area, List.of(snapshot.summary()), () -> counts);
   }
 
   private void score(
@@ -165,7 +165,7 @@ final class FutureTrial {
     for (int minutes : MINUTES_AHEAD) {
       long then = now + (long) minutes * Population.EPOCHS_A_MINUTE;
       QuestionPlan plan = Pipeline.plan(areas.get(zone), then, then + 1, now).withForecast(true);
-      AnswerBuilder builder = new AnswerBuilder(plan, frame, EpochEstimator.FROM_CELLS);
+      AnswerBuilder builder = new AnswerBuilder(plan, EpochEstimator.FROM_CELLS);
       newest.ifPresent(it -> builder.add(it, Prediction.of(plan, it.index()), Optional.empty()));
       Answer straight = builder.answer(Optional.empty());
       SpanCounts trend = like.apply(now - TREND).stored.get(zone);
@@ -182,7 +182,7 @@ final class FutureTrial {
       histories.forEach(
           (method, history) -> {
             Answer answer =
-                new AnswerBuilder(plan, frame, EpochEstimator.FROM_CELLS)
+                new AnswerBuilder(plan, EpochEstimator.FROM_CELLS)
                     .add(
                         newest.get(),
                         Prediction.of(plan, newest.get().index()),
@@ -195,7 +195,7 @@ final class FutureTrial {
 
   private @Nullable BigDecimal present(Moment moment, int zone, long now) {
     QuestionPlan plan = Pipeline.plan(areas.get(zone), now, now + 1, now);
-    AnswerBuilder builder = new AnswerBuilder(plan, frame, EpochEstimator.FROM_CELLS);
+    AnswerBuilder builder = new AnswerBuilder(plan, EpochEstimator.FROM_CELLS);
     builder.add(moment.stored.get(zone));
     return builder.answer(Optional.empty()).people().count();
   }

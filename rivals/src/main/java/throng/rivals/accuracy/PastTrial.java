@@ -90,7 +90,7 @@ final class PastTrial {
         BigDecimal visits = stored.people(area, START, end).count();
         QuestionPlan plan = Pipeline.plan(area, end - 1, end, START);
         Answer ahead =
-            new AnswerBuilder(plan, stored.pipeline.frame, EpochEstimator.FROM_CELLS)
+            new AnswerBuilder(plan, EpochEstimator.FROM_CELLS)
                 .add(opening, Prediction.of(plan, opening.index()), Optional.empty())
                 .answer(Optional.empty());
         stored.samples.add(
@@ -162,9 +162,8 @@ final class PastTrial {
               .map(release -> release.summary(List.of()))
               .toList();
       AnswerBuilder builder =
-          new AnswerBuilder(
-              Pipeline.plan(area, first, end, end), pipeline.frame, EpochEstimator.FROM_CELLS);
-      builder.add(new SpanCounts(summaries, () -> counts));
+          new AnswerBuilder(Pipeline.plan(area, first, end, end), EpochEstimator.FROM_CELLS);
+      builder.add(new SpanCounts(area, summaries, () -> counts));
       return builder.answer(Optional.empty()).people();
     }
   }

@@ -17,6 +17,7 @@ import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
 import throng.model.CloakedObjects;
+import throng.model.EpochTotals;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.PlaceCount;
@@ -35,12 +36,12 @@ final class Pipeline {
   /** One epoch, as the trusted side and as storage have it. */
   record Release(ReferenceFrame frame, long epoch, Cloaked cloaked, List<Block> blocks) {
     EpochSummary summary(List<PlaceCount> places) {
-      return new EpochSummary(epoch, false, cloaked.rest(), 1, 1, places);
+      return new EpochSummary(epoch, List.of(0), new EpochTotals.V1(cloaked.rest(), 1, 1, places));
     }
 
     EpochSnapshot snapshot() {
       return new EpochSnapshot(
-          summary(List.of()), blocks, new DualSpaceIndex(frame, epoch, blocks));
+          frame, summary(List.of()), blocks, new DualSpaceIndex(frame, epoch, blocks));
     }
   }
 

@@ -16,9 +16,12 @@ import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.counts.Total;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Box;
 import throng.model.ClockSource;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Parameters;
 
@@ -74,11 +77,16 @@ final class Workload {
   double[] rest(PeerQuestion question) {
     Area area = Area.read(frame, geoJson(question.box()), "area");
     if (question.kind().predicted()) {
-      return new double[] {(double) area.rest(hour.at(epochs - 1L).rest()).max()};
+      return new double[] {(double) rest(area, epochs - 1L).max()};
     }
     return IntStream.range(question.first(), question.end())
-        .mapToDouble(epoch -> area.rest(hour.at(epoch).rest()).count())
+        .mapToDouble(epoch -> rest(area, epoch).count())
         .toArray();
+  }
+
+  private Total rest(Area area, long epoch) {
+    EpochTotals totals = new EpochTotals.V1(hour.at(epoch).rest(), 1, 1, List.of());
+    return area.rest(totals, new Counts(epoch, 1), epoch).total();
   }
 
   private PeerQuestion draw(QuestionKind kind, Random random) {

@@ -18,7 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
 import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.Json;
@@ -48,10 +48,10 @@ public final class BackupFolder implements Closeable {
 
   private static final Pattern SPAN_FILE =
       Pattern.compile(
-          "(-?\\d{1,9})\\.(?:manifests|\\d{1,2}\\.segment|(\\d{1,2})\\.block-log)(\\.new)?");
+          "(-?\\d{1,9})\\.(?:manifests|\\d{1,4}\\.segment|(\\d{1,4})\\.block-log)(\\.new)?");
 
   private final Path root;
-  private final ReferenceFrame frame;
+  private final ReferenceFrames frames;
   private final @Nullable FileChannel lock;
   private final BackupIndex index;
 
@@ -60,7 +60,7 @@ public final class BackupFolder implements Closeable {
       throws IOException {
     this.root = root;
     this.lock = lock;
-    frame = new ReferenceFrame(parameters);
+    frames = new ReferenceFrames(parameters);
     try {
       index = BackupIndex.decode(Files.readAllBytes(root.resolve(INDEX)));
     } catch (FormatException e) {
@@ -126,7 +126,7 @@ public final class BackupFolder implements Closeable {
   }
 
   public BackupSpan span(long span) {
-    return new BackupSpan(root, frame, span);
+    return new BackupSpan(root, frames, span);
   }
 
   /** Makes these spans the backup, and then deletes what it does not need. */
@@ -139,7 +139,7 @@ public final class BackupFolder implements Closeable {
         new BackupIndex(index.cluster(), index.parameters(), manifest, catalog, spans).encode());
     Set<Long> kept =
         spans.stream()
-            .map(span -> Math.floorDiv(span.last().epoch(), (long) frame.epochsPerSpan()))
+            .map(span -> Math.floorDiv(span.last().epoch(), (long) frames.epochsPerSpan()))
             .collect(Collectors.toSet());
     for (Path file : MoreFiles.listFiles(root)) {
       Matcher name = SPAN_FILE.matcher(name(file));

@@ -17,12 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
 import throng.index.history.SegmentCheck;
 import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.Manifest;
-import throng.model.Partitions;
 import throng.net.DurableFiles;
 import throng.storage.disk.LogRecords;
 import throng.storage.disk.StorageFiles;
@@ -36,13 +35,13 @@ import throng.storage.store.ChainedManifest;
 public final class BackupSpan {
   private final Path root;
   private final StorageFiles names;
-  private final ReferenceFrame frame;
+  private final ReferenceFrames frames;
   private final long span;
 
-  BackupSpan(Path root, ReferenceFrame frame, long span) {
+  BackupSpan(Path root, ReferenceFrames frames, long span) {
     this.root = root;
     this.names = new StorageFiles(root);
-    this.frame = frame;
+    this.frames = frames;
     this.span = span;
   }
 
@@ -74,7 +73,7 @@ public final class BackupSpan {
 
   /** Returns a segment's bytes, or throws a {@link FormatException} unless they match. */
   public byte[] checked(int partition, byte[] segment, List<Manifest> manifests) {
-    SegmentCheck.verify(frame, segment, span, partition, manifests);
+    SegmentCheck.verify(frames, segment, span, partition, manifests);
     return segment;
   }
 
@@ -127,10 +126,11 @@ public final class BackupSpan {
   }
 
   /** A number that changes when a file that the backup relies on is written to, or goes. */
-  public long stamp() {
+  public long stamp() throws IOException {
     Hasher stamp = Hashing.farmHashFingerprint64().newHasher();
     add(names.manifests(span).toFile(), stamp);
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+    for (int partition :
+        ifSound(() -> ChainedManifest.readPartitions(names.manifests(span))).orElse(Set.of())) {
       File segment = segmentFile(partition).toFile();
       add(segment.exists() ? segment : logFile(partition).toFile(), stamp);
     }

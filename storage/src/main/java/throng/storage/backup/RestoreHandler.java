@@ -5,13 +5,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
 import throng.index.history.SegmentCheck;
-import throng.model.Block;
+import throng.model.BlockId;
 import throng.model.Digest;
 import throng.model.Manifest;
 import throng.model.ManifestId;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Signed;
 import throng.net.loop.Loop;
@@ -28,7 +27,7 @@ import throng.storage.writes.WriteHandler;
 
 /** Takes a backup from an operator, as far as the proxies' signature vouches for it. */
 public final class RestoreHandler {
-  private final ReferenceFrame frame;
+  private final ReferenceFrames frames;
   private final Placement spans;
   private final LocalStore store;
   private final ManifestChain chain;
@@ -36,8 +35,8 @@ public final class RestoreHandler {
   private final BoundedExecutor workers;
 
   public RestoreHandler(
-      Loop loop, ReferenceFrame frame, Placement spans, LocalStore store, WriteHandler intake) {
-    this.frame = frame;
+      Loop loop, ReferenceFrames frames, Placement spans, LocalStore store, WriteHandler intake) {
+    this.frames = frames;
     this.spans = spans;
     this.store = store;
     this.chain = store.chain();
@@ -56,11 +55,11 @@ public final class RestoreHandler {
   private Holding holding(ManifestId last) {
     long span = spans.span(last.epoch());
     ChainedManifest chained = chain.files().of(span).get(last.epoch());
-    int lacking = 0;
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+    List<Integer> lacking = new ArrayList<>();
+    for (int partition : store.blockStore().partitions(span)) {
       if (store.blockStore().segment(span, partition) == null
           && !store.blockStore().logged(span, partition).lacking().isEmpty()) {
-        lacking |= 1 << partition;
+        lacking.add(partition);
       }
     }
     return new Holding(
@@ -124,7 +123,7 @@ public final class RestoreHandler {
     return workers
         .run(
             () -> {
-              SegmentCheck.verify(frame, file.bytes(), file.span(), file.partition(), manifests);
+              SegmentCheck.verify(frames, file.bytes(), file.span(), file.partition(), manifests);
               return file.bytes();
             })
         .thenCompose(
@@ -134,7 +133,7 @@ public final class RestoreHandler {
   /** Intake refuses a block that its manifest does not name. */
   private CompletableFuture<?> blocks(List<byte[]> blocks) {
     return workers
-        .run(() -> blocks.stream().map(bytes -> Block.decode(bytes).epoch()).toList())
+        .run(() -> blocks.stream().map(bytes -> BlockId.of(bytes).epoch()).toList())
         .thenCompose(
             epochs -> {
               if (!epochs.stream().allMatch(this::knows)) {

@@ -5,12 +5,12 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import throng.model.Partitions;
 
 /**
  * Names a server's files. A name says all that a restart needs to know of a finished span.
@@ -28,7 +28,7 @@ public record StorageFiles(Path root) {
   public static final long MAX_SPAN = 999_999_999;
 
   private static final Pattern NAME =
-      Pattern.compile("(-?\\d{1,9})\\.(?:(\\d{1,2})\\.segment|manifest-log|manifests|block-log)");
+      Pattern.compile("(-?\\d{1,9})\\.(?:(\\d{1,4})\\.segment|manifest-log|manifests|block-log)");
 
   /** A file that belongs to a span. Only a segment has a partition. */
   public record Entry(Path path, long span, int partition) {}
@@ -66,12 +66,10 @@ public record StorageFiles(Path root) {
     return root.resolve(span + "." + partition + ".segment");
   }
 
-  /** Every name that a span's files can have. */
-  public List<Path> filesOf(long span) {
+  /** Every name that the files of a span with these partitions can have. */
+  public List<Path> filesOf(long span, Collection<Integer> partitions) {
     List<Path> names = new ArrayList<>(List.of(manifestLog(span), manifests(span), blockLog(span)));
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
-      names.add(segment(span, partition));
-    }
+    partitions.forEach(partition -> names.add(segment(span, partition)));
     return names;
   }
 
@@ -82,8 +80,7 @@ public record StorageFiles(Path root) {
       return Optional.empty();
     }
     int partition = name.group(2) == null ? 0 : Integer.parseInt(name.group(2));
-    return Optional.of(new Entry(path, Long.parseLong(name.group(1)), partition))
-        .filter(entry -> entry.partition < Partitions.COUNT);
+    return Optional.of(new Entry(path, Long.parseLong(name.group(1)), partition));
   }
 
   /** The files of every span, oldest first. Other files are left alone. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ import throng.index.geometry.ReferenceFrame;
 import throng.index.history.History;
 import throng.model.Bounds;
 import throng.model.ManifestId;
+import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.protocol.CountProtocol;
 import throng.protocol.Slice;
@@ -48,18 +50,21 @@ public final class SumHandler {
   /** Weighing an area cuts the grid with it, which is too slow to do under the cache's lock. */
   private record Weighed(Area area, int bytes) {}
 
-  private final ReferenceFrame frame;
+  /** The same bytes are another area in another frame. */
+  private record Encoded(ReferenceFrame frame, ByteBuffer bytes) {}
+
+  private final int epochsPerSpan;
   private final ReadHandler reads;
   private final BoundedExecutor workers;
-  private final Cache<ByteBuffer, Weighed> areas =
+  private final Cache<Encoded, Weighed> areas =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(CACHED_AREA_BYTES)
-          .weigher((ByteBuffer key, Weighed area) -> area.bytes)
+          .weigher((Encoded key, Weighed area) -> area.bytes)
           .build();
 
-  public SumHandler(Loop loop, ReferenceFrame frame, ReadHandler reads) {
-    this.frame = frame;
+  public SumHandler(Loop loop, int epochsPerSpan, ReadHandler reads) {
+    this.epochsPerSpan = epochsPerSpan;
     this.reads = reads;
     this.workers = new BoundedExecutor(loop, 2);
   }
@@ -68,7 +73,12 @@ public final class SumHandler {
    * Asks about a slice and drops the answer. A long question meets every server, and would
    * otherwise wait while each loads the code for its first.
    */
-  public void warmUp(ManifestId anchor, Slice slice, Bounds served) {
+  public void warmUp(ManifestId anchor, Slice slice) {
+    frameOf(reads.parts(anchor, List.of(slice))).ifPresent(frame -> warmUp(anchor, slice, frame));
+  }
+
+  private void warmUp(ManifestId anchor, Slice slice, ReferenceFrame frame) {
+    Bounds served = frame.rules().bounds();
     workers
         .run(
             () ->
@@ -86,23 +96,49 @@ public final class SumHandler {
   public CompletableFuture<List<SliceResult<Counts>>> counts(
       ManifestId anchor, CountProtocol.Question question) {
     List<ReadHandler.Part> parts = reads.parts(anchor, question.slices());
+    ReferenceFrame frame = frameOf(parts).orElse(null);
+    if (frame == null) {
+      return CompletableFuture.completedFuture(
+          parts.stream()
+              .map(part -> new SliceResult<>(part.slice(), nothing(part.slice())))
+              .toList());
+    }
     Function<Area, List<SliceResult<Counts>>> work =
         area ->
             reads.readEach(
-                parts,
-                slice -> new Counts(first(slice), 0),
-                part -> new SliceResult<>(part.slice(), count(area, part)));
-    ByteBuffer key = ByteBuffer.wrap(question.area());
+                parts, this::nothing, part -> new SliceResult<>(part.slice(), count(area, part)));
+    Encoded key = new Encoded(frame, ByteBuffer.wrap(question.area()));
     Weighed cached = areas.getIfPresent(key);
     if (cached == null && question.area().length > SMALL_AREA_BYTES) {
-      return workers.run(() -> work.apply(remember(key, decode(question.area()))));
+      return workers.run(() -> work.apply(remember(key, decode(frame, question.area()))));
     }
-    Area area = cached != null ? cached.area : decode(question.area());
+    Area area = cached != null ? cached.area : decode(frame, question.area());
     Supplier<List<SliceResult<Counts>>> answer =
         () -> work.apply(cached != null ? area : remember(key, area));
     return isSmall(area, parts)
         ? CompletableFuture.completedFuture(answer.get())
         : workers.run(answer::get);
+  }
+
+  /** The one frame of some parts, unless the server has the manifests of none of them. */
+  private static Optional<ReferenceFrame> frameOf(List<ReadHandler.Part> parts) {
+    ReferenceFrame found = null;
+    for (ReadHandler.Part part : parts) {
+      if (Partitions.holdsPlaces(part.slice().partition())) {
+        throw StorageErrors.invalid("a partition of places has no cells to count");
+      }
+      ReferenceFrame frame = part.slice().isEmpty() ? null : part.copy().frame().orElse(null);
+      if (found == null) {
+        found = frame;
+      } else if (frame != null && !frame.rules().equals(found.rules())) {
+        throw StorageErrors.invalid("the slices of one question must have the same rules");
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  private Counts nothing(Slice slice) {
+    return new Counts(first(slice) + Math.max(0, slice.epochs().nextSetBit(0)), 0);
   }
 
   private static boolean isSmall(Area area, List<ReadHandler.Part> parts) {
@@ -118,7 +154,7 @@ public final class SumHandler {
     return outline <= SMALL_OUTLINE_CELLS && outline * epochs <= SMALL_WORK;
   }
 
-  private Area decode(byte[] encoded) {
+  private static Area decode(ReferenceFrame frame, byte[] encoded) {
     try {
       return Area.decode(frame, encoded);
     } catch (AreaException e) {
@@ -126,14 +162,18 @@ public final class SumHandler {
     }
   }
 
-  private Area remember(ByteBuffer key, Area area) {
-    int cells = area.outlineCells() + area.tiles() + key.capacity() / BYTES_PER_VERTEX;
+  private Area remember(Encoded key, Area area) {
+    int cells = area.outlineCells() + area.tiles() + key.bytes.capacity() / BYTES_PER_VERTEX;
     areas.put(key, new Weighed(area, BYTES_PER_CELL * cells));
     return area;
   }
 
   /** Goes run by run, because the index may hold epochs that another server is answering for. */
   private Counts count(Area area, ReadHandler.Part part) throws IOException {
+    if (part.copy().frame().isEmpty()) {
+      // All of it is a gap, of which a later span tells.
+      return nothing(part.slice());
+    }
     BitSet epochs = part.slice().epochs();
     History history = part.copy().history(epochs);
     long first = first(part.slice());
@@ -154,6 +194,6 @@ public final class SumHandler {
   }
 
   private long first(Slice slice) {
-    return slice.span() * frame.epochsPerSpan();
+    return slice.span() * epochsPerSpan;
   }
 }

@@ -2,13 +2,13 @@ package throng.storage.repair;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import throng.model.Manifest;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.net.rpc.Router;
 import throng.protocol.InventoryProtocol;
@@ -58,15 +58,13 @@ public record InventoryHandler(
           (int) (epoch - spans.firstEpoch(span)),
           store.blockStore().hasLog(span) && !store.chain().knows(epoch, epoch + 1));
     }
-    return new InventoryProtocol.Holding(
-        released,
-        IntStream.range(0, Partitions.COUNT)
-            .mapToObj(partition -> mayHold(span, partition, unmatched))
-            .toList());
+    Map<Integer, byte[]> held =
+        Maps.toMap(store.blockStore().partitions(span), partition -> held(span, partition));
+    return new InventoryProtocol.Holding(released, held, unmatched.toByteArray());
   }
 
-  private byte[] mayHold(long span, int partition, BitSet unmatched) {
-    BitSet epochs = (BitSet) unmatched.clone();
+  private byte[] held(long span, int partition) {
+    BitSet epochs = new BitSet();
     if (store.blockStore().segment(span, partition) != null) {
       epochs.set(0, (int) spans.firstEpoch(1));
     } else {
@@ -77,6 +75,9 @@ public record InventoryHandler(
 
   private static InventoryProtocol.Released released(Manifest manifest) {
     return new InventoryProtocol.Released(
-        manifest.epoch(), manifest.previous(), manifest.previousDigest());
+        manifest.epoch(),
+        manifest.previous(),
+        manifest.previousDigest(),
+        List.copyOf(manifest.blocks().keySet()));
   }
 }

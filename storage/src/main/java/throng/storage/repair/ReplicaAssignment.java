@@ -11,7 +11,7 @@ import throng.protocol.ReplicaReader;
 public record ReplicaAssignment(Catalog catalog, Set<String> absent, ReplicaReader replicas) {
   /** The first servers in rank that are not absent: the homes, or their substitutes. */
   List<Node> keepers(int partition, long span) {
-    return replicas.placement().rank(partition, span).stream()
+    return replicas.rank(partition, span).stream()
         .filter(server -> !absent.contains(server.name()))
         .limit(Placement.COPIES)
         .toList();

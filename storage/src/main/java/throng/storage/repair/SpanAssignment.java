@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import throng.model.Node;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.protocol.Slice;
 import throng.storage.store.BlockStore;
@@ -19,7 +18,7 @@ final class SpanAssignment {
   private final Placement spans;
   private final String self;
   private final long span;
-  private final List<List<Node>> keepers;
+  private final ReplicaAssignment assignment;
   private final BitSet declared = new BitSet();
 
   SpanAssignment(BlockStore blockStore, ReplicaAssignment assignment, String self, long span) {
@@ -27,7 +26,7 @@ final class SpanAssignment {
     this.spans = assignment.replicas().placement();
     this.self = self;
     this.span = span;
-    keepers = partitions().mapToObj(partition -> assignment.keepers(partition, span)).toList();
+    this.assignment = assignment;
     long first = spans.firstEpoch(span);
     Range<Long> epochs = Range.closedOpen(first, spans.firstEpoch(span + 1));
     for (Range<Long> gap : assignment.catalog().gapEpochs().subRangeSet(epochs).asRanges()) {
@@ -40,7 +39,7 @@ final class SpanAssignment {
   }
 
   List<Node> keepers(int partition) {
-    return keepers.get(partition);
+    return assignment.keepers(partition, span);
   }
 
   boolean keeps(int partition) {
@@ -76,9 +75,7 @@ final class SpanAssignment {
   private Slice held(int partition) {
     if (blockStore.segment(span, partition) != null
         || (blockStore.hasDamagedSegment(span, partition) && !keeps(partition))) {
-      return Slice.covering(
-              spans, 1 << partition, spans.firstEpoch(span), spans.firstEpoch(span + 1))
-          .get(0);
+      return Slice.whole(spans, partition, span);
     }
     return new Slice(
         partition,
@@ -86,7 +83,8 @@ final class SpanAssignment {
         blockStore.hasLog(span) ? blockStore.logged(span, partition).held() : new BitSet());
   }
 
-  private static IntStream partitions() {
-    return IntStream.range(0, Partitions.COUNT);
+  /** Asked anew each time, since a manifest that arrives can name more. */
+  private IntStream partitions() {
+    return blockStore.partitions(span).stream().mapToInt(Integer::intValue);
   }
 }

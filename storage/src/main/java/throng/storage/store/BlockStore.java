@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +112,17 @@ public final class BlockStore {
     return spans;
   }
 
+  /** The partitions that a span's manifests name, and any others that have a segment here. */
+  public SortedSet<Integer> partitions(long span) {
+    SortedSet<Integer> partitions = new TreeSet<>(segments.row(span).keySet());
+    partitions.addAll(damaged.get(span));
+    SpanLayout layout = chain.files().layout(span);
+    if (layout != null) {
+      partitions.addAll(layout.partitions());
+    }
+    return partitions;
+  }
+
   /** The files that hold blocks, newest first. */
   public List<StoredFile> inUse() {
     List<StoredFile> files = new ArrayList<>();
@@ -137,9 +149,10 @@ public final class BlockStore {
     return segment(span, partition) == null ? logFile(span) : segmentFile(span, partition);
   }
 
-  /** All of some segment, if there is one. */
+  /** All of some segment of cells, if there is one. */
   public Optional<Slice> anySegment() {
     return segments.cellSet().stream()
+        .filter(cell -> !Partitions.holdsPlaces(cell.getColumnKey()))
         .findFirst()
         .map(cell -> new Slice(cell.getColumnKey(), cell.getRowKey(), cell.getValue().covered()));
   }
@@ -223,9 +236,7 @@ public final class BlockStore {
   public void dropLog(long span) {
     if (!appending.contains(span) && logs.remove(span) != null) {
       disk.delete(folder.blockLog(span));
-      for (int partition = 0; partition < Partitions.COUNT; partition++) {
-        indexes.forgetLive(span, partition);
-      }
+      indexes.forgetLive(span);
     }
   }
 
@@ -235,9 +246,7 @@ public final class BlockStore {
   }
 
   void dropSegments(long span) {
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
-      dropSegment(span, partition);
-    }
+    partitions(span).forEach(partition -> dropSegment(span, partition));
   }
 
   /** Stops the server unless a failure to read a copy could be mere damage. */
@@ -270,8 +279,12 @@ public final class BlockStore {
   }
 
   private Scrubber.Check recheckSegment(long span, int partition) {
+    SegmentCopy segment = new SegmentCopy(indexes, folder, chain.files(), span, partition);
+    if (segment.frame().isEmpty()) {
+      return Scrubber.Check.NOTHING;
+    }
     return new Scrubber.Check(
-        new SegmentCopy(indexes, folder, chain.files(), span, partition)::verify,
+        segment::verify,
         failure -> {
           if (failure == null && hasDamagedSegment(span, partition)) {
             addSegment(span, partition);

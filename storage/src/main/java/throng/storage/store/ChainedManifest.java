@@ -1,18 +1,23 @@
 package throng.storage.store;
 
+import com.google.common.collect.ContiguousSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import throng.model.BlockId;
 import throng.model.Digest;
 import throng.model.Format;
 import throng.model.Input;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Output;
+import throng.model.Partitions;
 import throng.model.PlaceCount;
 import throng.model.Signed;
 import throng.storage.disk.LogRecords;
@@ -22,10 +27,16 @@ import throng.storage.disk.LogRecords;
  * those of finished spans, and those that came by repair, have none.
  */
 public record ChainedManifest(Manifest manifest, Signed signed) {
-  private static final Format SPAN = new Format("span of manifests", "THMS", 1);
+  private static final Format SPAN = new Format("span of manifests", "THMS", 1, 2);
 
-  /** About what a decoded manifest takes, without its place counts. */
-  private static final int HEAP_BYTES = 1000;
+  /** About what a decoded manifest takes, without its blocks, districts and place counts. */
+  private static final int HEAP_BYTES = 400;
+
+  /** For each byte of its encoding. */
+  private static final int HEAP_BYTES_PER_BYTE = 5;
+
+  /** What stays in memory of a finished span. */
+  record Ends(ManifestRun run, SpanLayout layout) {}
 
   public static ChainedManifest of(Signed signed) {
     return new ChainedManifest(Manifest.decode(signed.content()), signed);
@@ -45,17 +56,24 @@ public record ChainedManifest(Manifest manifest, Signed signed) {
     return LogRecords.frame(out.toByteArray());
   }
 
-  /** The file of a finished span: the number of its manifests, then each of them. */
+  /**
+   * The file of a finished span: from version 2, the partitions that its manifests name; then the
+   * number of those manifests, and each of them.
+   */
   public static byte[] encodeSpan(Collection<ChainedManifest> chaineds) {
-    Output out = new Output().unsigned(chaineds.size());
+    Set<Integer> partitions = SpanLayout.of(chaineds).partitions();
+    Output out = new Output().unsigned(partitions.size());
+    partitions.forEach(out::unsigned);
+    out.unsigned(chaineds.size());
     chaineds.forEach(chained -> out.bytes(chained.signed.content()));
     return SPAN.wrap(out.toByteArray());
   }
 
   public static List<ChainedManifest> readSpan(Path file) throws IOException {
-    return SPAN.read(
+    return SPAN.readVersioned(
         Files.readAllBytes(file),
-        in -> {
+        (in, version) -> {
+          partitions(in, version);
           List<ChainedManifest> chaineds = new ArrayList<>();
           for (int left = in.length(); left > 0; left--) {
             chaineds.add(unsigned(in.bytes()));
@@ -65,18 +83,38 @@ public record ChainedManifest(Manifest manifest, Signed signed) {
   }
 
   /** As {@link #readSpan}, but it decodes only the first manifest and the last. */
-  static ManifestRun readEnds(Path file) throws IOException {
-    return SPAN.read(
+  static Ends readEnds(Path file) throws IOException {
+    return SPAN.readVersioned(
         Files.readAllBytes(file),
-        in -> {
+        (in, version) -> {
+          Set<Integer> partitions = partitions(in, version);
           int count = in.length();
           byte[] first = in.bytes();
           byte[] last = first;
           for (int i = 1; i < count; i++) {
             last = in.bytes();
           }
-          return ManifestRun.of(List.of(unsigned(first), unsigned(last)));
+          ChainedManifest end = unsigned(last);
+          return new Ends(
+              ManifestRun.of(List.of(unsigned(first), end)),
+              SpanLayout.of(partitions, end.manifest));
         });
+  }
+
+  /** The partitions that the manifests in a span's file name, in order. */
+  public static Set<Integer> readPartitions(Path file) throws IOException {
+    return readEnds(file).layout.partitions();
+  }
+
+  private static Set<Integer> partitions(Input in, int version) {
+    if (version == 1) {
+      return ContiguousSet.closedOpen(0, Partitions.COUNT);
+    }
+    Set<Integer> partitions = new HashSet<>();
+    for (int left = in.length(); left > 0; left--) {
+      partitions.add(in.upTo(BlockId.PARTITION_LIMIT - 1));
+    }
+    return partitions;
   }
 
   public long epoch() {
@@ -84,7 +122,9 @@ public record ChainedManifest(Manifest manifest, Signed signed) {
   }
 
   int heapBytes() {
-    return HEAP_BYTES + signed.content().length + PlaceCount.HEAP_BYTES * manifest.places().size();
+    return HEAP_BYTES
+        + HEAP_BYTES_PER_BYTE * signed.content().length
+        + PlaceCount.HEAP_BYTES * manifest.places().size();
   }
 
   ManifestId id() {

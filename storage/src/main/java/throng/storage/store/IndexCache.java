@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
+import throng.index.history.CompactedBlocks;
 import throng.index.history.LiveHistory;
 import throng.index.history.Segment;
 import throng.storage.disk.DiskWriter;
@@ -30,7 +32,7 @@ final class IndexCache {
    */
   record Key(int history, long span, int partition) {}
 
-  private final ReferenceFrame frame;
+  private final ReferenceFrames frames;
   private final Segment.Cache pieces = new Segment.Cache(SEGMENT_PIECE_BYTES);
   private final Cache<Key, LiveHistory> live =
       CacheBuilder.newBuilder()
@@ -38,22 +40,22 @@ final class IndexCache {
           .maximumWeight(LIVE_BYTES)
           .weigher((Key key, LiveHistory history) -> Ints.saturatedCast(history.bytes()))
           .build();
-  private final Cache<Object, Segment> segments =
+  private final Cache<Object, CompactedBlocks> segments =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(OPEN_SEGMENTS).build();
 
-  IndexCache(ReferenceFrame frame) {
-    this.frame = frame;
+  IndexCache(ReferenceFrames frames) {
+    this.frames = frames;
   }
 
-  ReferenceFrame frame() {
-    return frame;
+  ReferenceFrames frames() {
+    return frames;
   }
 
   @Nullable LiveHistory liveIfPresent(Key key) {
     return live.getIfPresent(key);
   }
 
-  LiveHistory live(Key key) {
+  LiveHistory live(Key key, ReferenceFrame frame) {
     return live.asMap()
         .computeIfAbsent(key, absent -> new LiveHistory(frame, key.partition, key.span));
   }
@@ -67,11 +69,17 @@ final class IndexCache {
     live.asMap().keySet().removeIf(key -> key.span == span && key.partition == partition);
   }
 
+  void forgetLive(long span) {
+    live.asMap().keySet().removeIf(key -> key.span == span);
+  }
+
   /** Opens a segment once for each {@code owner}, since a repaired file has the same name. */
-  Segment segment(Object owner, Path file) {
-    Segment segment = segments.getIfPresent(owner);
+  CompactedBlocks segment(Object owner, ReferenceFrame frame, int partition, Path file) {
+    CompactedBlocks segment = segments.getIfPresent(owner);
     if (segment == null) {
-      segment = Segment.open(frame, (offset, length) -> read(file, offset, length), pieces);
+      segment =
+          CompactedBlocks.open(
+              frame, partition, (offset, length) -> read(file, offset, length), pieces);
       segments.put(owner, segment);
     }
     return segment;

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
 import throng.model.Placement;
 import throng.model.Signed;
 import throng.net.node.NodeContext;
@@ -31,7 +31,7 @@ public record LocalStore(
     BlockStore blockStore) {
   /** Reads the catalog, the manifests, and the blocks of unfinished spans. */
   public static LocalStore open(
-      NodeContext context, Device device, ReferenceFrame frame, DamageListener damage)
+      NodeContext context, Device device, ReferenceFrames frames, DamageListener damage)
       throws IOException {
     StorageFiles folder = new StorageFiles(context.data());
     DiskWriter.createFolder(folder.root(), device);
@@ -43,10 +43,10 @@ public record LocalStore(
         new ManifestChain(
             folder,
             disk,
-            new Placement(catalogs.current(), frame.epochs()),
+            new Placement(catalogs.current(), frames.epochs()),
             damage,
             catalogs::current);
-    BlockStore blockStore = new BlockStore(folder, disk, chain, new IndexCache(frame), damage);
+    BlockStore blockStore = new BlockStore(folder, disk, chain, new IndexCache(frames), damage);
     List<StorageFiles.Entry> files = folder.list();
     syncLogs(folder, files, device);
     catalogs.recover();
@@ -91,7 +91,11 @@ public record LocalStore(
     Range<Long> epochs = chain.conflictsWith(chained);
     List<Long> spans = chain.files().spansIn(epochs);
     List<CompletableFuture<?>> kept = new ArrayList<>();
-    spans.forEach(span -> folder.filesOf(span).forEach(file -> kept.add(disk.quarantine(file))));
+    spans.forEach(
+        span ->
+            folder
+                .filesOf(span, blockStore.partitions(span))
+                .forEach(file -> kept.add(disk.quarantine(file))));
     int history = chain.history();
     return CompletableFuture.allOf(kept.toArray(CompletableFuture<?>[]::new))
         .thenRun(

@@ -3,20 +3,26 @@ package throng.storage.store;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.history.CompactedBlocks;
 import throng.index.history.LiveHistory;
+import throng.index.history.PlaceSegment;
 import throng.index.history.Segment;
 import throng.index.history.SegmentCheck;
 import throng.model.Block;
 import throng.model.Digest;
-import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Manifest;
+import throng.model.Partitions;
 import throng.storage.disk.LogRecords;
 
 /** The blocks of one partition that are in a span's log and match their manifests. */
@@ -33,6 +39,7 @@ public final class LoggedCopy implements PartitionCopy {
   private final BitSet lacking = new BitSet();
   private final BitSet covered;
   private final List<Manifest> manifests;
+  private final @Nullable SpanLayout layout;
 
   LoggedCopy(
       IndexCache indexes,
@@ -44,11 +51,14 @@ public final class LoggedCopy implements PartitionCopy {
     this.indexes = indexes;
     this.log = log;
     this.key = new IndexCache.Key(chain.history(), span, partition);
-    this.first = span * indexes.frame().epochsPerSpan();
+    this.first = span * indexes.frames().epochsPerSpan();
     this.partition = partition;
     for (ChainedManifest chained : chain.released(span)) {
       int epoch = (int) (chained.epoch() - first);
       Digest digest = chained.manifest().blocks().get(partition);
+      if (digest == null) {
+        continue;
+      }
       LogRecords.Location location = records.get(digest);
       if (location == null) {
         lacking.set(epoch);
@@ -58,13 +68,19 @@ public final class LoggedCopy implements PartitionCopy {
       }
     }
     manifests = chain.files().of(span).values().stream().map(ChainedManifest::manifest).toList();
-    covered = chain.gaps(span);
+    covered = chain.gaps(span, partition);
+    layout = chain.files().layout(span);
     covered.or(held);
   }
 
   @Override
   public BitSet covered() {
     return covered;
+  }
+
+  @Override
+  public Optional<ReferenceFrame> frame() {
+    return Optional.ofNullable(layout).map(known -> known.frame(indexes.frames(), partition));
   }
 
   /** The epochs whose blocks are here. */
@@ -74,7 +90,7 @@ public final class LoggedCopy implements PartitionCopy {
 
   /** Whether it covers every epoch of its span. */
   public boolean isWhole() {
-    return covered.cardinality() == indexes.frame().epochsPerSpan();
+    return covered.cardinality() == indexes.frames().epochsPerSpan();
   }
 
   /** The epochs whose manifests are here, and whose blocks are not. */
@@ -90,7 +106,7 @@ public final class LoggedCopy implements PartitionCopy {
 
   @Override
   public LiveHistory history(BitSet epochs) throws IOException {
-    LiveHistory history = indexes.live(key);
+    LiveHistory history = indexes.live(key, frame().orElseThrow());
     BitSet unloaded = unloaded(history, epochs);
     if (!unloaded.isEmpty()) {
       blocks(
@@ -121,13 +137,22 @@ public final class LoggedCopy implements PartitionCopy {
 
   /** Builds the segment, and shows that it gives back exactly the blocks that were published. */
   public byte[] compact() throws IOException {
-    int version = Format.versionOf(LogRecords.read(log, entries.firstEntry().getValue().location));
     Digest last = Iterables.getLast(manifests).id().digest();
-    byte[] segment = history(held).compact(new Segment.Origin(last, version));
-    if (!SegmentCheck.matches(Segment.of(indexes.frame(), segment), partition, manifests)) {
+    byte[] segment =
+        Partitions.holdsPlaces(partition)
+            ? PlaceSegment.write(partition, key.span(), last, encoded())
+            : history(held).compact(new Segment.Origin(last, Partitions.version(partition)));
+    CompactedBlocks written = CompactedBlocks.of(frame().orElseThrow(), partition, segment);
+    if (!SegmentCheck.matches(written, partition, manifests)) {
       throw new IllegalStateException("compacting " + log + " would change a block");
     }
     return segment;
+  }
+
+  private List<byte[]> encoded() throws IOException {
+    List<byte[]> all = new ArrayList<>();
+    blocks(held, block -> all.add(block.bytes()));
+    return all;
   }
 
   private BitSet unloaded(LiveHistory history, BitSet epochs) {

@@ -175,15 +175,19 @@ public final class ManifestChain {
     return files.of(span).values().stream().filter(chained -> !chained.manifest().gap()).toList();
   }
 
-  /** The epochs of a span that are known to have no blocks, counted from its first. */
-  BitSet gaps(long span) {
+  /**
+   * The epochs of a span that are known to have no block in a partition, counted from its first.
+   */
+  BitSet gaps(long span, int partition) {
     List<ChainedManifest> released = released(span);
     long first = spans.firstEpoch(span);
     BitSet gaps = new BitSet();
     for (Range<Long> range : known.subRangeSet(epochsOf(span)).asRanges()) {
       gaps.set((int) (range.lowerEndpoint() - first), (int) (range.upperEndpoint() - first));
     }
-    released.forEach(chained -> gaps.clear((int) (chained.epoch() - first)));
+    released.stream()
+        .filter(chained -> chained.manifest().blocks().containsKey(partition))
+        .forEach(chained -> gaps.clear((int) (chained.epoch() - first)));
     return gaps;
   }
 
@@ -193,8 +197,7 @@ public final class ManifestChain {
     if (chained == null) {
       return !known.contains(block.epoch());
     }
-    return !chained.manifest().gap()
-        && chained.manifest().blocks().get(block.partition()).equals(block.digest());
+    return block.digest().equals(chained.manifest().blocks().get(block.partition()));
   }
 
   /** Stores a manifest whose origin has been checked, unless it contradicts the chain. */

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,10 @@ public final class ManifestFiles {
   /** The ends of each span that has been sealed. Its file is good only while it has these. */
   private final Map<Long, ManifestRun> ends = new ConcurrentHashMap<>();
 
+  /** For the same spans as {@link #ends}. */
+  private final Map<Long, SpanLayout> sealedLayouts = new ConcurrentHashMap<>();
+
+  private final Map<Long, SpanLayout> openLayouts = new HashMap<>();
   private final NavigableSet<Long> all = new TreeSet<>();
   private final NavigableMap<Long, NavigableMap<Long, ChainedManifest>> open = new TreeMap<>();
   private final Cache<Long, NavigableMap<Long, ChainedManifest>> cache =
@@ -110,15 +115,32 @@ public final class ManifestFiles {
 
   private void recoverSealed(long span) {
     try {
-      ManifestRun run = ChainedManifest.readEnds(folder.manifests(span));
-      if (spans.span(run.last().epoch()) != span) {
+      ChainedManifest.Ends found = ChainedManifest.readEnds(folder.manifests(span));
+      if (spans.span(found.run().last().epoch()) != span) {
         throw new ForeignFileException(folder.manifests(span));
       }
-      ends.put(span, run);
+      noteSealed(span, found.run(), found.layout());
       all.add(span);
     } catch (IOException | FormatException e) {
       lose(span, e);
     }
+  }
+
+  /** The layout goes first, so that a thread which sees the ends finds it. */
+  private void noteSealed(long span, ManifestRun run, SpanLayout layout) {
+    sealedLayouts.put(span, layout);
+    ends.put(span, run);
+    openLayouts.remove(span);
+  }
+
+  /** By the manifests of a span that are here. It reads no file. */
+  @Nullable SpanLayout layout(long span) {
+    return isOpen(span) ? openLayouts.get(span) : sealedLayout(span);
+  }
+
+  /** A span's layout, if it has been sealed. Any thread may ask. */
+  @Nullable SpanLayout sealedLayout(long span) {
+    return sealedLayouts.get(span);
   }
 
   Map<Long, ManifestRun> sealedByLastEpoch() {
@@ -234,6 +256,7 @@ public final class ManifestFiles {
     long span = spans.span(chained.epoch());
     all.add(span);
     open.computeIfAbsent(span, key -> new TreeMap<>()).put(chained.epoch(), chained);
+    openLayouts.merge(span, SpanLayout.of(chained), SpanLayout::plus);
   }
 
   /** Swaps the log of a span that is whole for its one file. */
@@ -244,7 +267,10 @@ public final class ManifestFiles {
             () -> {
               if (open.remove(span, chaineds)) {
                 setAside.remove(span);
-                ends.put(span, ManifestRun.of(List.copyOf(chaineds.values())));
+                noteSealed(
+                    span,
+                    ManifestRun.of(List.copyOf(chaineds.values())),
+                    SpanLayout.of(chaineds.values()));
                 cache.put(span, chaineds);
                 disk.delete(folder.manifestLog(span));
               }
@@ -256,6 +282,7 @@ public final class ManifestFiles {
     damage.found(folder.manifests(span), new ForeignFileException(folder.manifests(span)));
     setAside.remove(span);
     ends.remove(span);
+    sealedLayouts.remove(span);
     if (isSealed(span)) {
       all.remove(span);
     }
@@ -311,7 +338,9 @@ public final class ManifestFiles {
     setAside.remove(span);
     all.remove(span);
     open.remove(span);
+    openLayouts.remove(span);
     ends.remove(span);
+    sealedLayouts.remove(span);
     cache.invalidate(span);
   }
 
@@ -376,7 +405,7 @@ public final class ManifestFiles {
       reject(span);
       return;
     }
-    ends.put(span, ManifestRun.of(chaineds));
+    noteSealed(span, ManifestRun.of(chaineds), SpanLayout.of(chaineds));
     setAside.remove(span);
     all.add(span);
     if (open.remove(span) != null) {

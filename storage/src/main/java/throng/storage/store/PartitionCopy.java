@@ -2,7 +2,9 @@ package throng.storage.store;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.Predicate;
+import throng.index.geometry.ReferenceFrame;
 import throng.index.history.History;
 
 /**
@@ -10,13 +12,19 @@ import throng.index.history.History;
  * Epochs are counted from the span's first. If its file is damaged or gone, a read throws.
  */
 public interface PartitionCopy {
-  /** The epochs that it answers for: blocks that match their manifests, and known gaps. */
+  /**
+   * The epochs that it answers for: blocks that match their manifests, and those known to have
+   * none.
+   */
   BitSet covered();
+
+  /** What its blocks were made in, by their manifests. Nothing, if none of those is here. */
+  Optional<ReferenceFrame> frame();
 
   /** Whether {@link #history} of these epochs needs no disk. */
   boolean isInMemory(BitSet epochs);
 
-  /** An index that holds at least the blocks of these epochs. */
+  /** For a partition of cells, an index that holds at least the blocks of these epochs. */
   History history(BitSet epochs) throws IOException;
 
   /** Visits the encoded blocks of these epochs in order, until the visitor returns false. */

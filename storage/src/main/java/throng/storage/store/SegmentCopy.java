@@ -6,12 +6,17 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.ReferenceFrames;
+import throng.index.history.CompactedBlocks;
 import throng.index.history.Segment;
 import throng.index.history.SegmentCheck;
 import throng.model.Digest;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.Partitions;
 import throng.storage.disk.DiskWriter;
 import throng.storage.disk.StorageFiles;
 
@@ -51,7 +56,7 @@ public final class SegmentCopy implements PartitionCopy {
   @Override
   public BitSet covered() {
     BitSet all = new BitSet();
-    all.set(0, indexes.frame().epochsPerSpan(), canBeChecked());
+    all.set(0, indexes.frames().epochsPerSpan(), canBeChecked());
     return all;
   }
 
@@ -61,18 +66,31 @@ public final class SegmentCopy implements PartitionCopy {
   }
 
   @Override
+  public Optional<ReferenceFrame> frame() {
+    ReferenceFrames frames = indexes.frames();
+    return Partitions.version(partition) == 1
+        ? Optional.of(frames.of(frames.parameters().versionOneRules()))
+        : Optional.ofNullable(manifests.sealedLayout(span)).map(at -> at.frame(frames, partition));
+  }
+
+  @Override
   public Segment history(BitSet epochs) throws IOException {
-    Segment segment = indexes.segment(this, file());
+    return (Segment) contents();
+  }
+
+  /** The segment, of whichever kind its partition has, once it is known to be the right one. */
+  public CompactedBlocks contents() throws IOException {
+    CompactedBlocks segment = open();
     requireMatch(segment);
     return segment;
   }
 
   @Override
   public void blocks(BitSet epochs, Predicate<Encoded> visitor) throws IOException {
-    long first = span * indexes.frame().epochsPerSpan();
+    long first = span * indexes.frames().epochsPerSpan();
     int from = epochs.nextSetBit(0);
     Iterator<Segment.EncodedBlock> blocks =
-        history(epochs).encodedBlocks(first + from, epochs.length() - from);
+        contents().encodedBlocks(first + from, epochs.length() - from);
     while (blocks.hasNext()) {
       Segment.EncodedBlock block = blocks.next();
       int epoch = (int) (block.epoch() - first);
@@ -88,7 +106,7 @@ public final class SegmentCopy implements PartitionCopy {
 
   /** Whether it is of the current version. If so, its head is checked too. */
   public boolean isCurrent() throws IOException {
-    Segment segment = indexes.segment(this, file());
+    CompactedBlocks segment = open();
     if (segment.lastManifest().isPresent()) {
       requireMatch(segment);
     }
@@ -98,23 +116,33 @@ public final class SegmentCopy implements PartitionCopy {
   /** The whole segment, in the current version. */
   public byte[] bytes() throws IOException {
     byte[] bytes = DiskWriter.read(file(), 0, size());
-    Segment segment = Segment.of(indexes.frame(), bytes);
+    CompactedBlocks segment = CompactedBlocks.of(requireFrame(), partition, bytes);
     if (segment.lastManifest().isPresent()) {
       requireMatch(segment);
       return bytes;
     }
     segment.verify();
-    return segment.upgrade(compareBlocks(segment.require(span, partition)));
+    return ((Segment) segment).upgrade(compareBlocks(segment.require(span, partition)));
   }
 
-  /** Checks every byte on disk, and returns their number. */
+  /** Checks every byte on disk, if it has a frame to read them in, and returns their number. */
   long verify() throws IOException {
     byte[] bytes = canBeChecked() ? bytes() : DiskWriter.read(file(), 0, size());
-    Segment.of(indexes.frame(), bytes).require(span, partition).verify();
+    frame()
+        .ifPresent(
+            frame -> CompactedBlocks.of(frame, partition, bytes).require(span, partition).verify());
     return bytes.length;
   }
 
-  private void requireMatch(Segment segment) throws IOException {
+  private CompactedBlocks open() throws IOException {
+    return indexes.segment(this, requireFrame(), partition, file());
+  }
+
+  private ReferenceFrame requireFrame() throws IOException {
+    return frame().orElseThrow(() -> new ForeignFileException(file()));
+  }
+
+  private void requireMatch(CompactedBlocks segment) throws IOException {
     ManifestId last = manifests.lastOfSealed(span);
     Digest named = segment.require(span, partition).lastManifest().orElse(comparedWith);
     if (last == null || !named.equals(last.digest())) {
@@ -126,7 +154,7 @@ public final class SegmentCopy implements PartitionCopy {
   }
 
   /** Gives the digest of the span's last manifest, if the segment has the blocks that it should. */
-  private Digest compareBlocks(Segment segment) throws IOException {
+  private Digest compareBlocks(CompactedBlocks segment) throws IOException {
     List<Manifest> all =
         manifests.readSealed(span).stream().map(ChainedManifest::manifest).toList();
     if (!SegmentCheck.matches(segment, partition, all)) {

@@ -3,7 +3,6 @@ package throng.storage.writes;
 import com.google.common.base.Throwables;
 import java.security.PublicKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,18 +16,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import throng.index.geometry.ReferenceFrame;
-import throng.model.Block;
+import throng.index.geometry.ReferenceFrames;
+import throng.model.BlockId;
 import throng.model.Catalog;
 import throng.model.Digest;
-import throng.model.Format;
 import throng.model.FormatException;
-import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Partitions;
 import throng.model.Signed;
 import throng.net.loop.Loop;
+import throng.protocol.EpochSummary;
 import throng.protocol.ReadProtocol;
 import throng.storage.common.BoundedExecutor;
 import throng.storage.common.StorageErrors;
@@ -47,7 +45,8 @@ import throng.storage.store.LocalStore;
 public final class WriteHandler {
   private static final Logger LOG = LoggerFactory.getLogger(WriteHandler.class);
 
-  private final ReferenceFrame frame;
+  private final ReferenceFrames frames;
+  private final BlockValidator validator;
   private final PublicKey publisher;
   private final BoundedExecutor workers;
   private final LocalStore store;
@@ -58,13 +57,14 @@ public final class WriteHandler {
 
   public WriteHandler(
       Loop loop,
-      ReferenceFrame frame,
+      ReferenceFrames frames,
       PublicKey publisher,
       LocalStore store,
       StorageMetrics metrics,
       BooleanSupplier confirmed) {
     this.confirmed = confirmed;
-    this.frame = frame;
+    this.frames = frames;
+    this.validator = new BlockValidator(frames);
     this.publisher = publisher;
     this.workers = new BoundedExecutor(loop, 2);
     this.store = store;
@@ -180,7 +180,7 @@ public final class WriteHandler {
       if (!store.chain().allows(block)) {
         throw new ConflictException("a block for epoch " + block.epoch());
       }
-      long span = Math.floorDiv(block.epoch(), frame.epochsPerSpan());
+      long span = Math.floorDiv(block.epoch(), frames.epochsPerSpan());
       bySpan.computeIfAbsent(span, key -> new ArrayList<>()).add(block);
     }
     return CompletableFuture.allOf(
@@ -189,25 +189,10 @@ public final class WriteHandler {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Beyond the checksum, this is what lets a segment give the very same bytes back. */
   private IncomingBlock checkBlock(byte[] bytes) {
     require(bytes.length <= LogRecords.MAX_CONTENT_BYTES, "a block is too large");
-    Block block = Block.decode(bytes);
+    BlockId block = validator.check(bytes);
     requireEpoch(block.epoch());
-    Grid grid = frame.grid();
-    for (int i = 0; i < block.objects().size(); i++) {
-      int tile = grid.tile(block.objects().region(i));
-      require(
-          tile < grid.tiles() && Partitions.ofTile(grid, tile) == block.partition(),
-          "a block has a region outside its partition");
-      require(
-          block.objects().motion(i) < frame.motions().size(),
-          "a block has an unknown motion class");
-      require(block.objects().weight(i) % frame.k() == 0, "a weight is not a multiple of k");
-    }
-    require(
-        Arrays.equals(block.encode(frame.k(), Format.versionOf(bytes)), bytes),
-        "a block is not in canonical form");
     return new IncomingBlock(block.epoch(), block.partition(), Digest.of(bytes), bytes);
   }
 
@@ -216,7 +201,10 @@ public final class WriteHandler {
     requireEpoch(manifest.epoch());
     require(manifest.previous() < manifest.epoch(), "a manifest follows a later one");
     require(
-        manifest.gap() || manifest.blocks().size() == Partitions.COUNT,
+        manifest.gap()
+            || EpochSummary.of(manifest)
+                .cellPartitions()
+                .equals(Partitions.cells(frames.of(manifest.totals()).grid())),
         "a manifest has the wrong number of blocks");
     return chained;
   }
@@ -228,7 +216,7 @@ public final class WriteHandler {
   }
 
   private void requireEpoch(long epoch) {
-    long span = Math.floorDiv(epoch, frame.epochsPerSpan());
+    long span = Math.floorDiv(epoch, frames.epochsPerSpan());
     require(
         -StorageFiles.MAX_SPAN <= span && span <= StorageFiles.MAX_SPAN,
         "an epoch is out of range");

@@ -44,7 +44,7 @@ class RestoreHandlerTest {
     assertThatThrownBy(() -> call(BackupProtocol.MANIFESTS, List.of(other.manifest().encode())))
         .hasMessageContaining("vouches");
     assertThat(call(BackupProtocol.MANIFESTS, List.of(old.manifest().encode())).lacking())
-        .isNotZero();
+        .isNotEmpty();
 
     BackupProtocol.SegmentFile noise =
         new BackupProtocol.SegmentFile(cluster.placement().span(first), 0, new byte[100]);
@@ -54,7 +54,7 @@ class RestoreHandlerTest {
     call(BackupProtocol.BLOCKS, blocks(old));
 
     assertThat(call(BackupProtocol.HOLDING, old.manifest().id()))
-        .isEqualTo(new BackupProtocol.Holding(false, true, 0));
+        .isEqualTo(new BackupProtocol.Holding(false, true, List.of()));
     assertThat(call(BackupProtocol.HOLDING, other.manifest().id()).contradicts()).isTrue();
   }
 

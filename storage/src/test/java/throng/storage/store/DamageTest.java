@@ -87,7 +87,10 @@ class DamageTest {
     AnchoredRead<List<Slice>> old =
         cluster.anchored(
             Slice.covering(
-                cluster.placement(), Partitions.ALL, StorageCluster.FIRST, cluster.nextEpoch()));
+                cluster.placement(),
+                StorageCluster.PARTITIONS,
+                StorageCluster.FIRST,
+                cluster.nextEpoch()));
     cluster.device(server).set(fault);
     cluster.publish(cluster.releases.decide(cluster.nextEpoch(), false));
     cluster.skip(1);
