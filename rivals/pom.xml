@@ -40,6 +40,11 @@
       <groupId>throng</groupId>
       <artifactId>throng-bench</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-math3</artifactId>
+      <version>3.6.1</version>
+    </dependency>
   </dependencies>
   <profiles>
     <profile>

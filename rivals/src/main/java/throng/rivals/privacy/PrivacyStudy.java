@@ -1,156 +1,157 @@
 package throng.rivals.privacy;
 
+import java.time.LocalTime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import throng.model.Parameters;
+import throng.city.City;
+import throng.city.Scenario;
 
 /**
- * Runs every observer against the plain cloak and Throng's, and prints Markdown tables of their
- * successes and of what each cloak costs.
+ * Runs every observer against the shipped cloak, with no holdback, a tenth of it and the default,
+ * and prints a Markdown table for each city and size.
  *
- * <p>An argument is a number of phones and of nights, such as {@code 400000/12}, or the margins to
- * compare, such as {@code margins=0,2,4,8}.
+ * <p>An argument is a city and its phones, such as {@code halvern/400000}; {@code quick}, for a
+ * quarter of the trials; or a part to run alone: {@code night}, {@code stays}, {@code habits},
+ * {@code drives} or {@code regions}.
  */
 public final class PrivacyStudy {
-  /** 35 minutes: the driver's way from the far country to the suburbs. */
-  static final int EPOCHS = 210;
+  /** Neither the cloak nor the observers were tuned on the seeds from this one on. */
+  static final long FIRST_SEED = 701;
 
-  /** The observers and the margin were tuned on seeds under this. */
-  static final long FIRST_SEED = 101;
+  private static final List<Double> HOLDBACKS = List.of(0.0, 0.1, 1.0);
+  private static final List<String> PARTS =
+      List.of("night", "stays", "habits", "drives", "regions");
+  private static final Pattern SIZE = Pattern.compile("(halvern|port-ansel)/([1-9]\\d{5,6})");
+  private static final List<String> USUAL_SIZES =
+      List.of("halvern/400000", "halvern/4000000", "port-ansel/400000", "port-ansel/4000000");
 
-  private static final List<String> USUAL_SIZES = List.of("400000/12", "4000000/6");
-  private static final String MARGINS = "margins=";
+  private static final int NIGHTS = 12;
+  private static final int STAY_RUNS = 64;
+  private static final int TILES = 32;
+  private static final int NESTS_A_VISIT = 8;
+  private static final int DRIVES = 600;
 
-  private final List<Integer> margins;
+  /** On a match day: the evening peak, then the stadium's exits and trains at their fullest. */
+  private static final int[] CENSUS_STEPS = {0, 150, 195, 230};
 
-  PrivacyStudy(List<Integer> margins) {
-    this.margins = margins;
+  private static final LocalTime PEAK = LocalTime.of(17, 0);
+
+  private final City city;
+  private final int phones;
+  private final int thinning;
+  private final List<Scores> columns = HOLDBACKS.stream().map(Scores::new).toList();
+
+  private PrivacyStudy(City city, int phones, int thinning) {
+    this.city = city;
+    this.phones = phones;
+    this.thinning = thinning;
   }
 
   public static void main(String[] arguments) {
-    List<Integer> margins = List.of(0, Parameters.defaultMargin(Parameters.DEFAULT_K));
     List<String> sizes = new ArrayList<>();
+    List<String> parts = new ArrayList<>();
     for (String argument : arguments) {
-      if (argument.matches(MARGINS + "\\d{1,2}(,\\d{1,2})*")) {
-        margins =
-            Arrays.stream(argument.substring(MARGINS.length()).split(","))
-                .map(Integer::valueOf)
-                .toList();
-      } else if (argument.matches("[1-9]\\d{5,7}/[1-9]\\d{0,2}")) {
+      if (SIZE.matcher(argument).matches()) {
         sizes.add(argument);
-      } else {
-        System.err.println(
-            "privacy: give PHONES/NIGHTS (from 100000/1) or margins=0,4; not " + argument);
+      } else if (PARTS.contains(argument)) {
+        parts.add(argument);
+      } else if (!argument.equals("quick")) {
+        System.err.printf(
+            "privacy: give a size such as halvern/400000, quick, or any of %s; not %s%n",
+            PARTS, argument);
         System.exit(2);
       }
     }
-    PrivacyStudy study = new PrivacyStudy(margins);
     for (String size : sizes.isEmpty() ? USUAL_SIZES : sizes) {
       int slash = size.indexOf('/');
-      int phones = Integer.parseInt(size.substring(0, slash));
-      study.printLeaks(phones, Integer.parseInt(size.substring(slash + 1)));
-      study.printCosts(phones);
+      City city = City.valueOf(size.substring(0, slash).replace('-', '_').toUpperCase(Locale.ROOT));
+      int thinning = List.of(arguments).contains("quick") ? 4 : 1;
+      PrivacyStudy study =
+          new PrivacyStudy(city, Integer.parseInt(size.substring(slash + 1)), thinning);
+      study.run(parts.isEmpty() ? PARTS : parts);
+      study.print();
     }
   }
 
-  /** The scores against the plain cloak, and then against Throng's with each margin. */
-  List<Scores> observe(Night night) {
-    List<Observer> observers =
-        List.of(
-            new DriverObserver(night),
-            new DifferenceObserver(night),
-            new PresenceObserver(night),
-            new CrossingObserver(night),
-            new FailoverObserver(night),
-            new VisitorObserver(night));
-    return schemes(night.phones.parameters).parallelStream()
-        .map(
-            scheme -> {
-              Scores scores = new Scores();
-              Release opening = night.opening(scheme);
-              observers.forEach(observer -> observer.observe(scheme, opening, scores));
-              return scores;
-            })
-        .toList();
+  static void observe(Night night, List<Scores> columns) {
+    DriverObserver driver = new DriverObserver(night);
+    EdgeObserver edges = new EdgeObserver(night);
+    columns.parallelStream()
+        .forEach(
+            scores -> {
+              driver.observe(scores);
+              edges.observe(scores);
+              NewcomerObserver.observe(night, scores);
+              FailoverObserver.observe(night, scores);
+            });
   }
 
-  private List<Scheme> schemes(Parameters parameters) {
-    return Stream.<Scheme>concat(
-            Stream.of(new PlainScheme(parameters)),
-            margins.stream().map(margin -> new ThrongScheme(parameters.withMargin(margin))))
-        .toList();
+  private void run(List<String> parts) {
+    // The driver's observer has a map of Halvern's roads only.
+    if (parts.contains("night") && city == City.HALVERN) {
+      for (int night = 0; night < NIGHTS / thinning; night++) {
+        observe(new Night(FIRST_SEED + night, phones), columns);
+      }
+    }
+    if (parts.contains("stays") || parts.contains("habits")) {
+      runStays(parts);
+    }
+    if (parts.contains("drives")) {
+      new DriveObserver(
+              day(Scenario.RUSH, FIRST_SEED), day(Scenario.RUSH, FIRST_SEED + 1), DRIVES / thinning)
+          .observe(columns);
+    }
+    if (parts.contains("regions")) {
+      RegionCensus census = new RegionCensus(day(Scenario.STADIUM, FIRST_SEED));
+      for (int step : CENSUS_STEPS) {
+        census.check(step, columns);
+      }
+    }
   }
 
-  private void printLeaks(int phones, int nights) {
-    List<List<Scores>> all =
-        IntStream.range(0, nights)
-            .mapToObj(night -> observe(new Night(FIRST_SEED + night, phones, EPOCHS)))
-            .toList();
-    printHead("Observers, %,d phones, %d nights".formatted(phones, nights));
+  /** A holdback that is turned down needs few trials to show that the observer works. */
+  private void runStays(List<String> parts) {
+    StayTrials trials = new StayTrials(city, FIRST_SEED, phones, TILES / thinning, NESTS_A_VISIT);
+    for (Scores scores : columns) {
+      int runs = STAY_RUNS / thinning / (scores.holdback < 1 ? 16 : 1);
+      if (parts.contains("stays")) {
+        trials.scoreStays(runs, scores);
+        trials.scoreOwnPhones(Math.max(1, runs / 2), scores);
+      }
+      if (parts.contains("habits") && scores.holdback == 1) {
+        trials.scoreHabit(PrivacyMeasure.HABIT_WEEK, 7, runs / 8, scores);
+        trials.scoreHabit(PrivacyMeasure.HABIT_MONTH, 30, runs / 16, scores);
+      }
+    }
+  }
+
+  private Phones day(Scenario scenario, long seed) {
+    return new Phones(city, city.bounds(), scenario, PEAK, seed, phones);
+  }
+
+  private void print() {
+    Scores usual = columns.get(columns.size() - 1);
+    System.out.printf(
+        "%n| %s, %,d phones | Holdback 0 | 0.1 | **1** | Trials at 1 |%n|---|---|---|---|---|%n",
+        city, phones);
     for (PrivacyMeasure measure : PrivacyMeasure.values()) {
-      printRow(
-          measure.label,
-          scheme -> {
-            Scores sum = new Scores();
-            all.forEach(night -> sum.addAll(night.get(scheme)));
-            return percent(sum.percent(measure));
-          });
+      if (usual.trials(measure) > 0) {
+        String figures =
+            columns.stream()
+                .map(scores -> percent(scores.percent(measure)))
+                .collect(Collectors.joining(" | "));
+        System.out.printf("| %s | %s | %,d |%n", measure.label, figures, usual.trials(measure));
+      }
     }
-    printRow(
-        "Driver tracked, knowing the residents and adding them up: the worst night",
-        scheme ->
-            percent(
-                all.stream()
-                    .mapToDouble(
-                        night ->
-                            night
-                                .get(scheme)
-                                .percent(PrivacyMeasure.DRIVER_BY_RESIDENTS_AND_THEIR_SUM))
-                    .max()
-                    .orElseThrow()));
-  }
-
-  private void printCosts(int phones) {
-    Sharpness sharpness = new Sharpness(FIRST_SEED, phones);
-    List<Release> releases =
-        schemes(sharpness.phones.parameters).stream().map(sharpness::release).toList();
-    printHead("Costs at 17:00, %,d phones".formatted(phones));
-    for (Sharpness.Squares squares : Sharpness.SQUARES) {
-      printRow(
-          "Error in " + squares.label() + ", median / 95th percentile",
-          scheme ->
-              Arrays.stream(sharpness.errors(releases.get(scheme), squares))
-                  .mapToObj(PrivacyStudy::percent)
-                  .collect(Collectors.joining(" / ")));
-    }
-    printRow(
-        "Movers who keep a vector", scheme -> percent(sharpness.vectorsKept(releases.get(scheme))));
-    Function<Integer, String> share = users -> "%.2f%%".formatted(100.0 * users / phones);
-    printRow(
-        "Reports in the rest object", scheme -> share.apply(releases.get(scheme).restWeight()));
-    printRow("Reports counted", scheme -> share.apply(releases.get(scheme).total()));
-  }
-
-  private void printHead(String title) {
-    System.out.println();
-    printRow(title, scheme -> scheme == 0 ? "Plain" : "Margin " + margins.get(scheme - 1));
-    System.out.println("|---".repeat(margins.size() + 2) + "|");
-  }
-
-  private void printRow(String label, IntFunction<String> byScheme) {
-    System.out.println(
-        IntStream.rangeClosed(0, margins.size())
-            .mapToObj(byScheme)
-            .collect(Collectors.joining(" | ", "| " + label + " | ", " |")));
   }
 
   private static String percent(double value) {
-    return (value > 0 && value < 1 ? "%.2f%%" : "%.1f%%").formatted(value);
+    if (Double.isNaN(value)) {
+      return "";
+    }
+    return value == 0 ? "0" : (value < 0.1 ? "%.3f%%" : "%.1f%%").formatted(value);
   }
 }

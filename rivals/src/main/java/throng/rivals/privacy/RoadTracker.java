@@ -12,7 +12,6 @@ import throng.city.City;
 import throng.model.Bounds;
 import throng.model.Grid;
 import throng.model.Wgs84;
-import throng.rivals.FixReducer;
 
 /**
  * Finds a car's likeliest tile in each epoch from evidence about tiles, with hindsight. It is a
@@ -139,8 +138,7 @@ final class RoadTracker {
     for (int x = -reach; x <= reach; x++) {
       for (int y = -reach; y <= reach; y++) {
         long cell =
-            grid.cellAt(
-                FixReducer.units(longitude + x * east), FixReducer.units(latitude + y * north));
+            grid.cellAt(Phones.units(longitude + x * east), Phones.units(latitude + y * north));
         for (int pace = 0; cell >= 0 && pace < PACES.length; pace++) {
           Car car = new Car(x, y, 1, 0, pace);
           for (int turns = 0; turns < 4; turns++, car = car.turned(1)) {

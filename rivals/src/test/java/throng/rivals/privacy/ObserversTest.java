@@ -1,59 +1,85 @@
 package throng.rivals.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import java.time.LocalTime;
 import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import throng.model.CloakedObjects;
-import throng.model.Parameters;
+import throng.city.City;
+import throng.city.Scenario;
+import throng.cloak.Holdback;
+import throng.cloak.Spectrum;
+import throng.model.HoldbackSpec;
 
-/** The study's first night. */
+/**
+ * The observers must understand the shipped cloak, beat it without a holdback, and lose with one.
+ */
 class ObserversTest {
   private static final long SEED = PrivacyStudy.FIRST_SEED;
-  private static final Night NIGHT = new Night(SEED, 400_000, PrivacyStudy.EPOCHS);
 
-  private static List<Scores> scores = List.of();
+  private final Scores without = new Scores(0);
+  private final Scores usual = new Scores(1);
 
-  @BeforeAll
-  static void observe() {
-    scores =
-        new PrivacyStudy(List.of(Parameters.defaultMargin(Parameters.DEFAULT_K))).observe(NIGHT);
+  @Test
+  void theObserversModelGivesEveryWeightThatIsReleasedWithoutAHoldback() {
+    City city = City.PORT_ANSEL;
+    Phones phones =
+        new Phones(city, city.bounds(), Scenario.STADIUM, LocalTime.of(17, 25), SEED, 400_000);
+    Crowd crowd = Crowd.of(phones.grid, phones.keys(phones.all(), 0));
+    Release release = new Proxies(phones, 0, SEED).release(0, crowd);
+    Long2IntMap pools = release.pools(crowd);
+    int k = phones.parameters.k();
+
+    assertThat(pools.keySet().containsAll(release.weights().keySet())).isTrue();
+    pools.forEach(
+        (pool, users) ->
+            assertThat(release.weight(pool)).as("pool %d", pool).isEqualTo(users / k * k));
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "DRIVER_ALONE, 50, 10",
-    "DRIVER_BY_RESIDENTS, 50, 10",
-    "FOUND, 70, 5",
-    "LINKED, 50, 1",
-    "SPELLS, 85, 62",
-    "TIMELINES, 70, 5",
-    "CROSSINGS, 5, 0.1",
-    "LOST, 5, 1",
-    "VISITOR, 99, 10",
-    "RETURN, 99, 1"
-  })
-  void anObserverBeatsThePlainCloakAndNotThrongs(
-      PrivacyMeasure measure, double plain, double throng) {
-    assertThat(scores.get(0).percent(measure)).as("plain, seed %d", SEED).isGreaterThan(plain);
-    assertThat(scores.get(1).percent(measure)).as("Throng, seed %d", SEED).isLessThan(throng);
+  /** A filter with the wrong idea of the noise would predict no better than the long-run spread. */
+  @Test
+  void theFilterLearnsAllButTheFastestNoise() {
+    Holdback holdback = new Holdback(new byte[] {1}, 1);
+    HoldbackSpec spec = HoldbackSpec.STILL;
+    NoiseFilter filter = new NoiseFilter(spec, Spectrum.STAYING, 20, 1);
+    int epochs = 20_000;
+    double logLikelihood = 0;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      int held = holdback.noise(Holdback.Stream.CELLS, spec, epoch).draw(7);
+      logLikelihood += filter.see(epoch, 1000, 0, 1000 - held);
+    }
+    double sd = Math.exp(-logLikelihood / epochs) / Math.sqrt(2 * Math.PI * Math.E);
+
+    assertThat(sd / spec.sd()).isCloseTo(0.63, within(0.04));
   }
 
   @Test
-  void cloakingAnEpochTwiceWouldShowOnlyTheLostPhones() {
-    assertThat(scores).allMatch(each -> each.percent(PrivacyMeasure.RIGHT_IF_CLOAKED_TWICE) == 100);
+  void theNightsObserversWinOnlyWithoutTheHoldback() {
+    PrivacyStudy.observe(new Night(SEED, 400_000), List.of(without, usual));
+
+    assertWinsOnlyWithout(PrivacyMeasure.DRIVER, 50, 10);
+    assertWinsOnlyWithout(PrivacyMeasure.FOUND, 4, 2);
+    assertWinsOnlyWithout(PrivacyMeasure.SPELLS, 70, 58);
   }
 
   @Test
-  void thePlainCloakIsAFairRival() {
-    Parameters parameters = NIGHT.phones.parameters;
-    Release plain = NIGHT.opening(new PlainScheme(parameters));
-    CloakedObjects objects = plain.objects();
+  void staysAreProvedOnlyWithoutTheHoldback() {
+    StayTrials trials = new StayTrials(City.HALVERN, SEED, 400_000, 1, 1);
+    trials.scoreStays(1, without);
+    trials.scoreStays(1, usual);
 
-    assertThat(objects.weights().asList()).allMatch(weight -> weight >= parameters.k());
-    assertThat(plain.total()).isEqualTo(NIGHT.opening(new ThrongScheme(parameters)).total());
+    assertWinsOnlyWithout(PrivacyMeasure.STAY_HOUR, 80, 15);
+    assertWinsOnlyWithout(PrivacyMeasure.NESTED_NIGHT, 80, 15);
+    assertWinsOnlyWithout(PrivacyMeasure.RETURN, 80, 15);
+    assertThat(without.percent(PrivacyMeasure.STAY_FALSE)).isZero();
+  }
+
+  private void assertWinsOnlyWithout(PrivacyMeasure measure, double least, double most) {
+    assertThat(without.percent(measure))
+        .as("%s without, seed %d", measure, SEED)
+        .isGreaterThan(least);
+    assertThat(usual.percent(measure)).as("%s, seed %d", measure, SEED).isLessThan(most);
   }
 }

@@ -1,0 +1,153 @@
+package throng.rivals.privacy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.GeometryFactory;
+import throng.city.Fix;
+import throng.city.RoughPhones;
+import throng.model.Place;
+import throng.proxy.places.PlaceIndex;
+import throng.proxy.places.PlaceTally;
+import throng.proxy.places.Visits;
+
+/**
+ * Nests of three places, one inside another, and their exact counts for two days by the shipped
+ * code. Each nest has so many people that nothing is ever blank, and one visitor who is in
+ * question.
+ */
+final class NestedPlaces {
+  /** A ladder shows a stay for 25 hours after it. */
+  static final int STEPS = 15_000;
+
+  private static final int FIRST_START = 1500;
+  private static final int STARTS = 1500;
+  private static final int RESIDENTS = 400;
+
+  /** Half the side of the innermost place, in degrees: about 100 m. */
+  private static final double HALF_SIDE = 0.001;
+
+  /** From one nest to the next, in degrees. */
+  private static final double APART = 0.02;
+
+  /** What is claimed of a visitor, which comes {@code times} for {@code steps}, as long apart. */
+  enum Visit {
+    MINUTES(30, 1),
+    HOUR(360, 1),
+    NIGHT(2880, 1),
+    PACING(24, 60),
+    /** Against two different visitors. All others are against none. */
+    RETURN(30, 2);
+
+    final int steps;
+    private final int times;
+
+    Visit(int steps, int times) {
+      this.steps = steps;
+      this.times = times;
+    }
+  }
+
+  /** Its reports are those of a resting phone, moved to a random spot in the innermost place. */
+  private record Visitor(int phone, int start, double east, double north) {}
+
+  final PlaceIndex index;
+  final List<Visit> visits;
+
+  /** By step: those who are always there, the visitors, and what there would be in their place. */
+  final List<PlaceTally> residents = new ArrayList<>();
+
+  final List<PlaceTally> claimed = new ArrayList<>();
+  final List<PlaceTally> otherwise = new ArrayList<>();
+
+  private final Phones phones;
+  private final List<Visitor> visitors = new ArrayList<>();
+  private final Fix fix = new Fix();
+
+  /** Makes a nest for each visit. Those of nest {@code n} have the ids from {@code 3n + 1}. */
+  NestedPlaces(Phones phones, Neighbourhood sleepers, List<Visit> visits) {
+    this.phones = phones;
+    this.visits = visits;
+    index =
+        new PlaceIndex(
+            phones.epochs,
+            IntStream.range(0, visits.size() * Place.MAX_DEPTH)
+                .mapToObj(NestedPlaces::place)
+                .toList());
+    SplittableRandom random = new SplittableRandom(phones.seed);
+    for (int nest = 0; nest < visits.size(); nest++) {
+      int phone = sleepers.sleeper(Visit.NIGHT.steps, random);
+      phones.realKey(phone, phones.epochs.startMillis(phones.epoch(0)), fix);
+      visitors.add(
+          new Visitor(
+              phone,
+              FIRST_START + random.nextInt(STARTS),
+              longitude(nest) + random.nextDouble(-HALF_SIDE, HALF_SIDE) - fix.longitude(),
+              random.nextDouble(-HALF_SIDE, HALF_SIDE) - fix.latitude()));
+    }
+    record(residents, this::seeResidents);
+    record(claimed, (step, scan) -> seeVisitors(step, scan, true));
+    record(otherwise, (step, scan) -> seeVisitors(step, scan, false));
+  }
+
+  private interface Shard {
+    void scan(int step, Visits.Step scan);
+  }
+
+  private void record(List<PlaceTally> tallies, Shard shard) {
+    Visits state = Visits.NONE;
+    for (int step = 0; step < STEPS; step++) {
+      Visits.Step scan = state.step(phones.epoch(step), index, phones.parameters.carryMillis());
+      shard.scan(step, scan);
+      state = scan.finish();
+      tallies.add(state.tally());
+    }
+  }
+
+  private void seeResidents(int step, Visits.Step scan) {
+    for (int phone = 0; phone < RESIDENTS * visits.size(); phone++) {
+      scan.see(phone, Phones.units(longitude(phone / RESIDENTS)), 0, false, true);
+    }
+  }
+
+  private void seeVisitors(int step, Visits.Step scan, boolean asClaimed) {
+    for (int nest = 0; nest < visits.size(); nest++) {
+      Visit visit = visits.get(nest);
+      Visitor visitor = visitors.get(nest);
+      int since = step - visitor.start;
+      int spell = Math.floorDiv(since, visit.steps);
+      boolean begun = spell >= 0 && spell < 2 * visit.times;
+      if (!begun || !(asClaimed || visit == Visit.RETURN)) {
+        continue;
+      }
+      long name = 2L * nest + (!asClaimed && spell >= 2 ? 1 : 0);
+      RoughPhones.Standing standing =
+          phones.standing(visitor.phone, since % Visit.NIGHT.steps, fix);
+      if (standing.positioned()) {
+        boolean inside = spell % 2 == 0;
+        scan.see(
+            name,
+            Phones.units(fix.longitude() + visitor.east + (inside ? 0 : APART / 2)),
+            Phones.units(fix.latitude() + visitor.north),
+            !inside || since % visit.steps < 2,
+            standing == RoughPhones.Standing.FRESH);
+      }
+    }
+  }
+
+  private static double longitude(int nest) {
+    return APART * nest;
+  }
+
+  private static Place place(int number) {
+    double half = HALF_SIDE * (1 + number % Place.MAX_DEPTH);
+    double middle = longitude(number / Place.MAX_DEPTH);
+    String shape =
+        new GeometryFactory()
+            .toGeometry(new Envelope(middle - half, middle + half, -half, half))
+            .toText();
+    return new Place(number + 1, "place " + number, shape, Place.ALWAYS, Place.FOREVER);
+  }
+}
