@@ -2,6 +2,7 @@ package throng.cloak;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -128,6 +129,18 @@ public record CellTally(byte[] bytes) {
 
     CellTally finish() {
       return new CellTally(out.toByteArray());
+    }
+  }
+
+  /** Adds its users to those of their districts. */
+  public void addTo(Map<Integer, Integer> districts, Grid grid) {
+    for (Cursor cursor = new Cursor(this); cursor.key != Cursor.END; ) {
+      int tile = tile(grid, cursor.key);
+      int users = 0;
+      for (; cursor.key != Cursor.END && tile(grid, cursor.key) == tile; cursor.advance()) {
+        users += cursor.users;
+      }
+      districts.merge(grid.district(tile), users, Integer::sum);
     }
   }
 

@@ -24,25 +24,28 @@ import throng.net.rpc.Empty;
 import throng.net.tls.Credentials;
 import throng.protocol.AdminProtocol;
 import throng.proxy.catalog.CatalogHandler;
+import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.FeedSilenceDetector;
 import throng.proxy.decisions.LedgerClient;
-import throng.proxy.holding.Dockets;
 import throng.proxy.holding.ReportHolder;
 import throng.proxy.holding.RulingStore;
+import throng.proxy.holding.SourceTracker;
 import throng.proxy.intake.JsonIntake;
 import throng.proxy.intake.ReportIntake;
 import throng.proxy.metrics.ProxyMetrics;
 import throng.proxy.peers.CallAdmission;
 import throng.proxy.peers.PeerClient;
-import throng.proxy.places.Visitors;
 import throng.proxy.publishing.LedgerReconciler;
 import throng.proxy.publishing.Publisher;
+import throng.proxy.sealing.Cloaker;
+import throng.proxy.sealing.HoldbackSecret;
 import throng.proxy.sealing.LeaderCheck;
 import throng.proxy.sealing.ReopenHandler;
 import throng.proxy.sealing.Sealer;
 import throng.proxy.storage.StorageClient;
 import throng.proxy.verdicts.VerdictHandler;
+import throng.proxy.wire.ProxyProtocol;
 
 /**
  * A proxy. A report passes through its parts in this order: {@link ReportIntake}, {@link
@@ -62,15 +65,13 @@ public final class ProxyService implements Service {
   private final NodeContext context;
   private final Loop loop;
   private final Epochs epochs;
-  private final Dockets dockets;
+  private final SourceTracker sources;
   private final ClusterClock clock;
   private final PeerClient peers;
   private final ReportHolder holder;
-  private final ReportIntake intake;
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private final LeaderCheck leaderCheck;
-  private final Visitors visitors;
   private final Sealer sealer;
   private final Publisher publisher;
   private @Nullable Catalog adopted;
@@ -99,7 +100,7 @@ public final class ProxyService implements Service {
 
   /** The route for JSON feeds, which reaches the proxies as any other feed does. */
   public JsonIntake jsonIntake(NodeContext node, byte[] phoneKey) {
-    return new JsonIntake(node, phoneKey, peers::all, source -> {});
+    return new JsonIntake(node, phoneKey, peers::all, sources::turnedAway);
   }
 
   ProxyService(
@@ -116,15 +117,20 @@ public final class ProxyService implements Service {
     StorageClient storage = new StorageClient(context, ledgerClient);
     clock = ClusterClock.of(context, storage);
     peers = new PeerClient(context, clock, this::heldMillis, this::onTime);
-    dockets = new Dockets(epochs);
-    RulingStore rulings = new RulingStore(context);
-    holder = new ReportHolder(context, clock, peers, dockets, rulings, maxHeldBytes);
-    intake = new ReportIntake(context, clock, peers, holder, metrics);
+    sources = new SourceTracker(epochs, clock);
+    RulingStore rulings = new RulingStore(context, metrics);
+    GeographyCache geographies = new GeographyCache(context, ledgerClient);
+    holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, maxHeldBytes);
+    new ReportIntake(context, clock, peers, holder, metrics);
     reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
     leaderCheck = new LeaderCheck(loop, ledgerClient, reconciler);
-    visitors = new Visitors(context, peers, ledgerClient);
+    HoldbackSecret secret = new HoldbackSecret(signingKey);
+    context
+        .router()
+        .on(ProxyProtocol.CLOAK, new Cloaker(context, peers, geographies, secret)::cloak);
     sealer =
-        new Sealer(context, clock, peers, ledgerClient, reconciler, leaderCheck, visitors, metrics);
+        new Sealer(
+            context, clock, peers, ledgerClient, reconciler, leaderCheck, geographies, secret);
     publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
     new VerdictHandler(context, clock, peers, ledgerClient, rulings).serve(context.router());
     new CatalogHandler(context, clock, ledgerClient, reconciler, publisher.catalogs())
@@ -132,7 +138,8 @@ public final class ProxyService implements Service {
     context
         .router()
         .on(AdminProtocol.REOPEN, new ReopenHandler(ledgerClient, reconciler, sealer)::reopen);
-    // Outside the door: the feed clock waits only so long after a start for all feeds to be heard.
+    // Outside the admission: the feed clock waits only so long after a start for all feeds to be
+    // heard.
     node.router().answer(FeedProtocol.PROGRESS, this::onProgress);
 
     metrics.gauge(
@@ -176,8 +183,8 @@ public final class ProxyService implements Service {
     if (holder.underReplicated()) {
       problems.add("may have the only copy of some reports, until their epoch is published");
     }
-    if (visitors.incomplete()) {
-      problems.add("is fetching the last hour's visits to named places");
+    if (holder.lackingTables() > 0) {
+      problems.add("is copying the last reports of %d shards".formatted(holder.lackingTables()));
     }
     if (Math.abs(clock.skewMillis()) > SKEW_WARNING_MILLIS) {
       problems.add(
@@ -218,7 +225,7 @@ public final class ProxyService implements Service {
     if (clock.tick()) {
       peers.announce();
     }
-    holder.noticeStall();
+    holder.tick();
     holder.forgetThrough(Sealer.expired(clock, KEEP_MILLIS));
     if (clock.untilNextClose() < TICK_MILLIS) {
       loop.schedule(clock.untilNextClose(), this::onTime);
@@ -230,7 +237,7 @@ public final class ProxyService implements Service {
   private Empty onProgress(FeedProtocol.Progress progress) {
     boolean moved = clock.heard(progress);
     // Before time moves, since that may close the epoch that this accounts for.
-    dockets.heard(progress);
+    sources.heard(progress);
     if (moved) {
       peers.announce();
     }
@@ -247,7 +254,6 @@ public final class ProxyService implements Service {
   private void onDecided() {
     adopt(ledgerClient.catalog());
     holder.onDecided(ledgerClient.now());
-    dockets.onDecided(ledgerClient.now().lastEpoch());
     onTime();
     publisher.poll();
   }
@@ -256,7 +262,6 @@ public final class ProxyService implements Service {
     if (adopted == null || adopted.version() != catalog.version()) {
       adopted = catalog;
       peers.adopt(catalog.nodes(Role.PROXY));
-      intake.adopt(catalog.places());
       ledgerClient.ledger().members(catalog.nodes(Role.PROXY));
       context.onCatalog().accept(catalog);
     }

@@ -20,7 +20,7 @@ import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Place;
-import throng.model.PlaceCount;
+import throng.model.PlaceBlock;
 import throng.model.Role;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
@@ -64,9 +64,16 @@ class CatalogTest {
       cluster.world.runFor(10_000);
     }
 
-    assertThat(cluster.archive.manifests().stream().map(Manifest::places).flatMap(List::stream))
-        .filteredOn(count -> count.place() == 2)
-        .containsExactly(new PlaceCount(2, List.of(8)));
+    for (Manifest manifest :
+        cluster.archive.manifests().stream().filter(each -> !each.gap()).toList()) {
+      boolean named = cluster.parameters.epochs().slot(manifest.epoch()) >= freeSlot;
+      assertThat(cluster.archive.places(manifest.epoch()).entries())
+          .filteredOn(entry -> entry.place() == 2)
+          .extracting(PlaceBlock.Entry::present)
+          .isEqualTo(named ? List.of(9) : List.of());
+    }
+    assertThat(cluster.archive.manifests())
+        .anyMatch(each -> cluster.parameters.epochs().slot(each.epoch()) >= freeSlot);
   }
 
   @Test

@@ -1,8 +1,8 @@
 package throng.proxy;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,10 +11,12 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import throng.model.Block;
+import throng.model.CloakedObjects;
 import throng.model.Digest;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.Partitions;
+import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.model.Signed;
 import throng.net.CallException;
@@ -118,7 +120,7 @@ public final class FakeStorage {
 
   /** How many users an epoch's objects hold. */
   public int weight(Manifest manifest) {
-    return (manifest.rest() == null ? 0 : manifest.rest().weight())
+    return manifest.totals().restWeight()
         + blocks(manifest.epoch()).stream()
             .flatMapToInt(block -> block.objects().weights().stream())
             .sum();
@@ -128,12 +130,29 @@ public final class FakeStorage {
     return manifests.values().stream().map(stored -> Manifest.decode(stored.bytes)).toList();
   }
 
+  /** An epoch's blocks of cells. */
   public List<Block> blocks(long epoch) {
-    List<Block> all = new ArrayList<>();
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
-      all.add(Block.decode(blocks.get(new Key(epoch, partition)).bytes));
+    return Manifest.decode(manifests.get(epoch).bytes).blocks().keySet().stream()
+        .filter(partition -> !Partitions.holdsPlaces(partition))
+        .map(partition -> Block.decode(blocks.get(new Key(epoch, partition)).bytes))
+        .toList();
+  }
+
+  PlaceBlock places(long epoch) {
+    return PlaceBlock.decode(blocks.get(new Key(epoch, PlaceBlock.partitionOf(1))).bytes);
+  }
+
+  public CloakedObjects objects(long epoch) {
+    return Partitions.join(blocks(epoch));
+  }
+
+  private static Key keyOf(byte[] bytes) {
+    if (new String(bytes, 0, 4, US_ASCII).equals(PlaceBlock.FORMAT.magic())) {
+      PlaceBlock block = PlaceBlock.decode(bytes);
+      return new Key(block.epoch(), block.partition());
     }
-    return all;
+    Block block = Block.decode(bytes);
+    return new Key(block.epoch(), block.partition());
   }
 
   private Empty note(String server, Signed notice) {
@@ -150,10 +169,8 @@ public final class FakeStorage {
 
   private Empty store(String server, PublishProtocol.Blocks sent) {
     for (byte[] bytes : sent.blocks()) {
-      Block block = Block.decode(bytes);
-      blocks
-          .computeIfAbsent(new Key(block.epoch(), block.partition()), key -> new Stored(bytes))
-          .add(server, bytes);
+      Key key = keyOf(bytes);
+      blocks.computeIfAbsent(key, unused -> new Stored(bytes)).add(server, bytes);
     }
     return Empty.VALUE;
   }
@@ -174,7 +191,7 @@ public final class FakeStorage {
   }
 
   private void check(Manifest manifest) {
-    for (int partition = 0; partition < manifest.blocks().size(); partition++) {
+    for (int partition : manifest.blocks().keySet()) {
       Stored block = blocks.get(new Key(manifest.epoch(), partition));
       assertThat(block.servers).as("P1: copies").hasSizeGreaterThanOrEqualTo(Placement.COPIES);
       assertThat(Digest.of(block.bytes)).isEqualTo(manifest.blocks().get(partition));

@@ -3,11 +3,13 @@ package throng.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import throng.client.Feed;
+import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.ClockSource;
 import throng.model.Manifest;
@@ -28,7 +30,8 @@ class FaultSimulationTest {
           "hold",
           "freeze",
           "tally",
-          "remember",
+          "cloak",
+          "fetch-tallies",
           "publish-blocks",
           "publish-manifest",
           "ask");
@@ -40,8 +43,7 @@ class FaultSimulationTest {
     forSeeds(
         1000,
         seed -> {
-          ProxyCluster cluster =
-              new ProxyCluster(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL);
+          ProxyCluster cluster = cluster(seed, 10_000);
           World world = cluster.world;
           Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
           world.schedule(world.random().nextInt(10_000), () -> failOneAtAStep(cluster));
@@ -62,8 +64,7 @@ class FaultSimulationTest {
     forSeeds(
         1500,
         seed -> {
-          ProxyCluster cluster =
-              new ProxyCluster(seed, seed % 2 == 0 ? 3 : 5, 2000, ClockSource.WALL);
+          ProxyCluster cluster = cluster(seed, 2000);
           Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
           for (int faults = 1 + cluster.world.random().nextInt(12); faults > 0; faults--) {
             cluster.world.schedule(
@@ -75,7 +76,7 @@ class FaultSimulationTest {
           load(cluster, feeds, 3000);
           cluster.finish(feeds);
 
-          StorageAudit.check(cluster);
+          StorageAudit.checkBeyondBudget(cluster);
           assertThat(
                   cluster.sent.subList(healed, cluster.sent.size()).stream()
                       .map(each -> each.verdict))
@@ -85,32 +86,49 @@ class FaultSimulationTest {
   }
 
   @Test
-  void aReplayCountsDistinctVisitorsExactlyThroughAFailover() {
-    forSeeds(
-        300,
-        seed -> {
-          ProxyCluster cluster =
-              new ProxyCluster(seed, seed % 2 == 0 ? 3 : 5, 60_000, ClockSource.FEED);
-          Feed feed = cluster.feed("a");
-          cluster.world.schedule(
-              cluster.world.random().nextInt(6000), () -> failOneAtAStep(cluster));
-          long first = cluster.parameters.epochs().at(World.START_MILLIS);
-          for (long epoch = first; epoch < first + 75; epoch++) {
-            feed.advanceTo(epoch);
-            cluster.world.runUntil(feed::hasRoom, 60_000);
-            for (int i = 0; i < 30; i++) {
-              cluster.sendFromAnywhere(feed, cluster.world.random().nextInt(400), epoch * 60_000);
-            }
-          }
-          cluster.finish(feed);
+  void aReplayReleasesTheSameCellsAndPlacesThroughAFailover() {
+    List<?> unharmed = replay(-1, false);
+    forSeeds(300, seed -> assertThat(replay(seed, true)).isEqualTo(unharmed));
+  }
 
-          StorageAudit.check(cluster);
-          assertThat(cluster.totals().keySet())
-              .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
-          List<Manifest> manifests = cluster.archive.manifests();
-          assertThat(manifests).hasSize(75);
-          assertThat(manifests.get(74).places().get(0).newSince()).hasSize(12);
-        });
+  /** Replays the same reports each time, and gives the digests of each epoch's blocks. */
+  private static List<?> replay(long seed, boolean fail) {
+    ProxyCluster cluster =
+        ProxyCluster.withDefaults(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.FEED);
+    Feed feed = cluster.feed("a");
+    if (fail) {
+      cluster.world.schedule(cluster.world.random().nextInt(6000), () -> failOneAtAStep(cluster));
+    }
+    Random random = new Random(1);
+    long first = cluster.parameters.epochs().at(World.START_MILLIS);
+    for (long epoch = first; epoch < first + 75; epoch++) {
+      feed.advanceTo(epoch);
+      cluster.world.runUntil(feed::hasRoom, 60_000);
+      for (int i = 0; i < 30; i++) {
+        double lat = 45 + random.nextDouble(0.0025);
+        double lon = 10 + random.nextDouble(0.005);
+        cluster.send(
+            feed, new Report("p" + random.nextInt(400), epoch * 10_000 + i, lat, lon, 1, 90));
+      }
+    }
+    cluster.finish(feed);
+
+    StorageAudit.check(cluster);
+    assertThat(cluster.totals().keySet())
+        .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
+    List<Manifest> manifests = cluster.archive.manifests();
+    assertThat(manifests).hasSize(75);
+    assertThat(cluster.archive.places(first + 59).entries())
+        .anyMatch(square -> square.visits() > 0);
+    return manifests.stream().map(Manifest::blocks).toList();
+  }
+
+  /** Three proxies or five, with carry and holdback or without. */
+  private static ProxyCluster cluster(long seed, long epochMillis) {
+    int proxies = seed % 2 == 0 ? 3 : 5;
+    return seed % 4 < 2
+        ? ProxyCluster.withDefaults(seed, proxies, epochMillis, ClockSource.WALL)
+        : new ProxyCluster(seed, proxies, epochMillis, ClockSource.WALL);
   }
 
   private static void forSeeds(int seeds, LongConsumer run) {

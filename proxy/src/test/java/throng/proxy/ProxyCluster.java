@@ -27,7 +27,6 @@ import throng.testkit.World;
 /** Real proxies and feeds in a simulated world, with a record of every report and its verdict. */
 public final class ProxyCluster {
   public static final int K = 4;
-  static final int MARGIN = 2;
   public static final int STORAGE = 5;
   static final Bounds BOUNDS = new Bounds(10, 45, 10.02, 45.01);
   public static final Place SQUARE =
@@ -49,7 +48,10 @@ public final class ProxyCluster {
   /** A report, and what its feed was told. */
   public static final class Sent {
     public final Report report;
-    public final long epoch;
+
+    /** Its own, and then the one that its verdict names. */
+    public long epoch;
+
     final long sentAt;
     public Verdict verdict;
     public long answeredAt;
@@ -59,17 +61,36 @@ public final class ProxyCluster {
       this.epoch = epoch;
       this.sentAt = sentAt;
     }
+
+    @Override
+    public String toString() {
+      return "%s in %d after %d ms".formatted(verdict, epoch, answeredAt - sentAt);
+    }
   }
 
+  /** Plain k-anonymity, with each report in its own epoch alone. */
   public ProxyCluster(long seed, int proxyCount, long epochMillis, ClockSource clock) {
     this(seed, proxyCount, epochMillis, clock, 1 << 24);
   }
 
   public ProxyCluster(
       long seed, int proxyCount, long epochMillis, ClockSource clock, long maxHeldBytes) {
-    parameters =
-        new Parameters(BOUNDS, K, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock)
-            .withMargin(MARGIN);
+    this(seed, proxyCount, small(epochMillis, clock).withCarry(0).withHoldback(0), maxHeldBytes);
+  }
+
+  /** With the default carry, and a holdback in proportion to the small k. */
+  public static ProxyCluster withDefaults(
+      long seed, int proxyCount, long epochMillis, ClockSource clock) {
+    return new ProxyCluster(
+        seed, proxyCount, small(epochMillis, clock).withHoldback(0.05), 1 << 24);
+  }
+
+  private static Parameters small(long epochMillis, ClockSource clock) {
+    return new Parameters(BOUNDS, K, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock);
+  }
+
+  private ProxyCluster(long seed, int proxyCount, Parameters parameters, long maxHeldBytes) {
+    this.parameters = parameters;
     List<Node> nodes = new ArrayList<>();
     for (int i = 0; i < proxyCount + STORAGE; i++) {
       Role role = i < proxyCount ? Role.PROXY : Role.STORAGE;
@@ -121,6 +142,22 @@ public final class ProxyCluster {
 
   public Feed feed(String name) {
     return feed(name, this::answered);
+  }
+
+  /** A feed that, like a JSON request's, never says what it sent. */
+  public Feed mute(String name) {
+    NodeContext context = world.client(name, Role.FEED).context();
+    long id = context.random().nextLong();
+    Feed feed =
+        Feed.partOfSource(
+            id,
+            context.settings(),
+            new byte[16],
+            context.loop(),
+            context.network(),
+            this::answered);
+    world.runFor(100);
+    return feed;
   }
 
   public Feed feed(String name, VerdictListener listener) {
@@ -180,6 +217,7 @@ public final class ProxyCluster {
         && !archive.onMajority(epoch)) {
       throw new AssertionError("P1: acknowledged before it was stored");
     }
+    entry.epoch = epoch;
     entry.verdict = verdict;
     entry.answeredAt = world.nowMillis();
   }

@@ -65,10 +65,10 @@ class SealingTest {
 
   @ParameterizedTest
   @CsvSource({"1, 1.0", "3, 0.0"})
-  void withoutADocketCoverageFallsIfEveryHolderStandsStillThroughAnEpochsEnd(
+  void withoutSentCountsCoverageFallsIfEveryHolderStandsStillThroughAnEpochsEnd(
       int paused, double coverage) {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
-    Feed feed = cluster.feed("a");
+    Feed feed = cluster.mute("a");
     long epoch = cluster.sendCrowd(feed, 1000, cluster.world.nowMillis()).get(0).epoch;
     CompletableFuture<Void> endsWithItsFirstRows = feed.finish();
     cluster.world.runFor(1000);
@@ -87,8 +87,8 @@ class SealingTest {
   @Test
   void reportsThatOnlyACutOffMinorityHoldsShowInCoverage() {
     ProxyCluster cluster = new ProxyCluster(1, 5, 10_000, ClockSource.WALL);
-    Feed feed = cluster.feed("a");
-    Feed other = cluster.feed("other");
+    Feed feed = cluster.mute("a");
+    Feed other = cluster.mute("other");
     for (SimMachine<?> minor : cluster.proxies.subList(0, 2)) {
       cluster.world.cut("other", minor.name());
       cluster.ledger.cutOff().add(minor.name());
@@ -199,7 +199,7 @@ class SealingTest {
     cluster.finish(second);
     assertThat(again).allMatch(each -> each.verdict == Verdict.LATE);
     assertThat(next).allMatch(each -> each.verdict == Verdict.COUNTED);
-    StorageAudit.check(cluster, EPOCH);
+    StorageAudit.check(cluster);
   }
 
   @Test

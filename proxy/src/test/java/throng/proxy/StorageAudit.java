@@ -1,129 +1,168 @@
 package throng.proxy;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 import throng.client.Report;
 import throng.client.Verdict;
-import throng.cloak.Cloak;
-import throng.cloak.Cloaked;
-import throng.cloak.Tally;
+import throng.cloak.CellTally;
+import throng.cloak.CloakedPartition;
+import throng.cloak.Holdback;
+import throng.cloak.PartitionCloak;
+import throng.model.Block;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Manifest;
+import throng.model.Motions;
 import throng.model.Parameters;
-import throng.model.Partitions;
-import throng.model.PlaceCount;
+import throng.model.Rules;
 import throng.proxy.ProxyCluster.Sent;
+import throng.proxy.phones.DeadReckoning;
+import throng.proxy.sealing.HoldbackSecret;
 
 /** Checks that what storage got is just what the feeds were told. */
 public final class StorageAudit {
+  private static final Set<Verdict> WINNERS = Set.of(Verdict.COUNTED, Verdict.SPARSE);
+
   private final ProxyCluster cluster;
   private final Parameters parameters;
+  private final Rules rules;
   private final Grid grid;
-  private final long forgotten;
+  private final Epochs epochs;
+  private final boolean mayForget;
 
-  private StorageAudit(ProxyCluster cluster, long forgotten) {
-    this.forgotten = forgotten;
+  /** Each phone's newest report that won an epoch. */
+  private final Map<String, Report> newest = new HashMap<>();
+
+  /** The reports whose fate nobody could prove. */
+  private final List<Report> unknown = new ArrayList<>();
+
+  private StorageAudit(ProxyCluster cluster, boolean mayForget) {
     this.cluster = cluster;
     parameters = cluster.parameters;
-    grid = parameters.grid();
+    rules = parameters.initialRules();
+    grid = parameters.grid(rules);
+    epochs = parameters.epochs();
+    this.mayForget = mayForget && rules.carryMillis() > 0;
   }
 
   public static void check(ProxyCluster cluster) {
-    check(cluster, Epochs.NONE);
+    new StorageAudit(cluster, false).run();
   }
 
-  /** For a ledger that lost its newest release, {@code forgotten}: the next one had no margin. */
-  static void check(ProxyCluster cluster, long forgotten) {
+  /** For faults beyond the budget, in which proxies may forget the phones that they carry. */
+  static void checkBeyondBudget(ProxyCluster cluster) {
+    new StorageAudit(cluster, true).run();
+  }
+
+  private void run() {
     assertThat(cluster.sent).allMatch(each -> each.verdict != null, "has a verdict");
-    StorageAudit audit = new StorageAudit(cluster, forgotten);
     Map<Long, List<Sent>> byEpoch = cluster.sent.stream().collect(groupingBy(each -> each.epoch));
     for (Manifest manifest : cluster.archive.manifests()) {
       if (!manifest.gap()) {
-        audit.checkEpoch(manifest, byEpoch.remove(manifest.epoch()));
+        checkEpoch(manifest, byEpoch.remove(manifest.epoch()));
       }
-      manifest.places().forEach(count -> audit.checkVisitors(manifest.epoch(), count));
     }
-    byEpoch.values().forEach(gap -> assertThat(with(gap, Verdict.COUNTED)).isEmpty());
+    byEpoch.values().forEach(gap -> assertThat(with(gap, Set.of(Verdict.COUNTED))).isEmpty());
   }
 
   private void checkEpoch(Manifest manifest, List<Sent> sent) {
-    List<Report> counted = with(sent, Verdict.COUNTED);
-    int unknown = with(sent, Verdict.UNKNOWN).size();
-    assertThat(counted.stream().map(Report::phone)).as("P3: once").doesNotHaveDuplicates();
-    int stored = cluster.archive.weight(manifest);
-    assertThat(stored).as("P3: weight").isBetween(counted.size(), counted.size() + unknown);
-    if (unknown > 0) {
+    long epoch = manifest.epoch();
+    List<Report> winners = with(sent, WINNERS);
+    assertThat(winners.stream().map(Report::phone)).as("P3: once").doesNotHaveDuplicates();
+    for (Report winner : winners) {
+      Report before = newest.put(winner.phone(), winner);
+      assertThat(mayForget || before == null || before.timeMillis() < winner.timeMillis())
+          .as("a redelivery is never new")
+          .isTrue();
+    }
+    unknown.addAll(with(sent, Set.of(Verdict.UNKNOWN)));
+    long oldest =
+        Math.min(epochs.startMillis(epoch), epochs.referenceMillis(epoch) - rules.carryMillis());
+    newest.values().removeIf(report -> report.timeMillis() < oldest);
+    unknown.removeIf(report -> report.timeMillis() < oldest);
+
+    int least = mayForget ? winners.size() : newest.size();
+    assertThat(cluster.archive.weight(manifest))
+        .as("P3: weight")
+        .isBetween(least < rules.k() ? 0 : least, newest.size() + unknown.size())
+        .matches(weight -> weight == 0 || weight >= rules.k(), "P5: none, or k");
+    if (!unknown.isEmpty()) {
       return;
     }
-    Cloaked expected = cloak(counted, manifest.epoch());
-    assertThat(expected.sparse()).as("P5: counted, though under k").isZero();
-    assertThat(cluster.archive.blocks(manifest.epoch()))
-        .isEqualTo(Partitions.split(grid, manifest.epoch(), expected.objects()));
-    assertThat(manifest.rest()).isEqualTo(expected.rest());
-    assertThat(counted.stream().map(Report::phone).toList())
-        .containsAll(with(sent, Verdict.DUPLICATE).stream().map(Report::phone).toList());
-    for (Report sparse : with(sent, Verdict.SPARSE)) {
-      // A phone's losing row is sparse too if its winner is, wherever the row itself was.
-      long rows = sent.stream().filter(each -> each.report.phone().equals(sparse.phone())).count();
-      assertThat(rows > 1 || !expected.tiles().get(Tally.tile(grid, key(sparse)))).isTrue();
+    for (Report duplicate : with(sent, Set.of(Verdict.DUPLICATE))) {
+      assertThat(newest.get(duplicate.phone()).timeMillis())
+          .as("the newest wins")
+          .isGreaterThanOrEqualTo(duplicate.timeMillis());
+    }
+    if (!mayForget) {
+      checkRelease(manifest, sent);
     }
   }
 
-  private void checkVisitors(long epoch, PlaceCount count) {
-    long slot = parameters.epochs().slot(epoch);
-    Set<String> visitors = visitors(slot, Verdict.COUNTED);
-    for (int back = 0; back < count.newSince().size(); back++) {
-      if (!visitors(slot - back, Verdict.UNKNOWN).isEmpty()) {
-        return;
-      }
-      if (back > 0) {
-        visitors.removeAll(visitors(slot - back, Verdict.COUNTED));
-      }
-      assertThat(count.newSince().get(back))
-          .isEqualTo(visitors.size() / ProxyCluster.K * ProxyCluster.K);
-    }
-  }
-
-  private Set<String> visitors(long slot, Verdict verdict) {
-    Epochs epochs = parameters.epochs();
-    Set<String> phones = new HashSet<>();
-    for (Sent each : cluster.sent) {
-      Report at = each.report;
-      if (each.verdict == verdict
-          && epochs.slot(each.epoch) == slot
-          && Math.max(Math.abs(at.lat() - 45.002), Math.abs(at.lon() - 10.002)) < 0.001) {
-        phones.add(at.phone());
+  private void checkRelease(Manifest manifest, List<Sent> sent) {
+    long epoch = manifest.epoch();
+    long[] keys = newest.values().stream().mapToLong(report -> key(report, epoch)).toArray();
+    Map<Integer, Long> byTile =
+        Arrays.stream(keys).boxed().collect(groupingBy(this::tile, counting()));
+    for (Sent each : sent) {
+      if (WINNERS.contains(each.verdict)) {
+        boolean dense = byTile.get(tile(key(each.report, epoch))) >= rules.k();
+        assertThat(each.verdict).as("P7").isEqualTo(dense ? Verdict.COUNTED : Verdict.SPARSE);
       }
     }
-    return phones;
+    SortedMap<Integer, CellTally> tallies = CellTally.byPartition(grid, keys, keys.length);
+    Holdback holdback = new HoldbackSecret(cluster.world.signingKey()).holdback(rules);
+    long rest = newest.size();
+    int takenBack = 0;
+    for (Block block : cluster.archive.blocks(epoch)) {
+      List<CellTally> own = Stream.ofNullable(tallies.get(block.partition())).toList();
+      CloakedPartition expected =
+          PartitionCloak.apply(parameters, rules, grid, holdback, epoch, block.partition(), own);
+      rest -= expected.weight();
+      if (!block.objects().equals(expected.objects())) {
+        assertThat(block.objects()).isEqualTo(expected.takeBack(grid, rules.k()).objects());
+        takenBack++;
+      }
+    }
+    boolean needsGroup = rest > 0 && rest < rules.k() && newest.size() >= rules.k();
+    assertThat(takenBack).as("groups that the rest took back").isEqualTo(needsGroup ? 1 : 0);
   }
 
-  private Cloaked cloak(List<Report> reports, long epoch) {
-    int[] keys = reports.stream().mapToInt(this::key).toArray();
-    boolean follows =
-        epoch - 1 != forgotten
-            && cluster.archive.manifests().stream()
-                .anyMatch(each -> each.epoch() == epoch - 1 && !each.gap());
-    return Cloak.apply(
-        parameters,
-        List.of(Tally.of(grid, keys, keys.length)),
-        follows ? Partitions.join(cluster.archive.blocks(epoch - 1)) : null);
+  private int tile(long key) {
+    return (int) (key >>> (2 * grid.topLevel() + Motions.BITS));
   }
 
-  private int key(Report report) {
-    long cell = grid.cellAt((int) (report.lon() * 1e7 + 1e-5), (int) (report.lat() * 1e7 + 1e-5));
-    return Tally.key(
-        cell,
-        parameters.motions().classify((int) report.speed() * 100, (int) report.heading() * 100));
+  private long key(Report report, long epoch) {
+    int latitude = (int) (report.lat() * 1e7 + 1e-5);
+    int longitude = (int) (report.lon() * 1e7 + 1e-5);
+    int speed = (int) report.speed() * 100;
+    int heading = (int) report.heading() * 100;
+    long cell = grid.cellAt(longitude, latitude);
+    if (report.timeMillis() < epochs.startMillis(epoch)) {
+      int age = (int) (epochs.referenceMillis(epoch) - report.timeMillis());
+      long moved =
+          DeadReckoning.move((long) latitude << Integer.SIZE | longitude, speed, heading, age);
+      long movedCell = grid.cellAt((int) moved, (int) (moved >> Integer.SIZE));
+      cell = movedCell < 0 ? cell : movedCell;
+    }
+    return cell << Motions.BITS | parameters.motions().classify(speed, heading);
   }
 
-  private static List<Report> with(List<Sent> sent, Verdict verdict) {
-    return sent.stream().filter(each -> each.verdict == verdict).map(each -> each.report).toList();
+  private static List<Report> with(Collection<Sent> sent, Set<Verdict> verdicts) {
+    return sent.stream()
+        .filter(each -> verdicts.contains(each.verdict))
+        .map(each -> each.report)
+        .toList();
   }
 }

@@ -85,10 +85,6 @@ public final class CatalogValidator {
     }
   }
 
-  public static Geometry shape(Place place) {
-    return new PlaceShapes(List.of(place)).all().get(0).outline();
-  }
-
   private static boolean continues(Place old, Place place, long slot) {
     return place.equals(old)
         || (Math.min(old.untilSlot(), place.untilSlot()) > slot

@@ -1,38 +1,149 @@
 package throng.proxy.decisions;
 
-import com.google.common.primitives.ImmutableLongArray;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 import throng.client.wire.Shards;
 import throng.model.Input;
 import throng.model.Manifest;
 import throng.model.Output;
 
 /**
- * The ledger's word on one epoch: what storage is told, and what a holder needs to turn its reports
- * into verdicts. Nothing in it is about a single phone.
+ * The ledger's word on one epoch: what storage is told, and what a holder needs to come to the same
+ * phone table and verdicts as the proxy that tallied. Nothing in it is about a single phone.
  *
- * @param attempt a random name for the attempt to seal that won
- * @param digests for each shard, of the parcels that were tallied
- * @param tiles the tiles whose users are counted
+ * @param catalog the version whose rules and places were used
+ * @param failedBefore the {@code failing} of the decision before
+ * @param failing the sources that were silent or turned away, rising
+ * @param denseTiles the tiles with k or more phones, rising
  */
-public record Decision(Manifest manifest, long attempt, ImmutableLongArray digests, BitSet tiles) {
+public record Decision(
+    Manifest manifest,
+    List<Shard> shards,
+    long catalog,
+    ImmutableIntArray failedBefore,
+    ImmutableIntArray failing,
+    ImmutableIntArray denseTiles) {
+  /** The layout that this release writes. Ledger entries and states give it as their version. */
+  static final int VERSION = 2;
+
+  /** The digest of no parcels, and the name of no table. */
+  public static final long NONE = 0;
+
+  /**
+   * One shard's part.
+   *
+   * @param parcels a digest of the parcels that were tallied
+   * @param base the name of the phone table that the scan started from
+   * @param table the name of the table that it made; in a gap, of the one that still stands
+   * @param since the first epoch that this table has heard of
+   * @param phones how many it counted
+   * @param holders the proxy that made the table, and the standby that can make it too
+   */
+  public record Shard(
+      long parcels, long base, long table, long since, int phones, List<String> holders) {
+    public static final Shard EMPTY = new Shard(NONE, NONE, NONE, 0, 0, List.of());
+  }
+
+  /** A gap, which leaves the tables as they are. */
+  public static Decision gap(Manifest manifest, LedgerState before) {
+    List<Shard> shards =
+        IntStream.range(0, Shards.COUNT)
+            .mapToObj(before::shard)
+            .map(last -> new Shard(NONE, last.table, last.table, last.since, 0, last.holders))
+            .toList();
+    ImmutableIntArray failing = before.failing();
+    return new Decision(manifest, shards, 0, failing, failing, ImmutableIntArray.of());
+  }
+
   public long epoch() {
     return manifest.epoch();
   }
 
-  void write(Output out) {
-    out.bytes(manifest.encode()).signed(attempt).bytes(tiles.toByteArray());
-    digests.forEach(out::signed);
+  public byte[] encode() {
+    Output out = new Output();
+    write(out);
+    return out.toByteArray();
   }
 
-  static Decision read(Input in) {
-    Manifest manifest = Manifest.decode(in.bytes());
-    long attempt = in.signed();
-    BitSet tiles = BitSet.valueOf(in.bytes());
-    ImmutableLongArray.Builder digests = ImmutableLongArray.builder(Shards.COUNT);
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      digests.add(in.signed());
+  public static Decision decode(byte[] bytes) {
+    return read(new Input(bytes), VERSION);
+  }
+
+  void write(Output out) {
+    out.bytes(manifest.encode()).unsigned(catalog);
+    List.of(failedBefore, failing, denseTiles).forEach(rising -> writeRising(rising, out));
+    List<String> names = shards.stream().flatMap(each -> each.holders.stream()).distinct().toList();
+    out.unsigned(names.size());
+    names.forEach(name -> out.bytes(name.getBytes(UTF_8)));
+    for (Shard shard : shards) {
+      out.signed(shard.parcels)
+          .signed(shard.base)
+          .signed(shard.table)
+          .signed(shard.since)
+          .unsigned(shard.phones);
+      out.unsigned(shard.holders.size());
+      shard.holders.forEach(name -> out.unsigned(names.indexOf(name)));
     }
-    return new Decision(manifest, attempt, digests.build(), tiles);
+  }
+
+  static Decision read(Input in, int version) {
+    Manifest manifest = Manifest.decode(in.bytes());
+    if (version == 1) {
+      return readFirstVersion(manifest, in);
+    }
+    long catalog = in.unsigned();
+    ImmutableIntArray failedBefore = readRising(in);
+    ImmutableIntArray failing = readRising(in);
+    ImmutableIntArray denseTiles = readRising(in);
+    List<String> names = new ArrayList<>();
+    for (int left = in.length(); left > 0; left--) {
+      names.add(new String(in.bytes(), UTF_8));
+    }
+    List<Shard> shards = new ArrayList<>();
+    while (shards.size() < Shards.COUNT) {
+      long parcels = in.signed();
+      long base = in.signed();
+      long table = in.signed();
+      long since = in.signed();
+      int phones = in.upTo(Integer.MAX_VALUE);
+      List<String> holders = new ArrayList<>();
+      for (int left = in.length(); left > 0; left--) {
+        holders.add(names.get(in.upTo(names.size() - 1)));
+      }
+      shards.add(new Shard(parcels, base, table, since, phones, List.copyOf(holders)));
+    }
+    return new Decision(manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles);
+  }
+
+  /** Version 1 has the attempt's name, a bit for each tile, and each shard's digest. */
+  private static Decision readFirstVersion(Manifest manifest, Input in) {
+    in.signed();
+    ImmutableIntArray tiles = ImmutableIntArray.copyOf(BitSet.valueOf(in.bytes()).stream());
+    List<Shard> shards = new ArrayList<>();
+    while (shards.size() < Shards.COUNT) {
+      shards.add(new Shard(in.signed(), NONE, NONE, 0, 0, List.of()));
+    }
+    ImmutableIntArray none = ImmutableIntArray.of();
+    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles);
+  }
+
+  private static void writeRising(ImmutableIntArray values, Output out) {
+    out.unsigned(values.length());
+    for (int i = 0; i < values.length(); i++) {
+      out.signed((long) values.get(i) - (i == 0 ? 0 : values.get(i - 1)));
+    }
+  }
+
+  private static ImmutableIntArray readRising(Input in) {
+    int[] values = new int[in.length()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = (int) (in.signed() + (i == 0 ? 0 : values[i - 1]));
+    }
+    return ImmutableIntArray.copyOf(values);
   }
 }

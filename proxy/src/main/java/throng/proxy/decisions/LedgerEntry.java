@@ -10,9 +10,11 @@ import throng.model.Output;
 
 /** An entry of the ledger. Applying one twice, or too late, changes nothing. */
 public sealed interface LedgerEntry {
-  Format FORMAT = new Format("ledger entry", "THLE", 1);
+  Format FORMAT = new Format("ledger entry", "THLE", 1, Decision.VERSION);
 
-  /** A cloaked epoch. It wins if it follows the last decision. */
+  /**
+   * A cloaked epoch, its blocks in the manifest's order. It wins if it follows the last decision.
+   */
   record Release(Decision decision, List<byte[]> blocks) implements LedgerEntry {
     @Override
     public void write(Output out) {
@@ -21,8 +23,8 @@ public sealed interface LedgerEntry {
       blocks.forEach(out::bytes);
     }
 
-    private static Release read(Input in) {
-      Decision decision = Decision.read(in);
+    private static Release read(Input in, int version) {
+      Decision decision = Decision.read(in, version);
       List<byte[]> blocks = new ArrayList<>();
       for (int left = in.length(); left > 0; left--) {
         blocks.add(in.bytes());
@@ -65,12 +67,12 @@ public sealed interface LedgerEntry {
   }
 
   static LedgerEntry decode(byte[] bytes) {
-    return FORMAT.read(bytes, LedgerEntry::read);
+    return FORMAT.readVersioned(bytes, LedgerEntry::read);
   }
 
-  static LedgerEntry read(Input in) {
+  static LedgerEntry read(Input in, int version) {
     return switch (in.upTo(3)) {
-      case 0 -> Release.read(in);
+      case 0 -> Release.read(in, version);
       case 1 -> new Published(in.signed());
       case 2 -> new Change(Catalog.decode(in.bytes()));
       default -> new Resume(Manifest.decode(in.bytes()));

@@ -1,5 +1,6 @@
 package throng.proxy.decisions;
 
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,6 @@ import throng.proxy.decisions.LedgerEntry.Resume;
  *
  * @param catalog null until it is first changed
  * @param last the newest manifest
- * @param lastBlocks its blocks, which the next cloak starts from; none after a gap or a resume
  * @param recent the newest decisions, oldest first
  * @param unpublished the releases that storage may not have yet, oldest first
  * @param recovered whether decisions after {@code last} may have been made, and lost in a disaster
@@ -29,20 +29,36 @@ import throng.proxy.decisions.LedgerEntry.Resume;
 public record LedgerState(
     @Nullable Catalog catalog,
     @Nullable Manifest last,
-    List<byte[]> lastBlocks,
     List<Decision> recent,
     List<Release> unpublished,
     boolean recovered) {
   public static final LedgerState NOTHING =
-      new LedgerState(null, null, List.of(), List.of(), List.of(), false);
+      new LedgerState(null, null, List.of(), List.of(), false);
 
   /** Enough for over a minute of the shortest epochs. */
   public static final int RECENT = 128;
 
-  private static final Format FORMAT = new Format("ledger state", "THDE", 1);
+  private static final Format FORMAT = new Format("ledger state", "THDE", 1, Decision.VERSION);
 
   public long lastEpoch() {
     return last == null ? Epochs.NONE : last.epoch();
+  }
+
+  /** The newest decision, unless the ledger is new or has gone on from storage's manifest. */
+  public Optional<Decision> lastDecision() {
+    return recent.isEmpty() ? Optional.empty() : Optional.of(recent.get(recent.size() - 1));
+  }
+
+  /** A shard's part in the newest decision. */
+  public Decision.Shard shard(int shard) {
+    return lastDecision()
+        .map(decision -> decision.shards().get(shard))
+        .orElse(Decision.Shard.EMPTY);
+  }
+
+  /** The sources that were failing at the newest decision. */
+  public ImmutableIntArray failing() {
+    return lastDecision().map(Decision::failing).orElse(ImmutableIntArray.of());
   }
 
   /** Whether the newest manifest was taken from storage, and nothing has been decided since. */
@@ -73,30 +89,24 @@ public record LedgerState(
           && (manifest.gap() || !recovered)) {
         List<Decision> kept = recent.subList(recent.size() < RECENT ? 0 : 1, recent.size());
         return new LedgerState(
-            catalog,
-            manifest,
-            release.blocks(),
-            with(kept, release.decision()),
-            with(unpublished, release),
-            false);
+            catalog, manifest, with(kept, release.decision()), with(unpublished, release), false);
       }
     } else if (entry instanceof Published published) {
       List<Release> left =
           unpublished.stream().filter(each -> each.decision().epoch() > published.epoch()).toList();
-      return new LedgerState(catalog, last, lastBlocks, recent, left, recovered);
+      return new LedgerState(catalog, last, recent, left, recovered);
     } else if (entry instanceof Change change) {
       if (catalog == null || change.catalog().version() > catalog.version()) {
-        return new LedgerState(change.catalog(), last, lastBlocks, recent, unpublished, recovered);
+        return new LedgerState(change.catalog(), last, recent, unpublished, recovered);
       }
     } else if (entry instanceof Resume resume && resume.manifest().epoch() > lastEpoch()) {
-      return new LedgerState(
-          catalog, resume.manifest(), List.of(), List.of(), List.of(), recovered);
+      return new LedgerState(catalog, resume.manifest(), List.of(), List.of(), recovered);
     }
     return this;
   }
 
   LedgerState afterDisaster() {
-    return new LedgerState(catalog, last, lastBlocks, recent, unpublished, true);
+    return new LedgerState(catalog, last, recent, unpublished, true);
   }
 
   byte[] encode() {
@@ -108,34 +118,32 @@ public record LedgerState(
     out.unsigned(unpublished.size());
     unpublished.forEach(release -> out.bytes(release.encode()));
     out.unsigned(recovered ? 1 : 0);
-    lastBlocks.forEach(out::bytes);
     return FORMAT.wrap(out.toByteArray());
   }
 
   static LedgerState decode(byte[] bytes) {
-    return FORMAT.read(bytes, LedgerState::read);
+    return FORMAT.readVersioned(bytes, LedgerState::read);
   }
 
-  private static LedgerState read(Input in) {
+  private static LedgerState read(Input in, int version) {
     byte[] catalog = in.bytes();
     byte[] last = in.bytes();
     List<Decision> recent = new ArrayList<>();
     for (int left = in.length(); left > 0; left--) {
-      recent.add(Decision.read(in));
+      recent.add(Decision.read(in, version));
     }
     List<Release> unpublished = new ArrayList<>();
     for (int left = in.length(); left > 0; left--) {
       unpublished.add((Release) LedgerEntry.decode(in.bytes()));
     }
     boolean recovered = in.upTo(1) == 1;
-    List<byte[]> lastBlocks = new ArrayList<>();
-    while (in.remaining() > 0) {
-      lastBlocks.add(in.bytes());
+    // Version 1 ends with the newest blocks.
+    while (version == 1 && in.remaining() > 0) {
+      in.bytes();
     }
     return new LedgerState(
         catalog.length == 0 ? null : Catalog.decode(catalog),
         last.length == 0 ? null : Manifest.decode(last),
-        lastBlocks,
         recent,
         unpublished,
         recovered);

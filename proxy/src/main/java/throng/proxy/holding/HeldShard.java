@@ -7,19 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import throng.client.wire.Parcel;
-import throng.proxy.wire.HeldRows;
+import throng.proxy.decisions.Decision;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.HeldParcel;
 
 /**
  * The parcels that a proxy holds of one shard and epoch. The set only grows, so whatever a holder
  * once tallied is still a prefix of it, however many attempts to seal the epoch came after.
  */
-public final class HeldShard {
-  /** The digest of no parcels. */
-  public static final long EMPTY = 0;
-
+final class HeldShard {
   private final List<HeldParcel> parcels = new ArrayList<>();
   private final LongSet fingerprints = new LongOpenHashSet();
-  private long digest = EMPTY;
+  private long digest = Decision.NONE;
   private int rows;
 
   /** The digest of a set of parcels is the sum of these. It says nothing about any phone. */
@@ -37,8 +36,8 @@ public final class HeldShard {
     if (!fingerprints.add(fingerprint)) {
       return false;
     }
-    HeldRows kept = new HeldRows(arena.keep(parcel.rows()));
-    parcels.add(new HeldParcel(parcel.feed(), parcel.sequence(), kept));
+    HeldParcel kept = HeldParcel.keep(parcel, arena);
+    parcels.add(kept);
     digest += fingerprint;
     rows += kept.size();
     return true;

@@ -3,28 +3,35 @@ package throng.proxy.holding;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import throng.client.wire.Batch;
 import throng.client.wire.Receipt;
-import throng.client.wire.Shards;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
-import throng.model.Grid;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.loop.StallDetector;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Router;
+import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.peers.PeerClient;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.RowOutcomes;
 import throng.proxy.wire.ProxyProtocol;
-import throng.proxy.wire.ProxyProtocol.Copy;
 import throng.proxy.wire.ProxyProtocol.Freeze;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 
-/** Holds reports until their epoch is decided, and then hands them to the {@link RulingStore}. */
+/**
+ * Holds reports until their epoch is decided. Then each phone's newest stays in the {@link
+ * TableStore}, and the verdicts go to the {@link RulingStore}.
+ */
 public final class ReportHolder {
   private static final int MAX_EPOCHS = 128;
 
@@ -32,54 +39,83 @@ public final class ReportHolder {
   private static final long STALL_MILLIS = 1000;
 
   private final Loop loop;
-  private final Grid grid;
+  private final String self;
+  private final GeographyCache geography;
   private final ClusterClock clock;
   private final PeerClient peers;
-  private final Dockets dockets;
+  private final SourceTracker sources;
   private final long maxBytes;
   private final long startedAt;
   private final BufferPool buffers;
-  private final NavigableMap<Long, HeldEpoch> held = new TreeMap<>();
+  private final NavigableMap<Long, Tallier> held = new TreeMap<>();
   private final RulingStore rulings;
+  private final TableStore tables = new TableStore();
+  private final ScanRunner runner;
+  private final TableFetcher fetcher;
+  private long decidedThrough = Epochs.NONE;
+  private long forgottenThrough = Epochs.NONE;
   private long frozenThrough = Epochs.NONE;
   private final StallDetector stalls;
 
-  /** It refuses reports while it holds {@code maxBytes} of them. */
+  /** It refuses reports while they and its tables take {@code maxBytes}. */
   public ReportHolder(
       NodeContext context,
       ClusterClock clock,
       PeerClient peers,
-      Dockets dockets,
+      SourceTracker sources,
       RulingStore rulings,
+      GeographyCache geography,
       long maxBytes) {
     this.clock = clock;
     this.peers = peers;
-    this.dockets = dockets;
+    this.sources = sources;
     this.rulings = rulings;
     this.maxBytes = maxBytes;
     loop = context.loop();
-    grid = context.settings().parameters().grid();
+    self = context.self().name();
+    this.geography = geography;
     buffers = new BufferPool(loop);
+    runner = new ScanRunner(context, geography, buffers);
+    fetcher = new TableFetcher(context, peers, tables, buffers);
     startedAt = loop.elapsedMillis();
     stalls = new StallDetector(loop, STALL_MILLIS);
     Router router = context.router();
     router.answer(ProxyProtocol.HOLD, this::hold);
     router.answer(ProxyProtocol.FREEZE, this::freeze);
     router.answer(
-        ProxyProtocol.PULL, pull -> new Batch(pull.epoch(), frozen(pull.epoch()).parcels(pull)));
-    router.on(ProxyProtocol.TALLY, task -> frozen(task.epoch()).tally(task.duties()));
+        ProxyProtocol.PULL,
+        pull -> new Batch(pull.epoch(), existing(pull.epoch()).reports().parcels(pull)));
+    router.on(ProxyProtocol.TALLY, task -> frozen(task.terms().epoch()).tally(task));
     router.on(
         ProxyProtocol.UNITE,
-        task -> frozen(task.epoch()).unite(task.duties()).thenApply(unreached -> Empty.VALUE));
+        task ->
+            frozen(task.terms().epoch())
+                .reports()
+                .unite(task.duties())
+                .thenApply(unreached -> Empty.VALUE));
+    router.answer(ProxyProtocol.FETCH_TALLIES, request -> existing(request.epoch()).fetch(request));
+  }
+
+  /** To be called several times a second. */
+  public void tick() {
+    noticeStall();
+    fetcher.poll();
+  }
+
+  /** How many shards' phone tables this proxy should have, and has yet to copy. */
+  public long lackingTables() {
+    return fetcher.lacking();
   }
 
   public long rows() {
-    return held.values().stream().mapToLong(HeldEpoch::rows).sum();
+    return epochs().mapToLong(HeldEpoch::rows).sum();
   }
 
   /** The time since the first parcel of the oldest epoch came, or 0 if none is held. */
   public long heldMillis() {
-    return held.isEmpty() ? 0 : loop.elapsedMillis() - held.firstEntry().getValue().openedAt();
+    return held.isEmpty()
+        ? 0
+        : loop.elapsedMillis() - held.firstEntry().getValue().reports().openedAt();
   }
 
   /** Whether nothing here could still be asked for soon. */
@@ -96,60 +132,70 @@ public final class ReportHolder {
 
   /** Whether an epoch that was opened by some moment could still be asked for. */
   private boolean needed(long openedBy) {
-    return held.values().stream().anyMatch(epoch -> epoch.openedAt() <= openedBy)
-        || rulings.awaited(openedBy);
+    return epochs().anyMatch(epoch -> epoch.openedAt() <= openedBy) || rulings.awaited(openedBy);
   }
 
-  public Receipt hold(Copy copy) {
-    long epoch = copy.batch().epoch();
+  public Receipt hold(Batch batch) {
+    long epoch = batch.epoch();
     if (epoch <= frozenThrough) {
       return Receipt.LATE;
     }
     if (!hasRoomFor(epoch)) {
       if (clock.hasDeadlines() && held.containsKey(epoch)) {
-        held.get(epoch).markMissed();
+        held.get(epoch).reports().markMissed();
       }
       return Receipt.OVERLOADED;
     }
-    if (!copy.batch().parcels().isEmpty()) {
-      held.computeIfAbsent(
-              epoch, unused -> new HeldEpoch(epoch, grid, loop, peers, buffers.arena()))
-          .add(copy);
+    if (!batch.parcels().isEmpty()) {
+      batch.parcels().forEach(open(epoch).reports()::add);
     }
     return Receipt.HELD;
   }
 
-  /** Turns the reports of decided epochs into verdicts, and forgets the reports. */
+  /** Turns the reports of decided epochs into tables and verdicts, and forgets the reports. */
   public void onDecided(LedgerState ledgerState) {
-    for (Decision decision : ledgerState.recent()) {
-      HeldEpoch epoch = held.remove(decision.epoch());
-      if (epoch != null) {
-        rulings.add(decision, epoch);
-        epoch.release();
+    ledgerState.recent().forEach(this::apply);
+    forgetThrough(ledgerState.lastEpoch());
+  }
+
+  private void apply(Decision decision) {
+    if (decision.epoch() <= decidedThrough) {
+      return;
+    }
+    decidedThrough = decision.epoch();
+    if (!decision.manifest().gap()
+        && decision.manifest().totals() instanceof EpochTotals.V2 totals) {
+      Tallier tallier = open(decision.epoch());
+      Map<Integer, CompletableFuture<RowOutcomes>> outcomes =
+          tallier.apply(decision, totals.rules());
+      if (tallier.reports().rows() > 0) {
+        rulings.add(decision, tallier.reports().openedAt(), outcomes);
       }
     }
-    forgetThrough(ledgerState.lastEpoch());
+    fetcher.follow(decision);
+    sources.onDecided(decision.epoch());
+    forgetThrough(decision.epoch());
   }
 
   /** Drops the reports of epochs that will never be sealed, and verdicts that are too old. */
   public void forgetThrough(long epoch) {
     frozenThrough = Math.max(frozenThrough, epoch);
-    held.headMap(epoch, true).values().forEach(HeldEpoch::release);
+    forgottenThrough = Math.max(forgottenThrough, epoch);
+    held.headMap(epoch, true).values().forEach(Tallier::close);
     held.headMap(epoch, true).clear();
     rulings.forgetOld();
   }
 
   /**
-   * To be called several times a second. Feeds could not deliver the last reports of an epoch that
-   * ended while this process stood still.
+   * Feeds could not deliver the last reports of an epoch that ended while this process stood still.
    */
-  public void noticeStall() {
+  private void noticeStall() {
     if (stalls.check() > 0 && clock.hasDeadlines()) {
       held.tailMap(frozenThrough, false)
           .forEach(
-              (epoch, reports) -> {
+              (epoch, tallier) -> {
                 if (epoch < clock.current()) {
-                  reports.markMissed();
+                  tallier.reports().markMissed();
                 }
               });
     }
@@ -161,36 +207,62 @@ public final class ReportHolder {
    */
   private boolean hasRoomFor(long epoch) {
     int shares = clock.beyondSlowestFeed(epoch) ? 2 : 1;
-    long bytes = held.values().stream().mapToLong(HeldEpoch::bytes).sum();
+    long bytes = Math.max(epochs().mapToLong(HeldEpoch::bytes).sum(), buffers.usedBytes());
     return bytes < maxBytes / shares
         && (held.size() < MAX_EPOCHS / shares || held.containsKey(epoch));
   }
 
-  private Inventory freeze(Freeze freeze) {
-    noticeStall();
-    frozenThrough = Math.max(frozenThrough, freeze.through());
-    long uptime = loop.elapsedMillis() - startedAt;
-    Map.Entry<Long, HeldEpoch> oldest = held.higherEntry(freeze.after());
-    if (oldest == null || oldest.getKey() > freeze.through()) {
-      return new Inventory(
-          Epochs.NONE,
-          new long[Shards.COUNT],
-          new int[Shards.COUNT],
-          0,
-          List.of(),
-          0,
-          uptime,
-          false,
-          dockets.all());
-    }
-    return oldest.getValue().inventory(uptime, dockets.all());
+  private Stream<HeldEpoch> epochs() {
+    return held.values().stream().map(Tallier::reports);
   }
 
-  private HeldEpoch frozen(long epoch) {
-    HeldEpoch found = held.get(epoch);
-    if (found == null || epoch > frozenThrough) {
+  private Tallier open(long epoch) {
+    return held.computeIfAbsent(
+        epoch,
+        unused ->
+            new Tallier(
+                self,
+                epoch,
+                new HeldEpoch(epoch, loop.elapsedMillis(), peers, buffers.arena()),
+                tables,
+                runner));
+  }
+
+  private Inventory freeze(Freeze freeze) {
+    noticeStall();
+    Optional.ofNullable(freeze.decision()).map(Decision::decode).ifPresent(this::apply);
+    frozenThrough = Math.max(frozenThrough, freeze.through());
+    Map.Entry<Long, Tallier> oldest = held.higherEntry(freeze.after());
+    HeldEpoch reports =
+        oldest == null || oldest.getKey() > freeze.through() ? null : oldest.getValue().reports();
+    long now = loop.elapsedMillis();
+    List<HeldShard> shards = reports == null ? List.of() : reports.shards();
+    return new Inventory(
+        reports == null ? Epochs.NONE : reports.epoch(),
+        shards.stream().mapToLong(HeldShard::digest).toArray(),
+        shards.stream().mapToInt(HeldShard::rows).toArray(),
+        tables.names(),
+        geography.catalog(),
+        reports == null ? List.of() : peers.silentSince(reports.openedAt()),
+        reports == null ? 0 : now - reports.openedAt(),
+        now - startedAt,
+        reports != null && reports.missed(),
+        sources.progress(),
+        sources.turnedAway());
+  }
+
+  private Tallier existing(long epoch) {
+    if (!held.containsKey(epoch)) {
+      throw new CallException(CallException.Code.UNAVAILABLE, "nothing of that epoch is here");
+    }
+    return frozen(epoch);
+  }
+
+  /** A proxy may be asked to tally an epoch of which it has only the tables, and no parcel yet. */
+  private Tallier frozen(long epoch) {
+    if (epoch > frozenThrough || epoch <= forgottenThrough) {
       throw new CallException(CallException.Code.UNAVAILABLE, "that epoch is not frozen here");
     }
-    return found;
+    return open(epoch);
   }
 }

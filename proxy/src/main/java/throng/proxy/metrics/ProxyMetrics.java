@@ -5,11 +5,11 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
+import throng.client.Verdict;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Lateness;
 import throng.client.wire.Receipt;
 import throng.client.wire.Rows;
-import throng.proxy.sealing.ReleaseDraft.Outcome;
 
 /** A proxy's metrics. They are totals, never about a phone or a place. */
 public final class ProxyMetrics {
@@ -36,7 +36,7 @@ public final class ProxyMetrics {
     verdicts =
         Counter.builder()
             .name("throng_verdicts_total")
-            .help("Reports in the epochs that this proxy sealed, by their verdict")
+            .help("Reports that this proxy tallied, by their verdict")
             .labelNames("verdict")
             .register(registry);
   }
@@ -59,9 +59,12 @@ public final class ProxyMetrics {
     late.labelValues("refused").inc(Math.max(0, lateness.refused()));
   }
 
-  public void sealed(Outcome outcome) {
-    verdicts.labelValues("counted").inc(outcome.counted());
-    verdicts.labelValues("sparse").inc(outcome.sparse());
-    verdicts.labelValues("duplicate").inc(outcome.duplicates());
+  /** Takes numbers of reports by their verdict's code. Any thread may call it. */
+  public void ruled(long[] totals) {
+    for (Verdict verdict : Verdict.values()) {
+      if (totals[verdict.code()] > 0) {
+        verdicts.labelValues(verdict.name().toLowerCase(Locale.ROOT)).inc(totals[verdict.code()]);
+      }
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.net.CallException;
@@ -205,8 +206,12 @@ public final class PeerClient {
       }
     }
     pulsedAt = now;
+    failCallsTo(node -> !up(node));
+  }
+
+  private void failCallsTo(Predicate<Node> gone) {
     for (Call call : List.copyOf(calls)) {
-      if (!up(call.to)) {
+      if (gone.test(call.to)) {
         call.result.completeExceptionally(silent(call.to));
       }
     }
@@ -234,8 +239,11 @@ public final class PeerClient {
   }
 
   private Heartbeat onHeartbeat(Heartbeat heartbeat, boolean fresh) {
-    if (!Objects.equals(boots.put(heartbeat.proxy(), heartbeat.boot()), heartbeat.boot())) {
+    Long before = boots.put(heartbeat.proxy(), heartbeat.boot());
+    if (!Objects.equals(before, heartbeat.boot())) {
       lastLossAt = loop.elapsedMillis();
+      // A machine that lost its power may be back before it seemed silent, and resets nothing.
+      failCallsTo(node -> before != null && node.name().equals(heartbeat.proxy()));
     }
     clock.heard(heartbeat, fresh);
     onTime.run();

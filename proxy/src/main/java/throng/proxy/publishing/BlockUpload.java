@@ -51,10 +51,11 @@ final class BlockUpload {
       Loop loop, StorageClient storage, Placement placement, Release release) {
     BlockUpload upload = new BlockUpload(loop, storage);
     long span = placement.span(release.decision().epoch());
-    for (int partition = 0; partition < release.blocks().size(); partition++) {
+    for (int partition : release.decision().manifest().blocks().keySet()) {
       List<Node> ranking = new ArrayList<>(placement.rank(partition, span));
       ranking.sort(Comparator.comparing(storage::suspect));
-      upload.targets.add(new Target(release.blocks().get(partition), ranking, new HashMap<>()));
+      upload.targets.add(
+          new Target(release.blocks().get(upload.targets.size()), ranking, new HashMap<>()));
     }
     upload.advance();
     return upload.done;

@@ -1,37 +1,34 @@
 package throng.proxy.sealing;
 
-import com.google.common.primitives.ImmutableLongArray;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import throng.client.wire.Shards;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
+import throng.proxy.catalog.Geography;
+import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
-import throng.proxy.metrics.ProxyMetrics;
 import throng.proxy.peers.PeerClient;
-import throng.proxy.places.Visitors;
 import throng.proxy.publishing.LedgerReconciler;
-import throng.proxy.sealing.ReleaseDraft.Outcome;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol;
-import throng.proxy.wire.ProxyProtocol.Duties;
-import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Freeze;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Tallied;
+import throng.proxy.wire.ProxyProtocol.TallyTask;
 
 /**
  * Seals closed epochs, in order, while this proxy leads the ledger: freeze, tally, cloak, decide.
@@ -50,9 +47,10 @@ public final class Sealer {
   /** What is at hand is sealed this long before it would become a gap, whoever is missing. */
   private static final long LAST_CALL_MILLIS = 15_000;
 
+  private static final long UNITE_MILLIS = 500;
   private static final long APPLY_MILLIS = 2000;
 
-  private final NodeContext context;
+  private final String self;
   private final Loop loop;
   private final Parameters parameters;
   private final ClusterClock clock;
@@ -60,15 +58,11 @@ public final class Sealer {
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private final LeaderCheck leaderCheck;
-  private final Visitors visitors;
-  private final ProxyMetrics metrics;
+  private final GeographyCache geographies;
+  private final HoldbackSecret secret;
 
-  /** The proxy that last let a tally down. Others are given its shards, and fetch from it. */
-  private @Nullable String suspect;
-
+  private @Nullable Attempts attempts;
   private boolean busy;
-  private long base = Long.MIN_VALUE;
-  private long hopingSince = Long.MAX_VALUE;
 
   /** Under the feed clock: no proxy holds an undecided epoch up to this one. */
   private long emptyThrough = Epochs.NONE;
@@ -80,16 +74,16 @@ public final class Sealer {
       LedgerClient ledgerClient,
       LedgerReconciler reconciler,
       LeaderCheck leaderCheck,
-      Visitors visitors,
-      ProxyMetrics metrics) {
-    this.context = context;
+      GeographyCache geographies,
+      HoldbackSecret secret) {
+    self = context.self().name();
     this.clock = clock;
     this.peers = peers;
     this.ledgerClient = ledgerClient;
     this.reconciler = reconciler;
     this.leaderCheck = leaderCheck;
-    this.visitors = visitors;
-    this.metrics = metrics;
+    this.geographies = geographies;
+    this.secret = secret;
     loop = context.loop();
     parameters = context.settings().parameters();
   }
@@ -116,22 +110,21 @@ public final class Sealer {
         || ledgerState.unpublished().size() >= MAX_UNPUBLISHED) {
       return;
     }
-    if (base != ledgerState.lastEpoch()) {
-      base = ledgerState.lastEpoch();
-      hopingSince = Long.MAX_VALUE;
-      suspect = null;
+    if (attempts == null || !attempts.follow(ledgerState)) {
+      attempts = new Attempts(ledgerState.lastEpoch());
     }
-    long after = Math.max(base, expired(clock, 0));
-    boolean firstTry = suspect == null;
+    Attempts current = attempts;
+    byte[] last = ledgerState.lastDecision().map(Decision::encode).orElse(null);
+    Freeze freeze = new Freeze(Math.max(ledgerState.lastEpoch(), expired(clock, 0)), through, last);
     busy = true;
     loop.when(
         peers
-            .gather(peers.all(), ProxyProtocol.FREEZE, new Freeze(after, through))
-            .thenCompose(inventories -> choose(ledgerState, through, inventories)),
+            .gather(peers.all(), ProxyProtocol.FREEZE, freeze)
+            .thenCompose(inventories -> choose(current, ledgerState, through, inventories)),
         this::end,
         failure -> {
           LOG.warn("an attempt to seal failed: {}", failure.getMessage());
-          end(firstTry && suspect != null && failure.code() == CallException.Code.LOST);
+          end(current.failures++ == 0 && failure.code() == CallException.Code.LOST);
         });
   }
 
@@ -144,134 +137,143 @@ public final class Sealer {
 
   /** Picks the epoch and seals it; gives false if that should be tried again a little later. */
   private CompletableFuture<Boolean> choose(
-      LedgerState ledgerState, long through, Map<String, Inventory> inventories) {
+      Attempts current, LedgerState ledgerState, long through, Map<String, Inventory> inventories) {
     if (ledgerState.recovered()) {
       // Any closed epoch may have been cloaked by a lost decision, so all of them become a gap.
       return skip(ledgerState, through);
     }
-    long oldest = TallyPlan.oldest(inventories);
-    long epoch = visitors.firstToSeal(ledgerState, oldest == Epochs.NONE ? through : oldest);
-    TallyPlan tallyPlan = new TallyPlan(epoch, peers.all(), peers.shards(), inventories, suspect);
-    Coverage coverage = new Coverage(epoch, inventories.values());
-    if ((oldest != Epochs.NONE && coverage.tooEarly())
-        || worthWaiting(epoch, tallyPlan, tallyPlan.silent())) {
+    long oldest = HolderSurvey.oldest(inventories);
+    EpochDraft draft = draft(ledgerState, oldest == Epochs.NONE ? through : oldest);
+    HolderSurvey survey = new HolderSurvey(draft.epoch(), peers.all(), peers.shards(), inventories);
+    TallyPlan plan = new TallyPlan(draft, peers.shards(), inventories, current.suspect);
+    Set<String> silent = survey.silent();
+    boolean needed = needs(survey, silent) || (plan.hasReports() && plan.needsTableOf(silent));
+    if ((oldest != Epochs.NONE && survey.tooEarly())
+        || (needed && worthWaiting(current, draft, silent))) {
       return CompletableFuture.completedFuture(false);
     }
     if (oldest == Epochs.NONE && !clock.hasDeadlines()) {
       emptyThrough = through;
-      base = Long.MIN_VALUE;
+      attempts = null;
       return CompletableFuture.completedFuture(true);
     }
-    return seal(ledgerState, epoch, tallyPlan, coverage);
+    return plan.hasReports()
+        ? seal(current, draft, survey, plan)
+        : decide(ledgerState, draft.gap());
   }
 
   /** Makes a gap of every undecided epoch up to one. */
   CompletableFuture<Boolean> skip(LedgerState ledgerState, long epoch) {
-    return seal(
-        ledgerState,
-        epoch,
-        new TallyPlan(epoch, List.of(), peers.shards(), Map.of(), null),
-        new Coverage(epoch, List.of()));
+    return decide(ledgerState, draft(ledgerState, epoch).gap());
+  }
+
+  private EpochDraft draft(LedgerState ledgerState, long epoch) {
+    return new EpochDraft(epoch, parameters, ledgerClient.catalog(), ledgerState);
   }
 
   private CompletableFuture<Boolean> seal(
-      LedgerState ledgerState, long epoch, TallyPlan tallyPlan, Coverage coverage) {
-    tallyPlan.unions().forEach(task -> unite(epoch, task));
-    List<Task> tasks = tallyPlan.tallies();
-    return tally(epoch, tasks)
-        .thenCombine(visitors.mend(ledgerState), (tallies, mended) -> tallies)
+      Attempts current, EpochDraft draft, HolderSurvey survey, TallyPlan plan) {
+    List<Task> tasks = plan.tallies();
+    CompletableFuture<Void> united = unite(draft, plan);
+    CompletableFuture<Geography> geography =
+        geographies.get(draft.rules(), draft.catalog().version());
+    return Futures.all(tasks.stream().map(task -> tally(current, draft, task)).toList())
         .thenCompose(
-            tallies -> {
-              Set<String> unheard = new HashSet<>(tallyPlan.silent());
-              tallies.forEach(tallied -> unheard.addAll(tallied.unreached()));
-              if (worthWaiting(epoch, tallyPlan, unheard)) {
+            replies -> CompletableFuture.allOf(united, geography).thenApply(done -> replies))
+        .thenCompose(
+            replies -> {
+              Set<String> unheard = new HashSet<>(survey.silent());
+              replies.forEach(reply -> unheard.addAll(reply.unreached()));
+              if (needs(survey, unheard) && worthWaiting(current, draft, unheard)) {
                 return CompletableFuture.completedFuture(false);
               }
-              int whole = coverage.wholeShards(tallies, tallyPlan.reach(unheard));
-              ReleaseDraft draft = draft(epoch, ledgerState, tallyPlan, whole, tasks, tallies);
-              return loop.offload(() -> draft.seal(parameters))
-                  .thenCompose(outcome -> decide(ledgerState, outcome));
+              TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
+              MissingPhones missing =
+                  new MissingPhones(draft, survey.inventories(), tallied, survey.reach(unheard));
+              return new ReleaseBuilder(peers, draft, geography.join(), tallied, missing, secret)
+                  .build(cloakers(current, tallied))
+                  .thenCompose(release -> decide(draft.before(), release));
             });
+  }
+
+  private boolean needs(HolderSurvey survey, Set<String> unheard) {
+    return survey.needsOneOf(unheard, peers.heldMillis(unheard));
   }
 
   /** A holder that shows any sign of life is waited for. A wrong guess costs only time. */
-  private boolean worthWaiting(long epoch, TallyPlan tallyPlan, Set<String> unheard) {
-    if (!tallyPlan.needsOneOf(unheard, peers.heldMillis(unheard))
-        || epoch <= clock.overdueBy(QUEUE_MILLIS - LAST_CALL_MILLIS)) {
+  private boolean worthWaiting(Attempts current, EpochDraft draft, Set<String> unheard) {
+    if (draft.epoch() <= clock.overdueBy(QUEUE_MILLIS - LAST_CALL_MILLIS)) {
       return false;
     }
     long now = loop.elapsedMillis();
-    hopingSince = Math.min(hopingSince, now);
+    current.waitingSince = Math.min(current.waitingSince, now);
     long since = now - clock.holderTimeoutMillis();
-    return hopingSince > since || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
+    return current.waitingSince > since
+        || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
   }
 
-  /** A second holder catches up in the background; only verdicts after a further fault need it. */
-  private void unite(long epoch, Task task) {
-    Duties duties = new Duties(epoch, task.duties());
-    loop.when(peers.call(task.proxy(), ProxyProtocol.UNITE, duties), done -> {}, failure -> {});
+  /** Has the standbys fetch what they lack. One that is slow is not waited for long. */
+  private CompletableFuture<Void> unite(EpochDraft draft, TallyPlan plan) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    CompletableFuture<?>[] calls =
+        plan.unions().stream()
+            .map(
+                task ->
+                    peers.call(
+                        task.proxy(),
+                        ProxyProtocol.UNITE,
+                        new TallyTask(draft.terms(), task.duties())))
+            .toArray(CompletableFuture[]::new);
+    long patience = parameters.clock().timeoutMillis(UNITE_MILLIS);
+    loop.when(
+        loop.hedged(CompletableFuture.allOf(calls), patience, () -> done.complete(null)),
+        done::complete,
+        failure -> done.complete(null));
+    return done;
   }
 
-  private CompletableFuture<List<Tallied>> tally(long epoch, List<Task> tasks) {
-    List<CompletableFuture<Tallied>> calls = new ArrayList<>();
-    for (Task task : tasks) {
-      calls.add(
-          peers
-              .call(task.proxy(), ProxyProtocol.TALLY, new Duties(epoch, task.duties()))
-              .whenComplete(
-                  (tallied, failure) -> {
-                    if (failure != null || tallied.unreached().stream().anyMatch(peers::up)) {
-                      suspect = task.proxy();
-                    }
-                  }));
-    }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
-        .thenApply(done -> calls.stream().map(CompletableFuture::join).toList());
+  private CompletableFuture<Tallied> tally(Attempts current, EpochDraft draft, Task task) {
+    return peers
+        .call(task.proxy(), ProxyProtocol.TALLY, new TallyTask(draft.terms(), task.duties()))
+        .whenComplete(
+            (tallied, failure) -> {
+              if (failure != null || tallied.unreached().stream().anyMatch(peers::up)) {
+                current.suspect = task.proxy();
+              }
+            });
   }
 
-  private ReleaseDraft draft(
-      long epoch,
-      LedgerState ledgerState,
-      TallyPlan tallyPlan,
-      int wholeShards,
-      List<Task> tasks,
-      List<Tallied> tallies) {
-    long[] digests = new long[Shards.COUNT];
-    int next = 0;
-    for (Task task : tasks) {
-      List<Duty> duties = task.duties();
-      Tallied tallied = tallies.get(next++);
-      for (int i = 0; i < duties.size(); i++) {
-        digests[duties.get(i).shard()] = tallied.digests()[i];
-      }
-    }
-    return new ReleaseDraft(
-        epoch,
-        context.random().nextLong(1, Long.MAX_VALUE),
-        ledgerState.last(),
-        ledgerState.lastBlocks(),
-        tallies,
-        ImmutableLongArray.copyOf(digests),
-        wholeShards,
-        tallyPlan.newestPlace(),
-        visitors.log(ledgerState));
+  /** This proxy, then the talliers. If attempts keep failing, some may not reach each other. */
+  private List<String> cloakers(Attempts current, TalliedEpoch tallied) {
+    return current.failures > 1
+        ? List.of(self)
+        : Stream.concat(Stream.of(self), tallied.tallies().keySet().stream()).distinct().toList();
   }
 
-  private CompletableFuture<Boolean> decide(LedgerState before, Outcome outcome) {
-    return visitors
-        .share(outcome.arrivals())
-        .thenCompose(shared -> ledgerClient.append(outcome.release()))
+  private CompletableFuture<Boolean> decide(LedgerState before, Release release) {
+    return ledgerClient
+        .append(release)
         .thenCompose(
             done -> ledgerClient.await(now -> now.lastEpoch() != before.lastEpoch(), APPLY_MILLIS))
-        .thenApply(
-            now -> {
-              Decision own = outcome.release().decision();
-              if (now.settling(own.epoch())
-                  .filter(won -> won.attempt() == own.attempt())
-                  .isPresent()) {
-                metrics.sealed(outcome);
-              }
-              return true;
-            });
+        .thenApply(now -> true);
+  }
+
+  /** What the attempts at the next decision have learned. */
+  private static final class Attempts {
+    final long after;
+
+    /** The proxy that last let a tally down. Others are given its shards, and fetch from it. */
+    @Nullable String suspect;
+
+    long waitingSince = Long.MAX_VALUE;
+    int failures;
+
+    Attempts(long after) {
+      this.after = after;
+    }
+
+    boolean follow(LedgerState ledgerState) {
+      return after == ledgerState.lastEpoch();
+    }
   }
 }

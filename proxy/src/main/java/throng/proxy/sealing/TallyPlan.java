@@ -2,185 +2,166 @@ package throng.proxy.sealing;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.model.Epochs;
 import throng.model.Node;
+import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.LedgerState;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 
-/** What the proxies' inventories say of one epoch: who should tally what, and what may be lost. */
+/**
+ * Who should tally each shard of an epoch, and who should stand by to make the same phone table.
+ * Those are the two that have the shard's last table, or else the most of its parcels.
+ */
 final class TallyPlan {
-  /** A proxy tallies about this many rows on one thread, in a fifth of a second. */
-  private static final int TASK_ROWS = 5_000_000;
-
   /** Some shards for one proxy to work on. */
   record Task(String proxy, List<Duty> duties) {}
 
+  private record Candidate(String proxy, boolean hasTable, boolean fit, long digest, int rows) {}
+
   private final Shards shards;
-  private final @Nullable String lastChoice;
-  private final Map<String, Inventory> holders = new TreeMap<>();
+  private final LedgerState state;
+  private final long epoch;
 
-  /** Proxies that may have had reports which no other knows of. */
-  private final Set<String> doubtful = new HashSet<>();
+  /** Tables that are this old know of every silent phone that any table knows of. */
+  private final long sampledSince;
 
-  private final Set<String> silent = new HashSet<>();
+  /** For each shard, the proxies that answered, best first. */
+  private final List<List<Candidate>> candidates = new ArrayList<>();
 
-  /** Proxies that started after the epoch's first parcel, and so may have forgotten some. */
-  private final Set<String> restarted = new HashSet<>();
-
-  private final Map<String, Inventory> inventories;
-
-  /** {@code lastChoice} tallies only what no other proxy holds any of. */
+  /** {@code lastChoice} tallies only what no other proxy can tally as well. */
   TallyPlan(
-      long epoch,
-      List<Node> proxies,
+      EpochDraft draft,
       Shards shards,
       Map<String, Inventory> inventories,
       @Nullable String lastChoice) {
     this.shards = shards;
-    this.inventories = inventories;
-    this.lastChoice = lastChoice;
-    inventories.forEach(
-        (name, inventory) -> {
-          if (inventory.epoch() == epoch) {
-            holders.put(name, inventory);
-          }
-        });
-    long age = holders.values().stream().mapToLong(Inventory::ageMillis).max().orElse(0);
-    for (Node proxy : proxies) {
-      String name = proxy.name();
-      Inventory inventory = inventories.get(name);
-      if (inventory == null && !downThroughout(name)) {
-        silent.add(name);
-      } else if (inventory != null && inventory.uptimeMillis() < age) {
-        restarted.add(name);
+    state = draft.before();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      long table = state.shard(shard).table();
+      List<Candidate> ranked = new ArrayList<>();
+      for (Node proxy : shards.preference(shard)) {
+        Inventory held = inventories.get(proxy.name());
+        if (held != null) {
+          boolean holds = held.epoch() == draft.epoch();
+          ranked.add(
+              new Candidate(
+                  proxy.name(),
+                  table != Decision.NONE && held.tables()[shard] == table,
+                  held.catalog() >= draft.catalog().version() && !proxy.name().equals(lastChoice),
+                  holds ? held.digests()[shard] : Decision.NONE,
+                  holds ? held.rows()[shard] : 0));
+        }
       }
-      if (inventory == null
-          || restarted.contains(name)
-          || (inventory.epoch() == epoch && inventory.missed())) {
-        doubtful.add(name);
-      }
+      ranked.sort(
+          Comparator.comparing(Candidate::hasTable)
+              .thenComparing(Candidate::fit)
+              .thenComparingInt(Candidate::rows)
+              .reversed());
+      candidates.add(ranked);
     }
+    epoch = draft.epoch();
+    Epochs epochs = draft.parameters().epochs();
+    sampledSince =
+        Math.max(
+            epochs.at(epochs.startMillis(epoch) - PhoneTable.MISSING_MILLIS),
+            IntStream.range(0, Shards.COUNT).mapToLong(this::since).min().orElseThrow());
   }
 
-  /** The oldest epoch that any proxy holds, or {@link Epochs#NONE}. */
-  static long oldest(Map<String, Inventory> inventories) {
-    return inventories.values().stream()
-        .mapToLong(Inventory::epoch)
-        .filter(epoch -> epoch != Epochs.NONE)
-        .min()
-        .orElse(Epochs.NONE);
+  boolean hasReports() {
+    return candidates.stream().flatMap(List::stream).anyMatch(each -> each.rows > 0);
   }
 
-  /** The proxies that may hold some of the epoch, and did not answer. */
-  Set<String> silent() {
-    return silent;
+  /** Whether one of these proxies may have a phone table that none of those that answered has. */
+  boolean needsTableOf(Set<String> unheard) {
+    return IntStream.range(0, Shards.COUNT)
+        .anyMatch(
+            shard ->
+                base(shard) == Decision.NONE
+                    && !Collections.disjoint(state.shard(shard).holders(), unheard));
   }
 
-  /**
-   * Whether parcels may be missing if the epoch is sealed without these proxies.
-   *
-   * @param heldMillis how long they have held reports; a proxy that started since may have lost
-   *     some
-   */
-  boolean needsOneOf(Set<String> unheard, long heldMillis) {
-    Set<String> young =
-        Maps.filterValues(inventories, each -> each.uptimeMillis() < heldMillis).keySet();
-    return !unheard.isEmpty() && Sets.union(unheard, Sets.union(restarted, young)).size() >= 2;
+  /** The table that a shard's scan starts from. */
+  long base(int shard) {
+    return candidates.get(shard).stream().anyMatch(Candidate::hasTable)
+        ? state.shard(shard).table()
+        : Decision.NONE;
   }
 
-  /** The highest place id up to which every report was tested against every place. */
-  int newestPlace() {
-    return holders.values().stream()
-        .mapToInt(Inventory::newestPlace)
-        .min()
-        .orElse(Integer.MAX_VALUE);
+  /** The first epoch that a shard's next table has heard of. */
+  long since(int shard) {
+    return base(shard) == Decision.NONE ? epoch : state.shard(shard).since();
   }
 
-  /** Each shard, for the proxy that holds the most of it to tally. */
+  /** Shards are like samples of the phones, so those that are sampled stand for all. */
+  double sampledShare() {
+    return IntStream.range(0, Shards.COUNT).filter(shard -> since(shard) <= sampledSince).count()
+        / (double) Shards.COUNT;
+  }
+
+  /** A shard's tallier, then its standby. */
+  List<String> holders(int shard) {
+    return candidates.get(shard).stream().limit(2).map(Candidate::proxy).toList();
+  }
+
   List<Task> tallies() {
     return tasks(0, duty -> true);
   }
 
-  /** Each shard whose holders differ, for the proxy that holds the second most to complete. */
+  /** The shards whose standby lacks parcels, and can make the table once it has them. */
   List<Task> unions() {
-    return tasks(1, duty -> !duty.sources().isEmpty());
+    return tasks(
+        1,
+        duty ->
+            !duty.sources().isEmpty()
+                && (duty.base() == Decision.NONE || candidates.get(duty.shard()).get(1).hasTable));
   }
 
   /**
-   * The share of a feed's reports that must have reached the tallies. A receipt means two copies,
-   * so that is all of them unless two proxies are in doubt. Two that seem down may be cut off
-   * together, and still give receipts for the shards that feeds send to them first.
+   * A proxy's own shards are kept apart from those that it takes over, so that a further attempt
+   * asks for the same tasks, and gets what is already done.
    */
-  double reach(Set<String> unheard) {
-    Set<String> lost = Sets.union(unheard, doubtful);
-    return lost.size() < 2
-        ? 1
-        : IntStream.range(0, Shards.COUNT)
-                .filter(shard -> !lost.contains(shards.preference(shard).get(0).name()))
-                .count()
-            / (double) Shards.COUNT;
-  }
-
-  private boolean downThroughout(String proxy) {
-    return holders.size() >= 2
-        && holders.values().stream().allMatch(each -> each.absent().contains(proxy));
-  }
-
   private List<Task> tasks(int rank, Predicate<Duty> wanted) {
-    ListMultimap<String, Duty> duties = MultimapBuilder.treeKeys().arrayListValues().build();
+    ListMultimap<String, Duty> own = MultimapBuilder.treeKeys().arrayListValues().build();
+    ListMultimap<String, Duty> others = MultimapBuilder.treeKeys().arrayListValues().build();
     int largest = 1;
     for (int shard = 0; shard < Shards.COUNT; shard++) {
-      List<Holding> holdings = holdings(shard);
-      if (rank < holdings.size()) {
-        Holding own = holdings.get(rank);
-        largest = Math.max(largest, own.rows);
+      List<Candidate> ranked = candidates.get(shard);
+      if (rank < ranked.size()) {
+        Candidate chosen = ranked.get(rank);
+        largest = Math.max(largest, Math.max(chosen.rows, state.shard(shard).phones()));
         List<String> sources =
-            holdings.stream()
-                .filter(each -> each.digest != own.digest)
-                .map(Holding::proxy)
+            ranked.stream()
+                .filter(each -> each.rows > 0 && each.digest != chosen.digest)
+                .map(Candidate::proxy)
                 .toList();
-        duties.put(own.proxy, new Duty(shard, sources));
+        Duty duty = new Duty(shard, base(shard), since(shard) <= sampledSince, sources);
+        if (wanted.test(duty)) {
+          boolean usual = shards.preference(shard).get(0).name().equals(chosen.proxy);
+          (usual ? own : others).put(chosen.proxy, duty);
+        }
       }
     }
-    duties.values().removeIf(wanted.negate());
+    int size = Integer.highestOneBit(1 + ProxyProtocol.TASK_PHONES / largest);
     List<Task> tasks = new ArrayList<>();
-    for (String proxy : duties.keySet()) {
-      for (List<Duty> some : Lists.partition(duties.get(proxy), 1 + TASK_ROWS / largest)) {
-        tasks.add(new Task(proxy, some));
+    for (ListMultimap<String, Duty> duties : List.of(own, others)) {
+      for (String proxy : duties.keySet()) {
+        Lists.partition(duties.get(proxy), size).forEach(some -> tasks.add(new Task(proxy, some)));
       }
     }
     return tasks;
-  }
-
-  private record Holding(String proxy, long digest, int rows) {}
-
-  /** Who holds any of a shard: the fullest first, and equals in the shard's order. */
-  private List<Holding> holdings(int shard) {
-    List<Holding> holdings = new ArrayList<>();
-    for (Node proxy : shards.preference(shard)) {
-      Inventory inventory = holders.get(proxy.name());
-      if (inventory != null && inventory.rows()[shard] > 0) {
-        holdings.add(
-            new Holding(proxy.name(), inventory.digests()[shard], inventory.rows()[shard]));
-      }
-    }
-    holdings.sort(
-        Comparator.comparing((Holding each) -> each.proxy.equals(lastChoice))
-            .thenComparing(Holding::rows, Comparator.reverseOrder()));
-    return holdings;
   }
 }

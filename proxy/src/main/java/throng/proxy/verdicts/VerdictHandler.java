@@ -19,7 +19,6 @@ import throng.net.rpc.Router;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
-import throng.proxy.holding.HeldShard;
 import throng.proxy.holding.RulingStore;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.wire.ProxyProtocol;
@@ -72,7 +71,11 @@ public final class VerdictHandler {
                     now.published(),
                     ledgerClient.catalog().version(),
                     peers.all(),
-                    context.settings().parameters().versionOneRules(),
+                    ledgerClient
+                        .catalog()
+                        .rulesAt(
+                            context.settings().parameters(),
+                            Math.max(clock.current(), now.published())),
                     Map.of()));
   }
 
@@ -101,7 +104,8 @@ public final class VerdictHandler {
     Inquiry(Ask ask, Decision decision) {
       this.ask = ask;
       for (int shard : ask.shards()) {
-        if (decision.epoch() != ask.epoch() || decision.digests().get(shard) == HeldShard.EMPTY) {
+        if (decision.epoch() != ask.epoch()
+            || decision.shards().get(shard).parcels() == Decision.NONE) {
           found.put(shard, Ruling.nothing(shard));
         }
       }

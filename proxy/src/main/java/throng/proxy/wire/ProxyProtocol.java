@@ -1,15 +1,18 @@
 package throng.proxy.wire;
 
-import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
-import throng.cloak.Tally;
+import throng.client.wire.Rows;
 import throng.model.Role;
+import throng.model.Rules;
 import throng.net.rpc.Codec;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
@@ -17,7 +20,10 @@ import throng.net.rpc.RpcMethod;
 /** The proxies' calls to each other. */
 @SuppressWarnings("ArrayRecordComponent")
 public final class ProxyProtocol {
-  private static final Codec<Batch> HELD = Batch.codec(HeldRows.BYTES);
+  /** A task is about this many phones, which one thread does in a fifth of a second. */
+  public static final int TASK_PHONES = 5_000_000;
+
+  private static final Codec<Batch> HELD = Batch.codec(Rows.BYTES);
   private static final Set<Role> PROXIES = Set.of(Role.PROXY);
 
   /**
@@ -35,105 +41,146 @@ public final class ProxyProtocol {
   public static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       cbor(110, "pulse", Heartbeat.class, Heartbeat.class).asControl();
 
-  /** Parcels of {@link HeldRows}, reduced by a proxy that knew places up to {@code newestPlace}. */
-  public record Copy(int newestPlace, Batch batch) {}
-
-  public static final RpcMethod<Copy, Receipt> HOLD =
-      new RpcMethod<>(
-          111,
-          "hold",
-          new Codec<>() {
-            @Override
-            public void write(Copy copy, ByteBuf out) {
-              HELD.write(copy.batch, out.writeIntLE(copy.newestPlace));
-            }
-
-            @Override
-            public Copy read(ByteBuf in) {
-              return new Copy(in.readIntLE(), HELD.read(in));
-            }
-          },
-          Receipt.CODEC,
-          PROXIES);
+  /** A second copy of some parcels. */
+  public static final RpcMethod<Batch, Receipt> HOLD =
+      new RpcMethod<>(120, "hold", HELD, Receipt.CODEC, PROXIES);
 
   /**
    * Take no more for epochs up to {@code through}, and describe your oldest after {@code after}.
+   *
+   * @param decision the ledger's last, for a holder that has yet to hear of it
    */
-  public record Freeze(long after, long through) {}
+  public record Freeze(long after, long through, byte @Nullable [] decision) {}
 
   /**
    * What a proxy holds of one epoch; of {@link throng.model.Epochs#NONE} if it holds none.
    *
    * @param digests for each shard, a digest of which parcels it holds
+   * @param tables for each shard, the name of its phone table
    * @param absent the proxies that it has not heard from since it got the first
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
-   * @param dockets what each feed last told it
+   * @param feeds what each feed last told it
+   * @param turnedAway the sources some of whose reports it refused unread
    */
   public record Inventory(
       long epoch,
       long[] digests,
       int[] rows,
-      int newestPlace,
+      long[] tables,
+      long catalog,
       List<String> absent,
       long ageMillis,
       long uptimeMillis,
       boolean missed,
-      List<Progress> dockets) {}
+      List<Progress> feeds,
+      List<Integer> turnedAway) {}
 
   public static final RpcMethod<Freeze, Inventory> FREEZE =
-      cbor(112, "freeze", Freeze.class, Inventory.class).asControl();
-
-  /** A shard, and the proxies that hold other parcels of it. */
-  public record Duty(int shard, List<String> sources) {}
-
-  public record Duties(long epoch, List<Duty> duties) {}
+      cbor(121, "freeze", Freeze.class, Inventory.class).asControl();
 
   /**
-   * The tally of some shards.
+   * Which epoch is scanned, and under what.
    *
-   * @param digests for each duty, of the parcels that were tallied
-   * @param feeds whose rows they were
+   * @param catalog the version whose places are counted
+   * @param failing the sources that were silent or turned away in the epoch before, rising
+   */
+  public record Terms(long epoch, Rules rules, long catalog, int[] failing) {}
+
+  /**
+   * A shard to scan.
+   *
+   * @param base the phone table to start from
+   * @param sampled that table remembers as far back as any, so its silent phones are counted
+   * @param sources the proxies that hold other parcels of it
+   */
+  public record Duty(int shard, long base, boolean sampled, List<String> sources) {}
+
+  public record TallyTask(Terms terms, List<Duty> duties) {}
+
+  /**
+   * What became of a task. The tally itself stays with its holder, under its name.
+   *
+   * @param shards one for each duty
    * @param unreached the sources that could not be asked
-   * @param visits the tallied {@link HeldRows} that are in a named place
    */
   public record Tallied(
-      Tally tally,
-      long[] digests,
-      List<FeedRows> feeds,
-      List<String> unreached,
-      byte[] visits,
-      long duplicates) {}
+      long name, List<ShardTally> shards, List<SourceCount> sources, List<String> unreached) {}
 
-  public record FeedRows(long feed, long rows) {}
+  /** A digest of the parcels that were scanned, the name of the new table, and its phones. */
+  public record ShardTally(long parcels, long table, int phones) {}
+
+  /**
+   * One source's part in a scan.
+   *
+   * @param newPhones those that the table lacked
+   * @param absent by district, the phones that last came through it and have fallen silent
+   */
+  public record SourceCount(int source, long rows, long newPhones, Map<Integer, Integer> absent) {
+    public SourceCount plus(SourceCount other) {
+      Map<Integer, Integer> sum = new TreeMap<>(absent);
+      other.absent.forEach((district, phones) -> sum.merge(district, phones, Integer::sum));
+      return new SourceCount(source, rows + other.rows, newPhones + other.newPhones, sum);
+    }
+  }
 
   /** Fetch what you lack from the sources, then tally. */
-  public static final RpcMethod<Duties, Tallied> TALLY =
-      cbor(113, "tally", Duties.class, Tallied.class);
+  public static final RpcMethod<TallyTask, Tallied> TALLY =
+      cbor(122, "tally", TallyTask.class, Tallied.class);
 
-  /** Fetch what you lack from the sources, so that you too can prove the verdicts. */
-  public static final RpcMethod<Duties, Empty> UNITE =
-      cbor(114, "unite", Duties.class, Empty.class);
+  /** Fetch what you lack from the sources, so that you too can make the tables and verdicts. */
+  public static final RpcMethod<TallyTask, Empty> UNITE =
+      cbor(123, "unite", TallyTask.class, Empty.class);
+
+  /**
+   * Cloak some partitions.
+   *
+   * @param tallies for each proxy, the names of those that it keeps
+   * @param districts count each district's phones too
+   * @param takeBack leave one group to the rest object
+   */
+  public record CloakTask(
+      Terms terms,
+      List<Integer> partitions,
+      Map<String, List<Long>> tallies,
+      boolean districts,
+      boolean takeBack) {}
+
+  public record CloakedBlock(
+      int partition, byte[] bytes, long weight, int releasingTiles, int[] denseTiles) {}
+
+  public record Cloaked(List<CloakedBlock> blocks, Map<Integer, Integer> districts) {}
+
+  public static final RpcMethod<CloakTask, Cloaked> CLOAK =
+      cbor(124, "cloak", CloakTask.class, Cloaked.class);
+
+  public record TallyRequest(long epoch, List<Long> names, List<Integer> partitions) {}
+
+  public record PartitionTally(int partition, byte[] bytes) {}
+
+  public record Tallies(List<PartitionTally> tallies) {}
+
+  public static final RpcMethod<TallyRequest, Tallies> FETCH_TALLIES =
+      cbor(125, "fetch-tallies", TallyRequest.class, Tallies.class);
+
+  /** Asks for some of a phone table that the decision of an epoch names. */
+  public record TableRequest(long epoch, int shard, long table, int firstChunk) {}
+
+  /** Some chunks of a table. The last of them come with its visits. */
+  public record TablePart(
+      boolean found, long epoch, List<byte[]> chunks, byte @Nullable [] visits) {}
+
+  public static final RpcMethod<TableRequest, TablePart> FETCH_TABLE =
+      cbor(126, "fetch-table", TableRequest.class, TablePart.class);
 
   /** Asks for a shard's parcels, other than those with these fingerprints. */
   public record Pull(long epoch, int shard, long[] except) {}
 
   public static final RpcMethod<Pull, Batch> PULL =
-      new RpcMethod<>(115, "pull", Codec.cbor(Pull.class), HELD, PROXIES);
+      new RpcMethod<>(127, "pull", Codec.cbor(Pull.class), HELD, PROXIES);
 
   /** The rulings that the called proxy can prove by itself. */
   public static final RpcMethod<Ask, Rulings> RULE = cbor(116, "rule", Ask.class, Rulings.class);
-
-  public static final RpcMethod<Arrivals, Empty> REMEMBER =
-      cbor(117, "remember", Arrivals.class, Empty.class);
-
-  /** Asks for an attempt's arrivals, and for some of those before them. */
-  public record Recall(long attempt) {}
-
-  public record Recalled(List<Arrivals> arrivals) {}
-
-  public static final RpcMethod<Recall, Recalled> RECALL =
-      cbor(118, "recall", Recall.class, Recalled.class);
 
   private ProxyProtocol() {}
 

@@ -4,11 +4,9 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.primitives.ImmutableLongArray;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -321,8 +319,7 @@ class ReconcilingTest {
         new Manifest(
             EPOCH, Epochs.NONE, Digest.NONE, List.of(Digest.NONE), null, 1, 1, 0, List.of());
     LedgerEntry release =
-        new LedgerEntry.Release(
-            new Decision(manifest, 1, ImmutableLongArray.of(), new BitSet()), List.of());
+        new LedgerEntry.Release(Decision.gap(manifest, LedgerState.NOTHING), List.of());
 
     assertThat(LedgerState.NOTHING.apply(release).lastEpoch()).isEqualTo(EPOCH);
     assertThat(LedgerState.NOTHING.afterDisaster().apply(release).lastEpoch())

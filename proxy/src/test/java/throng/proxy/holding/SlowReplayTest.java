@@ -9,12 +9,11 @@ import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.Rows;
 import throng.model.ClockSource;
 import throng.proxy.ProxyCluster;
 import throng.proxy.StorageAudit;
-import throng.proxy.wire.HeldRows;
 import throng.proxy.wire.ProxyProtocol;
-import throng.proxy.wire.ProxyProtocol.Copy;
 import throng.testkit.SimMachine;
 
 /** Under the feed clock, proxies that are only busy cost time and nothing else. */
@@ -33,7 +32,7 @@ class SlowReplayTest {
         delivery ->
             delivery
                 .request(FeedProtocol.SUBMIT)
-                .or(() -> delivery.request(ProxyProtocol.HOLD).map(Copy::batch))
+                .or(() -> delivery.request(ProxyProtocol.HOLD))
                 .stream()
                 .flatMap(batch -> batch.parcels().stream())
                 .map(parcel -> parcel.shard() + "/" + parcel.sequence())
@@ -67,7 +66,7 @@ class SlowReplayTest {
   void reportsWaitForRoomWhileEpochsAreBeingPublished() {
     ProxyCluster cluster =
         new ProxyCluster(
-            1, 3, EPOCH_MILLIS, ClockSource.FEED, 60 * (HeldRows.BYTES + HeldEpoch.PARCEL_BYTES));
+            1, 3, EPOCH_MILLIS, ClockSource.FEED, 60 * (Rows.BYTES + HeldEpoch.PARCEL_BYTES));
     replaySlowly(cluster, 8, 30);
 
     assertThat(cluster.totals()).isEqualTo(Map.of(Verdict.COUNTED, 240L));

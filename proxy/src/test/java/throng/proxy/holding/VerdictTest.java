@@ -40,7 +40,6 @@ import throng.proxy.ProxyCluster;
 import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.StorageAudit;
 import throng.proxy.intake.JsonIntake;
-import throng.proxy.wire.HeldRows;
 
 class VerdictTest {
   private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
@@ -100,15 +99,16 @@ class VerdictTest {
     cluster.finish(feed);
 
     assertThat(cluster.totals()).isEqualTo(Map.of(Verdict.COUNTED, 4L));
-    var objects = cluster.archive.blocks(cluster.sent.get(0).epoch).get(0).objects();
-    assertThat(objects.keys().asList()).containsExactly(0L);
+    var objects = cluster.archive.objects(cluster.sent.get(0).epoch);
+    assertThat(objects.size()).isOne();
+    assertThat(objects.motion(0)).isZero();
   }
 
   @Test
   void fullProxiesRefuseTheRestAndCountWhatTheyTook() {
     ProxyCluster small =
         new ProxyCluster(
-            1, 3, 10_000, ClockSource.WALL, 50 * (HeldRows.BYTES + HeldEpoch.PARCEL_BYTES));
+            1, 3, 10_000, ClockSource.WALL, 50 * (Rows.BYTES + HeldEpoch.PARCEL_BYTES));
     Feed feed = small.feed("a");
     for (int phone = 0; phone < 300; phone++) {
       small.send(feed, new Report("p" + phone, small.world.nowMillis(), 45.0005, 10.0005, 0, 0));
@@ -130,7 +130,7 @@ class VerdictTest {
     int crowd = 30;
     ProxyCluster small =
         new ProxyCluster(
-            1, 3, 10_000, ClockSource.FEED, 100 * (HeldRows.BYTES + HeldEpoch.PARCEL_BYTES));
+            1, 3, 10_000, ClockSource.FEED, 100 * (Rows.BYTES + HeldEpoch.PARCEL_BYTES));
     Feed slow = small.feed("slow");
     Feed fast = small.feed("fast");
     slow.advanceTo(100);
@@ -150,10 +150,10 @@ class VerdictTest {
   @Test
   void aParcelSentThroughEveryProxyCountsOnceAndAnyProxyGivesItsVerdicts() {
     Network raw = cluster.world.client("raw", Role.FEED).network();
-    long[] phones = LongStream.range(0, 9999).filter(p -> Shards.of(p) == 7).limit(5).toArray();
+    long[] phones = LongStream.range(0, 9999).filter(p -> Shards.of(p) == 7).limit(6).toArray();
     Rows rows = new Rows(new byte[7 * Rows.BYTES]);
     IntStream.range(0, 5).forEach(i -> rows.set(i, phones[i], 450_005_000, 100_005_000, 0, 0, 0));
-    rows.set(5, phones[0], 0, 0, 0, 0, 0);
+    rows.set(5, phones[5], 0, 0, 0, 0, 0);
     rows.set(6, phones[0] + 1, 450_005_000, 100_005_000, 0, 0, 0);
     long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
     Batch batch = new Batch(epoch, List.of(new Parcel(42, 0, 7, rows.bytes())));
@@ -244,7 +244,7 @@ class VerdictTest {
 
   @Test
   void tinyParcelsAreChargedForTheMemoryThatTheyTake() {
-    ProxyCluster small = new ProxyCluster(1, 3, 10_000, ClockSource.WALL, 1000 * HeldRows.BYTES);
+    ProxyCluster small = new ProxyCluster(1, 3, 10_000, ClockSource.WALL, 1000 * Rows.BYTES);
     Network raw = small.world.client("raw", Role.FEED).network();
     Batch batch =
         new Batch(

@@ -29,7 +29,7 @@ class ReportValuesTest {
     }
     cluster.finish(feed);
 
-    var objects = cluster.archive.blocks(cluster.sent.get(0).epoch).get(0).objects();
+    var objects = cluster.archive.objects(cluster.sent.get(0).epoch);
     assertThat(objects.keys().asList()).map(key -> (int) (key & 63)).containsExactly(motion);
   }
 

@@ -157,7 +157,7 @@ class CoverageTest {
     for (int epoch = 0; epoch < 30; epoch++) {
       cluster.sendCrowd(steady, 1900 + 10 * epoch, cluster.world.nowMillis());
       if (epoch < 3) {
-        cluster.sendCrowd(doomed, 100, cluster.world.nowMillis());
+        sendOthers(cluster, doomed, 100);
       } else if (epoch == 3) {
         cluster.world.machine("doomed").crash();
       }
@@ -198,10 +198,10 @@ class CoverageTest {
   }
 
   @Test
-  void aSplitHidesItsShareOfAFeedWithNoDocket() {
+  void aSplitHidesItsShareOfAFeedWithNoSentCounts() {
     ProxyCluster cluster = new ProxyCluster(1, 5, EPOCH_MILLIS, ClockSource.WALL);
     Feed feed = cluster.feed("a");
-    Feed brief = cluster.feed("brief");
+    Feed brief = cluster.mute("brief");
     cluster.proxies.subList(0, 2).forEach(proxy -> sever(cluster, "a", proxy.name()));
     split(cluster);
     cluster.world.runFor(2000);
@@ -219,10 +219,10 @@ class CoverageTest {
   }
 
   @Test
-  void aFeedWithNoDocketPutsNoMoreInDoubtThanItSent() {
+  void aFeedWithNoSentCountsPutsNoMoreInDoubtThanItSent() {
     ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.WALL);
     Feed feed = cluster.feed("a");
-    Feed brief = cluster.feed("brief");
+    Feed brief = cluster.mute("brief");
     sendOne(cluster, brief, cluster.world.nowMillis());
     CompletableFuture<Void> ended = brief.finish();
     load(cluster, 2_000, feed);
@@ -232,7 +232,7 @@ class CoverageTest {
     cluster.world.schedule(3_500, cluster.proxies.get(2)::resume);
     cluster.world.await(ended);
 
-    assertThat(newest(cluster).coverage()).isEqualTo(1 - STEP);
+    assertThat(newest(cluster).coverage()).isStrictlyBetween(1 - STEP, 1.0);
   }
 
   @Test
@@ -244,7 +244,7 @@ class CoverageTest {
     for (int minute = 0; minute < 67; minute++) {
       cluster.sendCrowd(steady, 20, cluster.world.nowMillis());
       if (minute < 2) {
-        cluster.sendCrowd(doomed, 20, cluster.world.nowMillis());
+        sendOthers(cluster, doomed, 20);
       } else if (minute == 2) {
         cluster.world.machine("doomed").crash();
       }
@@ -271,13 +271,22 @@ class CoverageTest {
     assertThat(released(cluster)).hasSizeGreaterThan(4).allMatch(each -> each.coverage() == 1);
   }
 
-  /** Gives each feed 100 reports a second. */
+  /** Gives each feed 100 reports a second, from phones of its own that report once an epoch. */
   private static void load(ProxyCluster cluster, long millis, Feed... feeds) {
     for (long end = cluster.world.nowMillis() + millis; cluster.world.nowMillis() < end; ) {
-      for (Feed feed : feeds) {
-        sendOne(cluster, feed, cluster.world.nowMillis());
+      long now = cluster.world.nowMillis();
+      for (int feed = 0; feed < feeds.length; feed++) {
+        String phone = "f" + feed + "p" + now % cluster.parameters.epochMillis() / 10;
+        cluster.send(feeds[feed], new Report(phone, now, 45.0005, 10.0005, 0, 0));
       }
       cluster.world.runFor(10);
+    }
+  }
+
+  private static void sendOthers(ProxyCluster cluster, Feed feed, int phones) {
+    for (int phone = 0; phone < phones; phone++) {
+      cluster.send(
+          feed, new Report("q" + phone, cluster.world.nowMillis(), 45.0005, 10.0005, 0, 0));
     }
   }
 
@@ -333,7 +342,7 @@ class CoverageTest {
         .allSatisfy(
             manifest -> {
               double truth = tallied(cluster, manifest);
-              assertThat(manifest.coverage()).isBetween(truth - within, truth);
+              assertThat(manifest.coverage()).isBetween(truth - within, Math.nextUp(truth));
             });
   }
 

@@ -2,39 +2,57 @@ package throng.proxy.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.client.wire.Shards;
+import throng.model.Bounds;
+import throng.model.Catalog;
+import throng.model.ClockSource;
 import throng.model.Node;
+import throng.model.Parameters;
 import throng.model.Role;
+import throng.proxy.decisions.LedgerState;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 
 class TallyPlanTest {
   private static final long EPOCH = 7;
+  private static final List<Node> PROXIES = List.of(proxy("a"), proxy("b"));
 
   @Test
   void aLargeEpochIsTalliedInSeveralTasksAProxyAndEachShardInOne() {
-    assertThat(tallies(30_000)).extracting(Task::proxy).containsExactly("a", "b");
+    assertThat(tallies(30_000, "a", "b")).extracting(Task::proxy).containsExactly("a", "b");
 
-    List<Task> large = tallies(800_000);
+    List<Task> large = tallies(800_000, "a", "b");
     assertThat(large).hasSizeGreaterThan(10);
     assertThat(large.stream().flatMap(task -> task.duties().stream()).map(Duty::shard))
         .containsExactlyInAnyOrderElementsOf(IntStream.range(0, Shards.COUNT).boxed().toList());
   }
 
-  private static List<Task> tallies(int rowsAShard) {
-    List<Node> proxies = List.of(proxy("a"), proxy("b"));
+  @Test
+  void aProxyIsAskedForTheSameTasksAgainAfterAnotherFails() {
+    List<Task> before =
+        tallies(800_000, "a", "b").stream().filter(task -> task.proxy().equals("a")).toList();
+
+    assertThat(tallies(800_000, "a")).containsAll(before).hasSize(2 * before.size());
+  }
+
+  private static List<Task> tallies(int rowsAShard, String... answering) {
     int[] rows = new int[Shards.COUNT];
     Arrays.fill(rows, rowsAShard);
+    long[] none = new long[Shards.COUNT];
     Inventory held =
-        new Inventory(EPOCH, new long[Shards.COUNT], rows, 0, List.of(), 0, 0, false, List.of());
-    return new TallyPlan(EPOCH, proxies, new Shards(proxies), Map.of("a", held, "b", held), null)
-        .tallies();
+        new Inventory(EPOCH, none, rows, none, 1, List.of(), 0, 0, false, List.of(), List.of());
+    Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.WALL);
+    Catalog catalog = new Catalog(1, PROXIES, List.of(), List.of(), List.of());
+    EpochDraft draft = new EpochDraft(EPOCH, parameters, catalog, LedgerState.NOTHING);
+    Map<String, Inventory> inventories = Maps.toMap(List.of(answering), name -> held);
+    return new TallyPlan(draft, new Shards(PROXIES), inventories, null).tallies();
   }
 
   private static Node proxy(String name) {

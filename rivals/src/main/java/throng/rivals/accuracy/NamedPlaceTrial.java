@@ -18,9 +18,9 @@ import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.PlaceCount;
 import throng.protocol.EpochSummary;
-import throng.proxy.places.VisitLog;
-import throng.proxy.wire.Arrivals;
-import throng.proxy.wire.HeldRows;
+import throng.rivals.slots.Arrivals;
+import throng.rivals.slots.HeldRows;
+import throng.rivals.slots.VisitLog;
 
 /** Counts different visitors twice: by the proxy's and gateway's code, and with plain sets. */
 final class NamedPlaceTrial {

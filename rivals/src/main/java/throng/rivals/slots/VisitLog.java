@@ -1,4 +1,4 @@
-package throng.proxy.places;
+package throng.rivals.slots;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -17,8 +17,6 @@ import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.PlaceCount;
-import throng.proxy.wire.Arrivals;
-import throng.proxy.wire.HeldRows;
 
 /**
  * The last hour's arrivals at named places, as far back as they are unbroken, and the pure

@@ -1,4 +1,4 @@
-package throng.proxy.holding;
+package throng.proxy.phones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +29,7 @@ class BufferPoolTest {
               new byte[random.nextInt(2 * BufferPool.SLAB_BYTES >> random.nextInt(20) | 1)];
           random.nextBytes(bytes);
           epoch.given.add(ByteBuffer.wrap(bytes.clone()));
-          epoch.kept.add(epoch.arena.keep(bytes));
+          epoch.kept.add(epoch.arena.allocate(bytes.length).put(0, bytes));
         }
       }
       cluster.world.runFor(10);

@@ -1,4 +1,4 @@
-package throng.proxy.wire;
+package throng.rivals.slots;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -1,4 +1,4 @@
-package throng.proxy.wire;
+package throng.rivals.slots;
 
 /**
  * The counted phones that one epoch found in a named place for the first time in its slot. Arrivals

@@ -1,0 +1,57 @@
+package throng.proxy.catalog;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import throng.model.Parameters;
+import throng.model.Place;
+import throng.model.Rules;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.places.PlaceIndex;
+
+/** Keeps the newest {@link Geography}, which takes long to make and seldom changes. */
+public final class GeographyCache {
+  private final Loop loop;
+  private final Parameters parameters;
+  private final LedgerClient ledgerClient;
+  private @Nullable Entry newest;
+
+  private record Entry(Rules rules, List<Place> places, CompletableFuture<Geography> geography) {}
+
+  public GeographyCache(NodeContext context, LedgerClient ledgerClient) {
+    this.ledgerClient = ledgerClient;
+    loop = context.loop();
+    parameters = context.settings().parameters();
+  }
+
+  /** The version of this proxy's catalog. */
+  public long catalog() {
+    return ledgerClient.catalog().version();
+  }
+
+  /** Fails unless this proxy knows the places of that version of the catalog. */
+  public CompletableFuture<Geography> get(Rules rules, long catalogVersion) {
+    if (catalog() < catalogVersion) {
+      return CompletableFuture.failedFuture(
+          new CallException(CallException.Code.UNAVAILABLE, "this proxy's catalog is behind"));
+    }
+    List<Place> places = ledgerClient.catalog().places();
+    if (newest == null || !newest.rules.equals(rules) || !newest.places.equals(places)) {
+      newest =
+          new Entry(
+              rules,
+              places,
+              loop.offload(
+                  () ->
+                      new Geography(
+                          rules,
+                          parameters.grid(rules),
+                          parameters.motions(),
+                          new PlaceIndex(parameters.epochs(), places))));
+    }
+    return newest.geography;
+  }
+}

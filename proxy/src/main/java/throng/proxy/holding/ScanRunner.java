@@ -1,0 +1,70 @@
+package throng.proxy.holding;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import throng.model.Epochs;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.proxy.catalog.GeographyCache;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.EpochScanner;
+import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.phones.ScanContext;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/** Runs scans off the loop, each once the tables that it starts from are there. */
+final class ScanRunner {
+  private final Loop loop;
+  private final Epochs epochs;
+  private final GeographyCache geography;
+  private final EpochScanner scanner;
+
+  /** One shard's scan. */
+  record Job(
+      int shard, @Nullable TableRef base, boolean sampled, long digest, List<HeldParcel> parcels) {
+    /** The name of the table that it makes, which says nothing about any phone. */
+    long tableName(Terms terms) {
+      long name = base == null ? 0 : base.name;
+      for (long part :
+          new long[] {
+            shard, digest, terms.epoch(), terms.catalog(), Arrays.hashCode(terms.failing())
+          }) {
+        name = HashCommon.murmurHash3(name + part + 1);
+      }
+      return name | 1;
+    }
+  }
+
+  ScanRunner(NodeContext context, GeographyCache geography, BufferPool pool) {
+    this.geography = geography;
+    loop = context.loop();
+    epochs = context.settings().parameters().epochs();
+    scanner = new EpochScanner(pool);
+  }
+
+  /** The caller keeps the jobs' parcels until this completes; their tables are retained here. */
+  CompletableFuture<EpochScanner.Output> run(Terms terms, List<Job> jobs, boolean tally) {
+    List<TableRef> bases = jobs.stream().flatMap(job -> Stream.ofNullable(job.base)).toList();
+    bases.forEach(TableRef::retain);
+    return CompletableFuture.allOf(
+            bases.stream().map(ref -> ref.table).toArray(CompletableFuture[]::new))
+        .thenCompose(made -> geography.get(terms.rules(), terms.catalog()))
+        .thenCompose(
+            known -> {
+              List<EpochScanner.Input> inputs = new ArrayList<>();
+              for (Job job : jobs) {
+                PhoneTable base = job.base == null ? null : job.base.table.join();
+                inputs.add(new EpochScanner.Input(job.shard, base, job.sampled, job.parcels));
+              }
+              ScanContext context = new ScanContext(terms, epochs, known);
+              return loop.offload(() -> scanner.scan(context, inputs, tally));
+            })
+        .whenComplete((output, failure) -> bases.forEach(TableRef::release));
+  }
+}

@@ -1,0 +1,191 @@
+package throng.proxy.holding;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Shards;
+import throng.model.Node;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.proxy.decisions.Decision;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.places.Visits;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.TablePart;
+import throng.proxy.wire.ProxyProtocol.TableRequest;
+
+/**
+ * Copies the phone tables that this proxy should have and lacks, one at a time, and serves its own.
+ * It should have a shard's if the last decision names it, or if feeds send that shard to it.
+ */
+final class TableFetcher {
+  /** A megabyte, so that copies of new reports don't wait long behind it. */
+  private static final int CHUNKS_A_CALL = 4;
+
+  private static final long RETRY_MILLIS = 250;
+  private static final int COPIES = 2;
+
+  private final String self;
+  private final Loop loop;
+  private final PeerClient peers;
+  private final TableStore tables;
+  private final BufferPool pool;
+
+  /** For each shard, a table that every other proxy has said that it lacks. */
+  private final long[] lost = new long[Shards.COUNT];
+
+  private @Nullable Decision decision;
+  private boolean fetching;
+  private int turn;
+
+  TableFetcher(NodeContext context, PeerClient peers, TableStore tables, BufferPool pool) {
+    this.peers = peers;
+    this.tables = tables;
+    this.pool = pool;
+    self = context.self().name();
+    loop = context.loop();
+    context.router().on(ProxyProtocol.FETCH_TABLE, this::serve);
+  }
+
+  /** Takes the newest decision, once this proxy has made what it can of it. */
+  void follow(Decision newest) {
+    decision = newest;
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      if (tables.find(shard, newest.shards().get(shard).table()).isEmpty()) {
+        tables.put(shard, null);
+      }
+    }
+  }
+
+  /** How many tables it has yet to fetch. */
+  long lacking() {
+    return IntStream.range(0, Shards.COUNT).filter(this::lacks).count();
+  }
+
+  void poll() {
+    Decision newest = decision;
+    for (int tried = 0; tried < Shards.COUNT && !fetching && newest != null; tried++) {
+      int shard = turn++ & (Shards.COUNT - 1);
+      if (lacks(shard)) {
+        fetching = true;
+        Decision.Shard wanted = newest.shards().get(shard);
+        Set<String> sources = new LinkedHashSet<>(wanted.holders());
+        peers.shards().preference(shard).forEach(node -> sources.add(node.name()));
+        sources.retainAll(peers.others().stream().map(Node::name).toList());
+        TableRequest request = new TableRequest(newest.epoch(), shard, wanted.table(), 0);
+        loop.when(
+            fetch(request, List.copyOf(sources), true),
+            settled -> resume(settled ? 0 : RETRY_MILLIS),
+            failure -> resume(RETRY_MILLIS));
+      }
+    }
+  }
+
+  private void resume(long delayMillis) {
+    loop.schedule(
+        delayMillis,
+        () -> {
+          fetching = false;
+          poll();
+        });
+  }
+
+  private boolean lacks(int shard) {
+    if (decision == null) {
+      return false;
+    }
+    Decision.Shard decided = decision.shards().get(shard);
+    return decided.table() != Decision.NONE
+        && decided.table() != lost[shard]
+        && tables.find(shard, decided.table()).isEmpty()
+        && (decided.holders().contains(self)
+            || peers.shards().preference(shard).stream()
+                .limit(COPIES)
+                .anyMatch(node -> node.name().equals(self)));
+  }
+
+  /** Asks each source in turn. Gives whether the table is now here, or known to be nowhere. */
+  private CompletableFuture<Boolean> fetch(
+      TableRequest request, List<String> sources, boolean allDenied) {
+    if (sources.isEmpty()) {
+      lost[request.shard()] = allDenied ? request.table() : lost[request.shard()];
+      return completedFuture(allDenied);
+    }
+    List<String> rest = sources.subList(1, sources.size());
+    BufferPool.Arena arena = pool.arena();
+    return copy(sources.get(0), request, new ArrayList<>(), arena)
+        .handle(
+            (table, failure) -> {
+              if (failure != null || table.isEmpty()) {
+                arena.release();
+                return fetch(request, rest, allDenied && failure == null);
+              }
+              keep(request, table.get());
+              return completedFuture(true);
+            })
+        .thenCompose(next -> next);
+  }
+
+  private CompletableFuture<Optional<PhoneTable>> copy(
+      String source, TableRequest request, List<ByteBuffer> chunks, BufferPool.Arena arena) {
+    TableRequest next =
+        new TableRequest(request.epoch(), request.shard(), request.table(), chunks.size());
+    return peers
+        .call(source, ProxyProtocol.FETCH_TABLE, next)
+        .thenCompose(
+            part -> {
+              if (!part.found()) {
+                return completedFuture(Optional.empty());
+              }
+              part.chunks()
+                  .forEach(bytes -> chunks.add(arena.allocate(bytes.length).put(0, bytes)));
+              byte[] visits = part.visits();
+              return visits == null
+                  ? copy(source, request, chunks, arena)
+                  : loop.offload(
+                      () ->
+                          Optional.of(
+                              new PhoneTable(part.epoch(), chunks, Visits.decode(visits), arena)));
+            });
+  }
+
+  private void keep(TableRequest request, PhoneTable table) {
+    if (decision != null && decision.shards().get(request.shard()).table() == request.table()) {
+      tables.put(request.shard(), new TableRef(request.table(), completedFuture(table)));
+    } else {
+      table.free();
+    }
+  }
+
+  private CompletableFuture<TablePart> serve(TableRequest request) {
+    TableRef ref = tables.find(request.shard(), request.table()).orElse(null);
+    if (ref == null) {
+      if (decision == null || decision.epoch() < request.epoch()) {
+        throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is behind the ledger");
+      }
+      return completedFuture(new TablePart(false, 0, List.of(), null));
+    }
+    ref.retain();
+    return ref.table
+        .thenCompose(table -> loop.offload(() -> part(table, request.firstChunk())))
+        .whenComplete((part, failure) -> ref.release());
+  }
+
+  private static TablePart part(PhoneTable table, int first) {
+    int end = Math.min(table.chunks(), first + CHUNKS_A_CALL);
+    List<byte[]> chunks = IntStream.range(first, end).mapToObj(table::copyOfChunk).toList();
+    return new TablePart(
+        true, table.epoch(), chunks, end == table.chunks() ? table.visits().encode() : null);
+  }
+}

@@ -1,0 +1,35 @@
+package throng.proxy.holding;
+
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Shards;
+import throng.proxy.decisions.Decision;
+
+/** The newest phone table that this proxy has of each shard. */
+final class TableStore {
+  private final @Nullable TableRef[] tables = new TableRef[Shards.COUNT];
+
+  /** The table of a shard, if it has this name. To use it later, retain it. */
+  Optional<TableRef> find(int shard, long name) {
+    return Optional.ofNullable(tables[shard])
+        .filter(ref -> ref.name == name && !ref.table.isCompletedExceptionally());
+  }
+
+  /** Takes over one use of a table, and lets go of the shard's last. */
+  void put(int shard, @Nullable TableRef table) {
+    TableRef last = tables[shard];
+    tables[shard] = table;
+    if (last != null) {
+      last.release();
+    }
+  }
+
+  /** Each shard's table's name, or {@link Decision#NONE}. */
+  long[] names() {
+    return Arrays.stream(tables)
+        .mapToLong(
+            ref -> ref == null || ref.table.isCompletedExceptionally() ? Decision.NONE : ref.name)
+        .toArray();
+  }
+}

@@ -1,0 +1,189 @@
+package throng.proxy.holding;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import throng.client.wire.Shards;
+import throng.model.Rules;
+import throng.net.CallException;
+import throng.proxy.decisions.Decision;
+import throng.proxy.holding.ScanRunner.Job;
+import throng.proxy.phones.EpochScanner;
+import throng.proxy.phones.RowOutcomes;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Duty;
+import throng.proxy.wire.ProxyProtocol.PartitionTally;
+import throng.proxy.wire.ProxyProtocol.ShardTally;
+import throng.proxy.wire.ProxyProtocol.Tallied;
+import throng.proxy.wire.ProxyProtocol.Tallies;
+import throng.proxy.wire.ProxyProtocol.TallyRequest;
+import throng.proxy.wire.ProxyProtocol.TallyTask;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/**
+ * One proxy's scans of one frozen epoch. It tallies what a sealer asks for, and keeps the results
+ * for the cloak and for any further attempt. Once the epoch is decided, it makes the tables of the
+ * shards for which it stood by.
+ */
+final class Tallier {
+  private final String self;
+  private final long epoch;
+  private final HeldEpoch reports;
+  private final TableStore tables;
+  private final ScanRunner runner;
+
+  /** By the sum of their tables' names. */
+  private final Map<Long, CompletableFuture<EpochScanner.Output>> tasks = new HashMap<>();
+
+  /** By their tables' names. */
+  private final Map<Long, Scan> scans = new HashMap<>();
+
+  private boolean closed;
+
+  private record Scan(TableRef table, CompletableFuture<RowOutcomes> outcomes) {}
+
+  Tallier(String self, long epoch, HeldEpoch reports, TableStore tables, ScanRunner runner) {
+    this.self = self;
+    this.epoch = epoch;
+    this.reports = reports;
+    this.tables = tables;
+    this.runner = runner;
+  }
+
+  HeldEpoch reports() {
+    return reports;
+  }
+
+  CompletableFuture<Tallied> tally(TallyTask task) {
+    return reports.retaining(
+        () -> reports.unite(task.duties()).thenCompose(unreached -> tally(task, unreached)));
+  }
+
+  /** Some partitions of earlier tallies. */
+  Tallies fetch(TallyRequest request) {
+    List<PartitionTally> found = new ArrayList<>();
+    for (long name : request.names()) {
+      CompletableFuture<EpochScanner.Output> task = tasks.get(name);
+      if (task == null || !task.isDone()) {
+        throw unavailable("no such tally is here");
+      }
+      Maps.filterKeys(task.join().tallies(), request.partitions()::contains)
+          .forEach((partition, bytes) -> found.add(new PartitionTally(partition, bytes)));
+    }
+    return new Tallies(found);
+  }
+
+  /**
+   * Puts each table that this proxy has made, or can make, into the store.
+   *
+   * @return for those shards, what became of their rows
+   */
+  Map<Integer, CompletableFuture<RowOutcomes>> apply(Decision decision, Rules rules) {
+    List<Job> jobs = new ArrayList<>();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      if (!scans.containsKey(decision.shards().get(shard).table())) {
+        reproduce(shard, decision.shards().get(shard)).ifPresent(jobs::add);
+      }
+    }
+    Terms terms = new Terms(epoch, rules, decision.catalog(), decision.failedBefore().toArray());
+    int largest =
+        jobs.stream()
+            .mapToInt(job -> decision.shards().get(job.shard()).phones())
+            .reduce(1, Math::max);
+    // Halves at most, so that the standby's work leaves the cores to the next epoch's reports.
+    int some = Math.max(1 + ProxyProtocol.TASK_PHONES / largest, (jobs.size() + 1) / 2);
+    Lists.partition(jobs, some).forEach(batch -> start(terms, batch, false));
+
+    Map<Integer, CompletableFuture<RowOutcomes>> outcomes = new HashMap<>();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      Scan scan = scans.remove(decision.shards().get(shard).table());
+      if (scan != null) {
+        tables.put(shard, scan.table);
+        outcomes.put(shard, scan.outcomes);
+      }
+    }
+    return outcomes;
+  }
+
+  /** Lets go of the reports, and of the tables that no decision took. */
+  void close() {
+    closed = true;
+    scans.values().forEach(scan -> scan.table.release());
+    scans.clear();
+    reports.release();
+  }
+
+  private CompletableFuture<Tallied> tally(TallyTask task, Set<String> unreached) {
+    if (closed) {
+      throw unavailable("that epoch is decided");
+    }
+    Terms terms = task.terms();
+    List<Job> jobs = task.duties().stream().map(this::job).toList();
+    long name = jobs.stream().mapToLong(job -> job.tableName(terms)).sum();
+    CompletableFuture<EpochScanner.Output> done = tasks.get(name);
+    if (done == null || done.isCompletedExceptionally()) {
+      done = start(terms, jobs, true);
+      tasks.put(name, done);
+    }
+    return done.thenApply(
+        output -> {
+          List<ShardTally> shards = new ArrayList<>();
+          for (Job job : jobs) {
+            int phones = output.shards().get(shards.size()).phones();
+            shards.add(new ShardTally(job.digest(), job.tableName(terms), phones));
+          }
+          return new Tallied(name, shards, output.sources(), List.copyOf(unreached));
+        });
+  }
+
+  private Job job(Duty duty) {
+    HeldShard held = reports.shards().get(duty.shard());
+    TableRef base =
+        duty.base() == Decision.NONE
+            ? null
+            : tables
+                .find(duty.shard(), duty.base())
+                .orElseThrow(() -> unavailable("that table is not here"));
+    return new Job(duty.shard(), base, duty.sampled(), held.digest(), held.parcels());
+  }
+
+  /** The scan that was decided, if this proxy has its very table and parcels. */
+  private Optional<Job> reproduce(int shard, Decision.Shard decided) {
+    Optional<TableRef> base = tables.find(shard, decided.base());
+    boolean fromNothing = decided.base() == Decision.NONE && decided.holders().contains(self);
+    return reports
+        .shards()
+        .get(shard)
+        .asOf(decided.parcels())
+        .filter(parcels -> base.isPresent() || fromNothing)
+        .map(parcels -> new Job(shard, base.orElse(null), false, decided.parcels(), parcels));
+  }
+
+  private CompletableFuture<EpochScanner.Output> start(Terms terms, List<Job> jobs, boolean tally) {
+    CompletableFuture<EpochScanner.Output> output =
+        reports.retaining(() -> runner.run(terms, jobs, tally));
+    for (int i = 0; i < jobs.size(); i++) {
+      int index = i;
+      CompletableFuture<EpochScanner.Scanned> shard =
+          output.thenApply(all -> all.shards().get(index));
+      TableRef table =
+          new TableRef(jobs.get(i).tableName(terms), shard.thenApply(EpochScanner.Scanned::table));
+      Scan earlier =
+          scans.put(table.name, new Scan(table, shard.thenApply(EpochScanner.Scanned::outcomes)));
+      if (earlier != null) {
+        earlier.table.release();
+      }
+    }
+    return output;
+  }
+
+  private static CallException unavailable(String reason) {
+    return new CallException(CallException.Code.UNAVAILABLE, reason);
+  }
+}

@@ -1,0 +1,153 @@
+package throng.proxy.phones;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import throng.proxy.places.Visits;
+
+/**
+ * The last report of each phone of one shard, as of one epoch. It never changes, so an attempt to
+ * seal that loses leaves no trace. It is sorted, so making the next one reads and writes memory in
+ * order. See {@code journal/phone-tables.md}.
+ *
+ * <pre>
+ * An entry is four little-endian longs:
+ * 0  the phone's rank ({@link SortedReports#rank})
+ * 1  latitude (high half), longitude (low half)
+ * 2  source (high half), speed (16 bits), heading (16 bits)
+ * 3  the time of that position (high half), and of its newest report with or without one (low half),
+ *    in milliseconds from the epoch's middle
+ * </pre>
+ */
+public final class PhoneTable {
+  /** A silent phone of a failing source is remembered for this long. */
+  public static final int MISSING_MILLIS = 3_600_000;
+
+  static final int WORDS = 4;
+  static final int RANK = 0;
+  static final int POSITION = 1;
+  static final int MOTION = 2;
+  static final int TIMES = 3;
+
+  private static final int CHUNK_WORDS = BufferPool.SLAB_BYTES / Long.BYTES;
+
+  private final long epoch;
+  private final List<ByteBuffer> chunks;
+  private final Visits visits;
+  private final BufferPool.Arena arena;
+
+  /** It takes over the arena, which holds the chunks. */
+  public PhoneTable(long epoch, List<ByteBuffer> chunks, Visits visits, BufferPool.Arena arena) {
+    this.epoch = epoch;
+    this.chunks = List.copyOf(chunks);
+    this.visits = visits;
+    this.arena = arena;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public Visits visits() {
+    return visits;
+  }
+
+  public int chunks() {
+    return chunks.size();
+  }
+
+  public byte[] copyOfChunk(int index) {
+    byte[] bytes = new byte[chunks.get(index).capacity()];
+    chunks.get(index).get(0, bytes);
+    return bytes;
+  }
+
+  int size() {
+    return chunks.stream().mapToInt(chunk -> chunk.capacity() / Long.BYTES / WORDS).sum();
+  }
+
+  /** Gives its memory back. Nothing may read it afterwards. */
+  public void free() {
+    arena.release();
+  }
+
+  /** Walks the entries of some chunks in order. The current one is {@code words[at..at + 3]}. */
+  static final class Cursor {
+    /** The rank after the last entry. */
+    static final long END = Long.MAX_VALUE;
+
+    final long[] words;
+    int at;
+
+    private final List<ByteBuffer> chunks;
+    private int nextChunk;
+    private int limit;
+
+    Cursor(List<ByteBuffer> chunks) {
+      this.chunks = chunks;
+      words = new long[chunks.isEmpty() ? WORDS : chunks.get(0).capacity() / Long.BYTES];
+      load();
+    }
+
+    void advance() {
+      at += WORDS;
+      if (at == limit) {
+        load();
+      }
+    }
+
+    private void load() {
+      at = 0;
+      if (nextChunk == chunks.size()) {
+        words[RANK] = END;
+      } else {
+        ByteBuffer chunk = chunks.get(nextChunk++).duplicate().order(ByteOrder.LITTLE_ENDIAN);
+        limit = chunk.capacity() / Long.BYTES;
+        chunk.asLongBuffer().get(words, 0, limit);
+      }
+    }
+  }
+
+  Cursor cursor() {
+    return new Cursor(chunks);
+  }
+
+  /** Takes entries in rising order of rank. */
+  static final class Builder {
+    private final BufferPool.Arena arena;
+    private final List<ByteBuffer> chunks = new ArrayList<>();
+    private final long[] words;
+    private int size;
+
+    Builder(BufferPool pool, int mostEntries) {
+      arena = pool.arena();
+      words = new long[(int) Math.min(CHUNK_WORDS, (long) WORDS * Math.max(1, mostEntries))];
+    }
+
+    void add(long rank, long position, long motion, long times) {
+      words[size + RANK] = rank;
+      words[size + POSITION] = position;
+      words[size + MOTION] = motion;
+      words[size + TIMES] = times;
+      size += WORDS;
+      if (size == words.length) {
+        flush();
+      }
+    }
+
+    PhoneTable build(long epoch, Visits visits) {
+      if (size > 0) {
+        flush();
+      }
+      return new PhoneTable(epoch, chunks, visits, arena);
+    }
+
+    private void flush() {
+      ByteBuffer chunk = arena.allocate(size * Long.BYTES);
+      chunk.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words, 0, size);
+      chunks.add(chunk);
+      size = 0;
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package throng.proxy.phones;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import throng.client.Verdict;
+import throng.client.wire.FeedProtocol.Ruling;
+
+/**
+ * What a scan made of each row of one shard: the tile that it put the row's phone in, or why the
+ * row does not count. Rows are numbered through all the parcels, in order.
+ */
+public final class RowOutcomes {
+  private final int shard;
+  private final List<HeldParcel> parcels;
+
+  /** A tile, or the complement of a verdict's code. */
+  private final int[] outcomes;
+
+  RowOutcomes(int shard, List<HeldParcel> parcels) {
+    this.shard = shard;
+    this.parcels = parcels;
+    outcomes = new int[parcels.stream().mapToInt(HeldParcel::size).sum()];
+  }
+
+  int size() {
+    return outcomes.length;
+  }
+
+  void place(int row, int tile) {
+    outcomes[row] = tile;
+  }
+
+  void refuse(int row, Verdict verdict) {
+    outcomes[row] = ~verdict.code();
+  }
+
+  boolean refused(int row) {
+    return outcomes[row] < 0;
+  }
+
+  /**
+   * Each feed's ruling. It reads no row, so the parcels' memory may be gone.
+   *
+   * @param denseTiles the tiles with k or more phones
+   * @param totals by a verdict's code; each row adds one
+   */
+  public Map<Long, Ruling> rule(BitSet denseTiles, long[] totals) {
+    Map<Long, Ruling> rulings = new HashMap<>();
+    IntArrayList included = new IntArrayList();
+    IntArrayList exceptions = new IntArrayList();
+    int first = 0;
+    for (int i = 0; i < parcels.size(); i++) {
+      HeldParcel parcel = parcels.get(i);
+      included.add(parcel.sequence());
+      int before = exceptions.size();
+      for (int row = 0, size = parcel.size(); row < size; row++) {
+        int outcome = outcomes[first + row];
+        if (outcome < 0 || !denseTiles.get(outcome)) {
+          int code = outcome < 0 ? ~outcome : Verdict.SPARSE.code();
+          totals[code]++;
+          exceptions.add(parcel.sequence());
+          exceptions.add(row);
+          exceptions.add(code);
+        }
+      }
+      totals[Verdict.COUNTED.code()] += parcel.size() - (exceptions.size() - before) / 3;
+      first += parcel.size();
+      if (i + 1 == parcels.size() || parcels.get(i + 1).feed() != parcel.feed()) {
+        rulings.put(
+            parcel.feed(), new Ruling(shard, included.toIntArray(), exceptions.toIntArray()));
+        included.clear();
+        exceptions.clear();
+      }
+    }
+    return rulings;
+  }
+}

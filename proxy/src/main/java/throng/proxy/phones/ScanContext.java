@@ -1,0 +1,12 @@
+package throng.proxy.phones;
+
+import throng.model.Epochs;
+import throng.proxy.catalog.Geography;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/** All that an epoch's scan depends on, besides a shard's table and parcels. */
+public record ScanContext(Terms terms, Epochs epochs, Geography geography) {
+  long epoch() {
+    return terms.epoch();
+  }
+}

@@ -1,0 +1,195 @@
+package throng.proxy.phones;
+
+import static throng.proxy.phones.PhoneTable.MISSING_MILLIS;
+import static throng.proxy.phones.PhoneTable.MOTION;
+import static throng.proxy.phones.PhoneTable.POSITION;
+import static throng.proxy.phones.PhoneTable.RANK;
+import static throng.proxy.phones.PhoneTable.TIMES;
+import static throng.proxy.phones.PhoneTable.WORDS;
+import static throng.proxy.phones.SortedReports.high;
+import static throng.proxy.phones.SortedReports.pack;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.client.Verdict;
+import throng.client.wire.Rows;
+import throng.cloak.CellTally;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.proxy.places.Visits;
+
+/**
+ * One pass over a shard's last table and its new reports, both in the order of their phones. For
+ * each phone the newest report wins. The phone is then in a cell, or nowhere, or has fallen silent.
+ */
+final class ShardScan {
+  /** In place of a position's time: it has no position that still stands. */
+  private static final int NO_FIX = Integer.MIN_VALUE;
+
+  /** In place of a position's time: it was already silent in the epoch before. */
+  private static final int SILENT = Integer.MIN_VALUE + 1;
+
+  private static final int NO_ROW = -1;
+
+  private final ScanContext context;
+  private final EpochScanner.Input input;
+  private final Grid grid;
+  private final Motions motions;
+  private final ScanWindow window;
+  private final int[] failing;
+  private final RowOutcomes outcomes;
+  private final SourceCounts sources;
+  private final @Nullable LongArrayList keys;
+  private final Visits.Step visits;
+  private final PhoneTable.Builder next;
+  private int phones;
+
+  /**
+   * Adds to {@code sources}, and to {@code keys} if given: one for each phone that is in a cell.
+   */
+  ShardScan(
+      ScanContext context,
+      EpochScanner.Input input,
+      RowOutcomes outcomes,
+      BufferPool pool,
+      SourceCounts sources,
+      @Nullable LongArrayList keys) {
+    this.context = context;
+    this.input = input;
+    PhoneTable base = input.base();
+    this.outcomes = outcomes;
+    this.sources = sources;
+    this.keys = keys;
+    grid = context.geography().grid();
+    motions = context.geography().motions();
+    long carryMillis = context.terms().rules().carryMillis();
+    window = ScanWindow.of(context.epochs().lengthMillis(), carryMillis);
+    failing = context.terms().failing();
+    Visits before = base == null ? Visits.NONE : base.visits();
+    visits = before.step(context.epoch(), context.geography().places(), carryMillis);
+    next = new PhoneTable.Builder(pool, outcomes.size() + (base == null ? 0 : base.size()));
+  }
+
+  EpochScanner.Scanned run(List<HeldParcel> parcels, SortedReports reports) {
+    PhoneTable base = input.base();
+    parcels.forEach(parcel -> sources.addRows(parcel.source(), parcel.size()));
+    reports.sort(input.shard(), parcels, window, outcomes);
+    long age =
+        base == null
+            ? Long.MAX_VALUE
+            : context.epochs().startMillis(context.epoch() - base.epoch());
+    if (base == null || age > MISSING_MILLIS) {
+      merge(new PhoneTable.Cursor(List.of()), 0, reports.words);
+    } else {
+      merge(base.cursor(), (int) age, reports.words);
+    }
+    return new EpochScanner.Scanned(next.build(context.epoch(), visits.finish()), outcomes, phones);
+  }
+
+  private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
+    long[] table = old.words;
+    int at = 0;
+    for (long rank;
+        (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
+      long position = 0;
+      long motion = 0;
+      int source = 0;
+      int fixTime = NO_FIX;
+      int heardTime = Integer.MIN_VALUE;
+      if (table[old.at + RANK] == rank) {
+        position = table[old.at + POSITION];
+        motion = table[old.at + MOTION];
+        source = high(motion);
+        fixTime = high(table[old.at + TIMES]);
+        fixTime -= fixTime > SILENT ? ageMillis : 0;
+        heardTime = (int) table[old.at + TIMES] - ageMillis;
+        old.advance();
+      } else {
+        sources.addNewPhone(high(reports[at + MOTION]));
+      }
+      int winner = NO_ROW;
+      for (; reports[at + RANK] == rank; at += WORDS) {
+        int time = high(reports[at + TIMES]);
+        int row = (int) reports[at + TIMES];
+        if (time > heardTime) {
+          heardTime = time;
+          source = high(reports[at + MOTION]);
+        }
+        if (high(reports[at + POSITION]) == Rows.NO_POSITION) {
+          outcomes.refuse(row, Verdict.INACCURATE);
+        } else if (time <= fixTime) {
+          outcomes.refuse(row, Verdict.DUPLICATE);
+        } else {
+          if (winner != NO_ROW) {
+            outcomes.refuse(winner, Verdict.DUPLICATE);
+          }
+          winner = row;
+          fixTime = time;
+          position = reports[at + POSITION];
+          motion = reports[at + MOTION];
+        }
+      }
+      motion = pack(source, (int) motion);
+      if (fixTime >= window.oldest()) {
+        locate(rank, position, (int) motion, fixTime, winner);
+        next.add(rank, position, motion, pack(fixTime, heardTime));
+      } else if (heardTime >= window.oldest()) {
+        phones++;
+        next.add(rank, 0, pack(source, 0), pack(NO_FIX, heardTime));
+      } else if (fixTime != NO_FIX) {
+        miss(rank, position, source, fixTime == SILENT, heardTime);
+      }
+    }
+  }
+
+  /** Counts a phone where its report puts it. {@code row} is that report's, if it is a new one. */
+  private void locate(long rank, long reported, int velocity, int fixTime, int row) {
+    long position = reported;
+    long cell = grid.cellAt((int) position, high(position));
+    if (cell < 0) {
+      if (row != NO_ROW) {
+        outcomes.refuse(row, Verdict.OUTSIDE);
+      }
+      return;
+    }
+    int speed = velocity >>> Short.SIZE;
+    int heading = (char) velocity;
+    int motion = motions.classify(speed, heading);
+    if (fixTime < window.start() && motion != Motions.STILL) {
+      long moved = DeadReckoning.move(reported, speed, heading, -fixTime);
+      long movedCell = grid.cellAt((int) moved, high(moved));
+      // Only a report takes a phone out of the service area, or the total would show its edge.
+      if (movedCell >= 0) {
+        position = moved;
+        cell = movedCell;
+      }
+    }
+    phones++;
+    if (row != NO_ROW) {
+      outcomes.place(row, grid.tileOfCell(cell));
+    }
+    if (keys != null) {
+      keys.add(CellTally.key(cell, motion));
+    }
+    visits.see(rank, (int) position, high(position), motion != Motions.STILL, row != NO_ROW);
+  }
+
+  /**
+   * Remembers a silent phone for one epoch, and then for as long as its source is failing. Only the
+   * sealer knows whether it is, and only after the scan.
+   */
+  private void miss(long rank, long position, int source, boolean silentBefore, int heardTime) {
+    if (heardTime < -MISSING_MILLIS || (silentBefore && Arrays.binarySearch(failing, source) < 0)) {
+      return;
+    }
+    long cell = grid.cellAt((int) position, high(position));
+    if (cell >= 0) {
+      if (input.sampled()) {
+        sources.addAbsentPhone(source, grid.district(grid.tileOfCell(cell)));
+      }
+      next.add(rank, position, pack(source, 0), pack(SILENT, heardTime));
+    }
+  }
+}

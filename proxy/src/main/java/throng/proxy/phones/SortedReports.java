@@ -1,0 +1,121 @@
+package throng.proxy.phones;
+
+import static throng.proxy.phones.PhoneTable.MOTION;
+import static throng.proxy.phones.PhoneTable.POSITION;
+import static throng.proxy.phones.PhoneTable.RANK;
+import static throng.proxy.phones.PhoneTable.TIMES;
+import static throng.proxy.phones.PhoneTable.WORDS;
+
+import it.unimi.dsi.fastutil.Arrays;
+import java.util.List;
+import throng.client.Verdict;
+import throng.client.wire.Shards;
+
+/**
+ * One shard's new reports, in the order of a {@link PhoneTable} and nearly in its layout: the low
+ * half of the last word is the report's number. A phone's reports stay in the order given. One
+ * instance serves shard after shard, on one thread.
+ */
+final class SortedReports {
+  private static final int RANK_BITS = Long.SIZE - Shards.BITS;
+
+  /** Ranks are hashes, so a bucket has a few reports unless some phone sent many. */
+  private static final int MAX_INSERTED = 32;
+
+  /** The reports, and after them one whose rank is {@link PhoneTable.Cursor#END}. */
+  long[] words = new long[WORDS];
+
+  private int[] ends = new int[0];
+
+  /** A phone's place in its shard's order. No two phones of a shard have the same. */
+  static long rank(long phone) {
+    return Shards.mix(phone) & ((1L << RANK_BITS) - 1);
+  }
+
+  /** Sorts the rows that may count, and notes why the others don't. */
+  void sort(int shard, List<HeldParcel> parcels, ScanWindow window, RowOutcomes outcomes) {
+    int rows = outcomes.size();
+    int shift = RANK_BITS - (Integer.SIZE - Integer.numberOfLeadingZeros(rows >> 1));
+    int buckets = 1 << (RANK_BITS - shift);
+    ends = ends.length > buckets ? ends : new int[buckets + 1];
+    java.util.Arrays.fill(ends, 0, buckets + 1, 0);
+    int number = 0;
+    for (HeldParcel parcel : parcels) {
+      count(shard, parcel, number, shift, window, outcomes);
+      number += parcel.size();
+    }
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      ends[bucket + 1] += ends[bucket];
+    }
+    int size = ends[buckets];
+    words = words.length > size * WORDS ? words : new long[(size + size / 8 + 1) * WORDS];
+    words[size * WORDS + RANK] = PhoneTable.Cursor.END;
+    number = 0;
+    for (HeldParcel parcel : parcels) {
+      scatter(parcel, number, shift, window, outcomes);
+      number += parcel.size();
+    }
+    for (int bucket = 0, from = 0; bucket < buckets; from = ends[bucket++]) {
+      sortBucket(from, ends[bucket]);
+    }
+  }
+
+  private void count(
+      int shard, HeldParcel parcel, int first, int shift, ScanWindow window, RowOutcomes outcomes) {
+    for (int row = 0, size = parcel.size(); row < size; row++) {
+      long phone = parcel.phone(row);
+      long time = window.fromMiddle(parcel.time(row));
+      if (Shards.of(phone) != shard || time >= window.end()) {
+        outcomes.refuse(first + row, Verdict.INVALID);
+      } else if (time < window.oldest()) {
+        outcomes.refuse(first + row, Verdict.LATE);
+      } else {
+        ends[(int) (rank(phone) >>> shift) + 1]++;
+      }
+    }
+  }
+
+  private void scatter(
+      HeldParcel parcel, int first, int shift, ScanWindow window, RowOutcomes outcomes) {
+    long source = (long) parcel.source() << Integer.SIZE;
+    for (int row = 0, size = parcel.size(); row < size; row++) {
+      if (!outcomes.refused(first + row)) {
+        long rank = rank(parcel.phone(row));
+        int at = WORDS * ends[(int) (rank >>> shift)]++;
+        words[at + RANK] = rank;
+        words[at + POSITION] = pack(parcel.latitude(row), parcel.longitude(row));
+        words[at + MOTION] = source | (long) parcel.speed(row) << Short.SIZE | parcel.heading(row);
+        words[at + TIMES] = pack((int) window.fromMiddle(parcel.time(row)), first + row);
+      }
+    }
+  }
+
+  static long pack(int high, int low) {
+    return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+  }
+
+  static int high(long word) {
+    return (int) (word >> Integer.SIZE);
+  }
+
+  private void sortBucket(int from, int to) {
+    if (to - from > MAX_INSERTED) {
+      Arrays.mergeSort(
+          from, to, (a, b) -> Long.compare(words[a * WORDS], words[b * WORDS]), this::swap);
+      return;
+    }
+    for (int next = from + 1; next < to; next++) {
+      for (int i = next; i > from && words[(i - 1) * WORDS] > words[i * WORDS]; i--) {
+        swap(i - 1, i);
+      }
+    }
+  }
+
+  private void swap(int a, int b) {
+    for (int word = 0; word < WORDS; word++) {
+      long kept = words[a * WORDS + word];
+      words[a * WORDS + word] = words[b * WORDS + word];
+      words[b * WORDS + word] = kept;
+    }
+  }
+}

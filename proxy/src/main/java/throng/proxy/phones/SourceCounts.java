@@ -1,0 +1,47 @@
+package throng.proxy.phones;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import throng.proxy.wire.ProxyProtocol.SourceCount;
+
+/** What a scan finds of each source, from which the sealer tells whose phones are missing. */
+final class SourceCounts {
+  private final Int2ObjectMap<Counts> bySource = new Int2ObjectOpenHashMap<>();
+
+  private static final class Counts {
+    long rows;
+    long newPhones;
+    final Int2IntOpenHashMap absent = new Int2IntOpenHashMap(0);
+  }
+
+  void addRows(int source, int rows) {
+    of(source).rows += rows;
+  }
+
+  void addNewPhone(int source) {
+    of(source).newPhones++;
+  }
+
+  void addAbsentPhone(int source, int district) {
+    of(source).absent.addTo(district, 1);
+  }
+
+  List<SourceCount> toList() {
+    return bySource.int2ObjectEntrySet().stream()
+        .map(
+            each -> {
+              Counts counts = each.getValue();
+              Map<Integer, Integer> absent = new TreeMap<>(counts.absent);
+              return new SourceCount(each.getIntKey(), counts.rows, counts.newPhones, absent);
+            })
+        .toList();
+  }
+
+  private Counts of(int source) {
+    return bySource.computeIfAbsent(source, (int unused) -> new Counts());
+  }
+}

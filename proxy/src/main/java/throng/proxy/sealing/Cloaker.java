@@ -1,0 +1,116 @@
+package throng.proxy.sealing;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import throng.cloak.CellTally;
+import throng.cloak.CloakedPartition;
+import throng.cloak.Holdback;
+import throng.cloak.PartitionCloak;
+import throng.model.Block;
+import throng.model.Grid;
+import throng.model.Parameters;
+import throng.model.Partitions;
+import throng.model.Rules;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.proxy.catalog.Geography;
+import throng.proxy.catalog.GeographyCache;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.places.PlaceCloak;
+import throng.proxy.places.PlaceTally;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.CloakTask;
+import throng.proxy.wire.ProxyProtocol.Cloaked;
+import throng.proxy.wire.ProxyProtocol.CloakedBlock;
+import throng.proxy.wire.ProxyProtocol.Tallies;
+import throng.proxy.wire.ProxyProtocol.TallyRequest;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/** Cloaks some partitions of an epoch for its sealer, from the tallies that the holders keep. */
+public final class Cloaker {
+  private final Loop loop;
+  private final Parameters parameters;
+  private final PeerClient peers;
+  private final GeographyCache geographies;
+  private final HoldbackSecret secret;
+
+  public Cloaker(
+      NodeContext context, PeerClient peers, GeographyCache geographies, HoldbackSecret secret) {
+    this.peers = peers;
+    this.geographies = geographies;
+    this.secret = secret;
+    loop = context.loop();
+    parameters = context.settings().parameters();
+  }
+
+  public CompletableFuture<Cloaked> cloak(CloakTask task) {
+    Terms terms = task.terms();
+    List<CompletableFuture<Tallies>> fetches =
+        task.tallies().entrySet().stream()
+            .map(
+                held ->
+                    peers.call(
+                        held.getKey(),
+                        ProxyProtocol.FETCH_TALLIES,
+                        new TallyRequest(task.terms().epoch(), held.getValue(), task.partitions())))
+            .toList();
+    return Futures.all(fetches)
+        .thenCompose(
+            fetched ->
+                geographies
+                    .get(terms.rules(), terms.catalog())
+                    .thenCompose(known -> loop.offload(() -> cloak(task, known, fetched))));
+  }
+
+  private Cloaked cloak(CloakTask task, Geography geography, List<Tallies> fetched) {
+    ListMultimap<Integer, byte[]> tallies = MultimapBuilder.hashKeys().arrayListValues().build();
+    fetched.forEach(
+        some -> some.tallies().forEach(each -> tallies.put(each.partition(), each.bytes())));
+    Rules rules = geography.rules();
+    Grid grid = geography.grid();
+    Holdback holdback = secret.holdback(rules);
+    List<CloakedBlock> blocks = new ArrayList<>();
+    Map<Integer, Integer> districts = new TreeMap<>();
+    for (int partition : task.partitions()) {
+      if (Partitions.holdsPlaces(partition)) {
+        List<PlaceTally> places = tallies.get(partition).stream().map(PlaceTally::decode).toList();
+        byte[] block =
+            PlaceCloak.apply(
+                    rules.k(),
+                    holdback,
+                    task.terms().epoch(),
+                    partition,
+                    geography.places(),
+                    places)
+                .encode();
+        blocks.add(new CloakedBlock(partition, block, 0, 0, new int[0]));
+        continue;
+      }
+      List<CellTally> cells = tallies.get(partition).stream().map(CellTally::new).toList();
+      CloakedPartition cloaked =
+          PartitionCloak.apply(
+              parameters, rules, grid, holdback, task.terms().epoch(), partition, cells);
+      if (task.takeBack()) {
+        cloaked = cloaked.takeBack(grid, rules.k());
+      }
+      byte[] block =
+          new Block(task.terms().epoch(), partition, cloaked.objects()).encode(rules.k());
+      blocks.add(
+          new CloakedBlock(
+              partition,
+              block,
+              cloaked.weight(),
+              cloaked.releasedTiles(),
+              cloaked.denseTiles().toArray()));
+      if (task.districts()) {
+        cells.forEach(tally -> tally.addTo(districts, grid));
+      }
+    }
+    return new Cloaked(blocks, districts);
+  }
+}

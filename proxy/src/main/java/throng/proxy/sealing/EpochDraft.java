@@ -1,0 +1,62 @@
+package throng.proxy.sealing;
+
+import java.util.List;
+import java.util.Map;
+import throng.model.Catalog;
+import throng.model.Digest;
+import throng.model.EpochTotals;
+import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.ManifestId;
+import throng.model.Parameters;
+import throng.model.Placement;
+import throng.model.Rules;
+import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.decisions.LedgerState;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/**
+ * What is settled about an epoch before anything is tallied: its rules and its place in the chain.
+ */
+record EpochDraft(long epoch, Parameters parameters, Catalog catalog, LedgerState before) {
+  /** With each decision the expiry mark moves at most an epoch and this, so it can't jump. */
+  private static final long CATCH_UP_MILLIS = 60_000;
+
+  /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
+  Rules rules() {
+    Manifest last = before.last();
+    Placement hours = new Placement(catalog, parameters.epochs());
+    return last != null
+            && hours.span(last.epoch()) == hours.span(epoch)
+            && last.totals() instanceof EpochTotals.V2 totals
+        ? totals.rules()
+        : catalog.rulesAt(parameters, epoch);
+  }
+
+  Terms terms() {
+    return new Terms(epoch, rules(), catalog.version(), before.failing().toArray());
+  }
+
+  Release gap() {
+    return new Release(
+        Decision.gap(manifest(Map.of(), EpochTotals.V2.ofGap(rules())), before), List.of());
+  }
+
+  Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals) {
+    Manifest last = before.last();
+    ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
+    return Manifest.of(epoch, parent, blocks, totals, expiryMark());
+  }
+
+  private long expiryMark() {
+    Epochs epochs = parameters.epochs();
+    long due = epochs.at(epochs.endMillis(epoch) - catalog.retentionAt(parameters, epoch));
+    Manifest last = before.last();
+    if (last == null) {
+      return due;
+    }
+    long step = 1 + Math.max(1, CATCH_UP_MILLIS / epochs.lengthMillis());
+    return Math.max(last.expiredBefore(), Math.min(due, last.expiredBefore() + step));
+  }
+}

@@ -1,0 +1,71 @@
+package throng.proxy.sealing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import throng.client.wire.Shards;
+import throng.proxy.decisions.Decision;
+import throng.proxy.sealing.TallyPlan.Task;
+import throng.proxy.wire.ProxyProtocol.Duty;
+import throng.proxy.wire.ProxyProtocol.ShardTally;
+import throng.proxy.wire.ProxyProtocol.SourceCount;
+import throng.proxy.wire.ProxyProtocol.Tallied;
+
+/**
+ * The holders' replies to one attempt, put together.
+ *
+ * @param tallies for each proxy, the names of the tallies that it keeps
+ * @param sampledShare the share of the shards whose silent phones {@code sources} counts
+ */
+record TalliedEpoch(
+    List<Decision.Shard> shards,
+    Map<String, List<Long>> tallies,
+    List<SourceCount> sources,
+    double sampledShare) {
+  static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
+    Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
+    Map<String, List<Long>> tallies = new TreeMap<>();
+    List<SourceCount> sources = new ArrayList<>();
+    for (int i = 0; i < tasks.size(); i++) {
+      Task task = tasks.get(i);
+      Tallied reply = replies.get(i);
+      tallies.computeIfAbsent(task.proxy(), unused -> new ArrayList<>()).add(reply.name());
+      sources.addAll(reply.sources());
+      for (int j = 0; j < task.duties().size(); j++) {
+        Duty duty = task.duties().get(j);
+        ShardTally made = reply.shards().get(j);
+        shards[duty.shard()] =
+            new Decision.Shard(
+                made.parcels(),
+                duty.base(),
+                made.table(),
+                plan.since(duty.shard()),
+                made.phones(),
+                plan.holders(duty.shard()));
+      }
+    }
+    return new TalliedEpoch(
+        List.copyOf(Arrays.asList(shards)), tallies, sources, plan.sampledShare());
+  }
+
+  long phones() {
+    return shards.stream().mapToLong(Decision.Shard::phones).sum();
+  }
+
+  /**
+   * The phones that the epoch before counted and this one does not, in shards that lost their
+   * table.
+   */
+  long forgotten(EpochDraft draft) {
+    long forgotten = 0;
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      if (shards.get(shard).base() == Decision.NONE
+          && draft.before().lastEpoch() == draft.epoch() - 1) {
+        forgotten += Math.max(0, draft.before().shard(shard).phones() - shards.get(shard).phones());
+      }
+    }
+    return forgotten;
+  }
+}

@@ -1,0 +1,130 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.model.ClockSource;
+import throng.model.Manifest;
+import throng.proxy.ProxyCluster.Sent;
+import throng.testkit.SimMachine;
+import throng.testkit.World;
+
+/** A report stands for its phone until a newer one comes, or 30 s have passed. */
+class CarryTest {
+  private static final int PHONES = 1000;
+
+  @Test
+  void aSilentPhoneIsCountedUntilItsReportIsThirtySecondsOlderThanTheEpochsMiddle() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(World.START_MILLIS + 16_000 - cluster.world.nowMillis());
+    for (int phones : List.of(500, 100, 100, 100, 100, 100)) {
+      cluster.sendCrowd(feed, phones, cluster.world.nowMillis());
+      cluster.world.runFor(10_000);
+    }
+    cluster.finish(feed);
+
+    assertThat(weights(cluster)).containsExactly(500, 500, 500, 500, 100, 100);
+    assertThat(released(cluster)).allMatch(manifest -> manifest.coverage() == 1);
+    StorageAudit.check(cluster);
+  }
+
+  @Test
+  void theNewestReportWinsThroughAnyFeedInAnyOrderAndARedeliveryIsNeverNew() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed one = cluster.feed("one");
+    Feed other = cluster.feed("other");
+    cluster.world.runFor(World.START_MILLIS + 15_000 - cluster.world.nowMillis());
+    long now = cluster.world.nowMillis();
+    List<Sent> newer = cluster.sendCrowd(one, 50, now);
+    List<Sent> older = new ArrayList<>(cluster.sendCrowd(other, 50, now - 1));
+    older.addAll(cluster.sendCrowd(one, 50, now - 2));
+    cluster.world.runFor(10_000);
+    List<Sent> again = cluster.sendCrowd(other, 50, now);
+    cluster.finish(one, other);
+
+    assertThat(newer).allMatch(each -> each.verdict == Verdict.COUNTED);
+    assertThat(older).allMatch(each -> each.verdict == Verdict.DUPLICATE);
+    assertThat(again).allMatch(each -> each.verdict == Verdict.DUPLICATE);
+    assertThat(weights(cluster)).containsExactly(50, 50);
+  }
+
+  @Test
+  void roughPhonesAreNearlyAllCountedThroughARollingRestart() {
+    LongStream.range(0, 10)
+        .parallel()
+        .forEach(
+            seed -> {
+              ProxyCluster cluster =
+                  ProxyCluster.withDefaults(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL);
+              Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+              long end = sendRoughly(cluster, feeds, new Random(seed), 16);
+              cluster.world.runFor(35_000);
+              for (SimMachine<?> proxy : cluster.proxies) {
+                proxy.restart();
+                cluster.world.runUntil(cluster::healthy, 30_000);
+              }
+              cluster.world.runFor(end - cluster.world.nowMillis());
+              cluster.finish(feeds);
+
+              StorageAudit.check(cluster);
+              assertThat(cluster.totals().keySet())
+                  .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
+              assertThat(weights(cluster).subList(4, 16))
+                  .as("seed %d", seed)
+                  .allMatch(weight -> weight >= 0.99 * PHONES && weight <= PHONES);
+            });
+  }
+
+  @Test
+  void phonesWhoseTablesAreLostShowInCoverage() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    cluster.sendCrowd(feed, PHONES, cluster.world.nowMillis());
+    cluster.world.runFor(12_000);
+    cluster.proxies.forEach(SimMachine::restart);
+    cluster.awaitReady();
+    cluster.sendCrowd(feed, 600, cluster.world.nowMillis());
+    cluster.finish(feed);
+
+    assertThat(weights(cluster)).containsExactly(PHONES, 600);
+    assertThat(released(cluster).get(1).coverage()).isEqualTo(0.6);
+  }
+
+  /**
+   * Reports come 1 to 7 s late, through either feed, and one in eight is lost. Returns their end.
+   */
+  private static long sendRoughly(ProxyCluster cluster, Feed[] feeds, Random random, int ticks) {
+    long start = cluster.world.nowMillis();
+    for (int phone = 0; phone < PHONES; phone++) {
+      double lat = 45 + random.nextDouble(0.002);
+      double lon = 10 + random.nextDouble(0.004);
+      int phase = random.nextInt(10_000);
+      for (int tick = 0; tick < ticks; tick++) {
+        long time = start + phase + tick * 10_000L + random.nextInt(1000);
+        Report report = new Report("p" + phone, time, lat, lon, phone % 2, 90);
+        Feed feed = feeds[random.nextInt(feeds.length)];
+        if (random.nextInt(8) > 0) {
+          cluster.world.schedule(
+              time - start + random.nextInt(1000, 7000), () -> cluster.send(feed, report));
+        }
+      }
+    }
+    return start + (ticks + 2) * 10_000L;
+  }
+
+  private static List<Manifest> released(ProxyCluster cluster) {
+    return cluster.archive.manifests().stream().filter(each -> !each.gap()).toList();
+  }
+
+  private static List<Integer> weights(ProxyCluster cluster) {
+    return released(cluster).stream().map(cluster.archive::weight).toList();
+  }
+}
