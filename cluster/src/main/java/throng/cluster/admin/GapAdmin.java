@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
@@ -77,7 +77,7 @@ public final class GapAdmin {
    * @return the hours of their gaps, with the names of the nodes that could not be told as caveats
    */
   public Listing declare(List<Instant> times) throws IOException {
-    SortedSet<Long> wanted = new TreeSet<>();
+    NavigableSet<Long> wanted = new TreeSet<>();
     times.forEach(time -> wanted.add(Math.floorDiv(time.toEpochMilli(), Placement.SPAN_MILLIS)));
     Catalog before = admin.catalog();
     Set<Gap> gaps = certainLosses(before, wanted);
@@ -104,7 +104,7 @@ public final class GapAdmin {
         });
   }
 
-  private Set<Gap> certainLosses(Catalog catalog, SortedSet<Long> wanted) throws IOException {
+  private Set<Gap> certainLosses(Catalog catalog, NavigableSet<Long> wanted) throws IOException {
     StorageSurvey survey = new StorageSurvey(admin, catalog, true);
     List<Gap> losses = losses(survey, wanted);
     if (!survey.doubts().isEmpty()) {

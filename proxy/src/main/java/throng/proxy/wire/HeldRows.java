@@ -35,6 +35,7 @@ public final class HeldRows {
   }
 
   /** The array that these rows were made from. */
+  @SuppressWarnings("ByteBufferBackingArray") // Not asked of rows that lie in a part of a buffer.
   public byte[] bytes() {
     return bytes.array();
   }
