@@ -30,6 +30,22 @@ hours; the test of a full disk showed that. A gateway that starts later has no s
 
 A segment's head also lists its pieces' checksums. Otherwise a file of the same shape, swapped in under an open segment, passes.
 
+### An hour that was vouched for in part
+
+`chaos` then broke the rule once. A server came back with another cluster's segments and manifests, and one gateway answered an hour as
+23,600 for 23,950, for over 43 s after storage had healed. It looked like a race, in which a server that had just started served before it had checked.
+
+It was not. The other cluster's hour ended sooner than ours, so no manifest contradicted another, and there seemed only to be a hole. Our next
+manifest called the rest of that hour a gap, so the anchor vouched for the hour's tail. The foreign segment matched the foreign manifests, and was
+sent for that tail, of which it says nothing false. The gateway kept it as the whole hour. Only the moment was chance, as repair closes such a
+hole within a second or two. The tests' other cluster had always used the same epochs, and so conflicted at once.
+
+A sealed hour is now vouched for whole or not at all, and a gateway keeps a segment only if all its epochs were vouched for.
+
+The new case in `ForkTest` showed a second way. A server remembers the ends of an hour whose file it can't read. If that hour was foreign, the
+true manifests took its place without meeting it, and what it remembered still joined the foreign hours before it to the chain.
+Such ends are now forgotten once a manifest contradicts them.
+
 ## Which history wins
 
 | Option | Why not |

@@ -17,8 +17,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import throng.model.Partitions;
 import throng.net.rpc.Empty;
 import throng.protocol.PublishProtocol;
+import throng.protocol.ReadProtocol;
+import throng.protocol.Slice;
+import throng.protocol.SliceResult;
 import throng.testkit.SimDisk;
 import throng.testkit.SimMachine;
 
@@ -142,6 +146,50 @@ class ForkTest {
     assertThat(quarantined(server)).isEmpty();
   }
 
+  /**
+   * Where their hours end sooner than ours, no manifest contradicts another: there seems only to be
+   * a hole. Losing a file of theirs takes away what would have shown the conflict.
+   */
+  @ParameterizedTest
+  @CsvSource({"5,-1", "5,2", "5,1", "7,2", "7,1"})
+  void nothingOfAnotherClustersHoursIsServedWhileTheyAreReplaced(int theirEpochs, int lostHour)
+      throws IOException {
+    StorageCluster ours = withQuietEnds(1, 8);
+    SimMachine<StorageService> server = ours.server(0);
+    SimMachine<StorageService> other = withQuietEnds(2, theirEpochs).server(0);
+    List<Path> foreign = new ArrayList<>(StorageCluster.files(other, ".segment"));
+    List<ByteBuffer> theirs = contents(foreign);
+    foreign.addAll(StorageCluster.files(other, ".manifests"));
+    server.crash();
+    for (Path file : foreign) {
+      Path own = server.disk().folder().resolve(file.getFileName().toString());
+      Files.copy(file, own, REPLACE_EXISTING);
+    }
+    long first = ours.placement().span(StorageCluster.FIRST);
+    ours.world.isolate(List.of(server.name(), "gateway"));
+    server.start();
+    Files.deleteIfExists(server.disk().folder().resolve(first + lostHour + ".manifests"));
+    ours.world.runFor(HEAL_MILLIS);
+    List<Slice> all =
+        Slice.covering(
+            ours.placement(),
+            Partitions.ALL,
+            ours.placement().firstEpoch(first),
+            ours.placement().firstEpoch(first + 3));
+
+    for (int i = 0; i < 20 || !server.service().status().problems().isEmpty(); i++) {
+      var served = ours.ask(server.node(), ReadProtocol.SEGMENTS, ours.anchored(all));
+      assertThat(ours.world.await(served.exceptionally(refused -> List.of())))
+          .filteredOn(answer -> theirs.contains(ByteBuffer.wrap(answer.value())))
+          .map(SliceResult::slice)
+          .isEmpty();
+      assertThat(i).as("reads until it has healed").isLessThan(20_000);
+      ours.world.heal();
+    }
+    ours.world.runFor(HEAL_MILLIS);
+    checkHealed(ours);
+  }
+
   @Test
   void segmentsOfVersion1AreServedAndUpgradedOnlyIfTheyMatchTheirManifests() throws IOException {
     StorageCluster cluster = compacted(1);
@@ -194,6 +242,17 @@ class ForkTest {
   private static StorageCluster compacted(int seed) {
     StorageCluster cluster = new StorageCluster(seed, 4);
     cluster.publish(3 * StorageCluster.SPAN + 2);
+    cluster.world.runFor(10_000);
+    return cluster;
+  }
+
+  /** Three finished hours and an open one, each with releases only in its first epochs. */
+  private static StorageCluster withQuietEnds(int seed, int epochs) {
+    StorageCluster cluster = new StorageCluster(seed, 4);
+    for (int hour = 0; hour < 4; hour++) {
+      cluster.publish(epochs);
+      cluster.skip((int) Math.floorMod(-cluster.nextEpoch(), (long) StorageCluster.SPAN));
+    }
     cluster.world.runFor(10_000);
     return cluster;
   }

@@ -123,6 +123,9 @@ final class SegmentCache {
     for (SliceResult<byte[]> answer : answers) {
       Slice slice = answer.slice();
       if (!slice.isEmpty()) {
+        if (slice.epochs().cardinality() < frame.epochsPerSpan()) {
+          throw new IllegalStateException("the server vouches for only a part of the segment");
+        }
         Segment.of(frame, answer.value()).require(slice.span(), slice.partition()).verify();
       }
     }

@@ -8,22 +8,25 @@ import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
 import throng.model.Gap;
 import throng.model.ManifestId;
+import throng.model.Placement;
 import throng.protocol.Ancestry;
 
 /**
  * Knows which manifests a server has seen to chain to each other. Those on either side of a hole
  * may be of different histories, so nothing vouches across one, unless an operator has declared it
- * a gap. What has been seen stays true when a file is lost.
+ * a gap. What has been seen stays true when a file is lost, until a manifest contradicts it.
  */
 final class ChainContinuity {
   private final ManifestFiles files;
+  private final Placement spans;
   private final Supplier<Catalog> catalog;
 
   /** Two runs meet here only if the later names the earlier's last manifest. */
   private final RangeSet<Long> chained = TreeRangeSet.create();
 
-  ChainContinuity(ManifestFiles files, Supplier<Catalog> catalog) {
+  ChainContinuity(ManifestFiles files, Placement spans, Supplier<Catalog> catalog) {
     this.files = files;
+    this.spans = spans;
     this.catalog = catalog;
   }
 
@@ -42,10 +45,18 @@ final class ChainContinuity {
     return run == null ? epoch + 1 : run.upperEndpoint();
   }
 
-  /** The epochs that a manifest vouches for here. There are none if the server lacks it. */
+  /**
+   * The epochs that a manifest vouches for here. There are none if the server lacks it. They never
+   * begin inside a sealed span: its files are of another history, or it would be chained whole.
+   */
   Range<Long> vouchedBy(ManifestId anchor) {
     long end = anchor.epoch() + 1;
-    return Range.closedOpen(files.has(anchor) ? startOfRun(anchor.epoch()) : end, end);
+    long start = files.has(anchor) ? startOfRun(anchor.epoch()) : end;
+    long span = spans.span(start);
+    if (start > spans.firstEpoch(span) && files.lastOfSealed(span) != null) {
+      start = Math.min(end, spans.firstEpoch(span + 1));
+    }
+    return Range.closedOpen(start, end);
   }
 
   /** How a manifest that has not expired stands to the history that ends in {@code head}. */

@@ -68,7 +68,7 @@ public final class ManifestChain {
     this.spans = spans;
     this.catalog = catalog;
     files = new ManifestFiles(folder, disk, spans, damage, this::lose, this::regain);
-    continuity = new ChainContinuity(files, catalog);
+    continuity = new ChainContinuity(files, spans, catalog);
   }
 
   /** Goes from the newest back, so that of two files that don't fit, the earlier is left out. */
@@ -376,6 +376,10 @@ public final class ManifestChain {
   }
 
   private void learn(ManifestRun run) {
+    for (ManifestRun lost : files.forgetLostThatConflict(run)) {
+      known.remove(lost.decides());
+      continuity.remove(lost.decides());
+    }
     known.add(run.decides());
     continuity.add(run);
   }

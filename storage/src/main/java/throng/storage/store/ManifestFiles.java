@@ -251,6 +251,23 @@ public final class ManifestFiles {
             });
   }
 
+  /**
+   * Forgets the ends of the unreadable spans that some later manifests show to be of another
+   * history, and gives them. Their segments then match nothing.
+   */
+  List<ManifestRun> forgetLostThatConflict(ManifestRun later) {
+    List<ManifestRun> conflicting = new ArrayList<>();
+    for (long span : setAside) {
+      ManifestRun lost = ends.get(span);
+      if (lost != null
+          && lost.last().epoch() < later.last().epoch()
+          && !later.canFollow(lost.last())) {
+        conflicting.add(ends.remove(span));
+      }
+    }
+    return conflicting;
+  }
+
   /** Gives up a sealed span that does not fit the chain. */
   void reject(long span) {
     damage.found(folder.manifests(span), new ForeignFileException(folder.manifests(span)));
