@@ -15,9 +15,16 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.UUID;
 
-/** Replaces whole files, so that a reader or a power cut finds the old bytes or the new. */
+/**
+ * Replaces whole files, so that a reader or a power cut finds the old bytes or the new. Of several
+ * writers at once, as when two commands use one folder, the last wins.
+ */
 public final class DurableFiles {
+  /** A pattern for what follows a file's name in that of a draft, which a crash may leave. */
+  public static final String DRAFT_SUFFIX = "\\.[-0-9a-f]{36}\\.new";
+
   private DurableFiles() {}
 
   public static void write(Path file, byte[] bytes) throws IOException {
@@ -62,14 +69,18 @@ public final class DurableFiles {
 
   private static void replace(Path file, byte[] bytes, FileAttribute<?>... attributes)
       throws IOException {
-    Path draft = createFolders(folderOf(file)).resolve(file.getFileName() + ".new");
-    Files.deleteIfExists(draft);
+    Path draft =
+        createFolders(folderOf(file))
+            .resolve(file.getFileName() + "." + UUID.randomUUID() + ".new");
     try (FileChannel out = FileChannel.open(draft, Set.of(CREATE_NEW, WRITE), attributes)) {
       ByteBuffer rest = ByteBuffer.wrap(bytes);
       while (rest.hasRemaining()) {
         out.write(rest);
       }
       out.force(true);
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      throw e;
     }
     move(draft, file);
   }

@@ -44,11 +44,14 @@ public final class BackupFolder implements Closeable {
   private static final String LOCK = "lock";
 
   /** What may be in a folder in which no backup has begun. */
-  private static final Set<String> STRAYS = Set.of(LOCK, INDEX + ".new", "lost+found");
+  private static final Pattern STRAY =
+      Pattern.compile(LOCK + "|" + INDEX + DurableFiles.DRAFT_SUFFIX + "|lost\\+found");
 
   private static final Pattern SPAN_FILE =
       Pattern.compile(
-          "(-?\\d{1,9})\\.(?:manifests|\\d{1,2}\\.segment|(\\d{1,2})\\.block-log)(\\.new)?");
+          "(-?\\d{1,9})\\.(?:manifests|\\d{1,2}\\.segment|(\\d{1,2})\\.block-log)("
+              + DurableFiles.DRAFT_SUFFIX
+              + ")?");
 
   private final Path root;
   private final ReferenceFrame frame;
@@ -83,7 +86,9 @@ public final class BackupFolder implements Closeable {
       throws IOException {
     Path file = DurableFiles.createFolders(root).resolve(INDEX);
     if (!Files.exists(file)
-        && !MoreFiles.listFiles(root).stream().map(BackupFolder::name).allMatch(STRAYS::contains)) {
+        && !MoreFiles.listFiles(root).stream()
+            .map(BackupFolder::name)
+            .allMatch(STRAY.asMatchPredicate())) {
       throw new IOException(root + " holds files that are not a backup; give an empty folder");
     }
     FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
