@@ -91,6 +91,8 @@
         <configuration>
           <!-- The tests' own JVM shares the cores with the cluster that it drives. -->
           <argLine>-XX:TieredStopAtLevel=1</argLine>
+          <!-- One cluster at a time for each eight cores, and always at least one. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <throng.archive>${project.build.directory}/throng-${project.version}.tar.gz</throng.archive>
           </systemPropertyVariables>

@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +92,8 @@ class LostDataIT {
 
     throng.ok("down", "--dir", DIR);
     for (Path segment : segments) {
-      Files.move(aside(segment), segment);
+      // A server may have fetched one back while its peers still had theirs.
+      Files.move(aside(segment), segment, StandardCopyOption.REPLACE_EXISTING);
     }
     throng.ok("up", "--dir", DIR);
     assertThat(count().json()).as("with copies that turned up later").isEqualTo(withGaps);
