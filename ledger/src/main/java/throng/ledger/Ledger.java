@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.model.Node;
 
-/** One proxy's door to the replicated log. No method blocks, but for {@link #close}. */
+/** One proxy's way into the replicated log. No method blocks, but for {@link #close}. */
 public interface Ledger extends AutoCloseable {
   int MAX_ENTRY_BYTES = 48 << 20;
 

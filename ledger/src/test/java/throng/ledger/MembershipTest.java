@@ -24,7 +24,7 @@ class MembershipTest {
       Proxy listener = cluster.add(nodes.get(5), nodes);
       cluster.start(List.of(voter, listener));
       eventually(() -> assertThat(voter.problems()).contains("is not a member"));
-      reshape(cluster, nodes);
+      changeMembers(cluster, nodes);
 
       // Its settings name three voters, of which one is now down, and its disk names nobody.
       cluster.all().get(0).stop();
@@ -57,7 +57,7 @@ class MembershipTest {
       cluster.up().forEach(proxy -> proxy.ledger().members(nodes));
       eventually(() -> assertThat(leaver.problems()).isNotEmpty());
       leaver.stop();
-      reshape(cluster, nodes);
+      changeMembers(cluster, nodes);
 
       cluster.up().get(0).stop();
       cluster.commit("with the replacement");
@@ -69,7 +69,8 @@ class MembershipTest {
   void aVoterAndAListenerSwapRoles(@TempDir Path home) throws Exception {
     try (LedgerCluster cluster = LedgerCluster.running(home, 3, 1)) {
       int demoted = cluster.all().indexOf(cluster.leader());
-      reshape(cluster, IntStream.range(0, 4).mapToObj(i -> cluster.node(i, i != demoted)).toList());
+      changeMembers(
+          cluster, IntStream.range(0, 4).mapToObj(i -> cluster.node(i, i != demoted)).toList());
       cluster.leader().stop();
       cluster.commit(cluster.all().get(demoted), "through the new listener", 0);
       cluster.awaitAgreement();
@@ -89,11 +90,11 @@ class MembershipTest {
       List<Node> nodes = new ArrayList<>(cluster.all().stream().map(proxy -> proxy.node).toList());
       nodes.add(new Node(name, spare.role(), spare.host(), spare.port(), "", false, false));
       cluster.add(nodes.get(3), nodes).start();
-      reshape(cluster, nodes);
+      changeMembers(cluster, nodes);
       eventually(() -> assertThat(electionTimers(name)).isEmpty());
 
       nodes.set(3, new Node(name, spare.role(), spare.host(), spare.port(), "", true, false));
-      reshape(cluster, nodes);
+      changeMembers(cluster, nodes);
       eventually(() -> assertThat(electionTimers(name)).hasSize(1));
     }
   }
@@ -105,7 +106,7 @@ class MembershipTest {
         .toList();
   }
 
-  private static void reshape(LedgerCluster cluster, List<Node> nodes) {
+  private static void changeMembers(LedgerCluster cluster, List<Node> nodes) {
     cluster.up().forEach(proxy -> proxy.ledger().members(nodes));
     for (Proxy proxy : cluster.up()) {
       eventually(
@@ -113,7 +114,7 @@ class MembershipTest {
               assertThat(cluster.statusOf(proxy).roster())
                   .isEqualTo(MemberConfiguration.of(nodes)));
     }
-    cluster.commit("reshaped to " + MemberConfiguration.of(nodes).voters().keySet());
+    cluster.commit("members changed to " + MemberConfiguration.of(nodes).voters().keySet());
     cluster.awaitAgreement();
   }
 }

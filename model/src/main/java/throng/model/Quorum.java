@@ -22,8 +22,13 @@ public final class Quorum {
     return sorted[sorted.length - of(sorted.length)];
   }
 
+  /** The fewest that leave no majority among the rest. */
+  public static int toBlock(int members) {
+    return members - of(members) + 1;
+  }
+
   /** Whether so many leave no majority among the rest, and so share one with every majority. */
   public static boolean blocked(long count, int members) {
-    return !reached(members - count, members);
+    return count >= toBlock(members);
   }
 }

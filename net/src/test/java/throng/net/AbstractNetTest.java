@@ -13,12 +13,12 @@ public abstract class AbstractNetTest {
   public NetFixture fixture;
 
   @BeforeEach
-  void makeRig(@TempDir Path root) throws IOException {
+  void makeFixture(@TempDir Path root) throws IOException {
     fixture = new NetFixture(root);
   }
 
   @AfterEach
-  void closeRig() throws Exception {
+  void closeFixture() throws Exception {
     fixture.close();
   }
 }

@@ -154,10 +154,10 @@ class CallsTest extends AbstractNetTest {
     int before = relay.connections();
     CountDownLatch resume = fixture.pause(busy);
 
-    CompletableFuture<byte[]> patient = echo(network, busy.node(), 5);
+    CompletableFuture<byte[]> waiting = echo(network, busy.node(), 5);
     eventually(() -> relay.connections() > before);
     resume.countDown();
-    assertThat(patient.join()).hasSize(5);
+    assertThat(waiting.join()).hasSize(5);
   }
 
   @Test

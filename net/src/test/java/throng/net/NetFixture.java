@@ -63,7 +63,7 @@ public final class NetFixture implements AutoCloseable {
         }
       };
 
-  /** Every node of a rig answers this. */
+  /** Every node of a fixture answers this. */
   public static final RpcMethod<byte[], byte[]> ECHO = method(200);
 
   /** A node that is running. */

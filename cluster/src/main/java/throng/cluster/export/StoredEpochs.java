@@ -11,6 +11,7 @@ import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.Quorum;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
@@ -28,7 +29,9 @@ public final class StoredEpochs {
   /** Bounds the blocks in memory. */
   private static final int EPOCHS_AT_ONCE = 30;
 
-  private static final long WATCH_TIMEOUT_MILLIS = ReadProtocol.WATCH_MILLIS + 2_000;
+  /** It includes a cold JVM's first handshakes, which take seconds on a busy machine. */
+  private static final long WATCH_TIMEOUT_MILLIS = ReadProtocol.WATCH_MILLIS + 10_000;
+
   private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(1_000, 20_000);
 
   /**
@@ -93,7 +96,7 @@ public final class StoredEpochs {
         failure = e.getMessage();
       }
     }
-    if (2 * answers.size() <= calls.size()) {
+    if (!Quorum.reached(answers.size(), calls.size())) {
       throw new IOException(
           "only %d of %d storage servers answer, and it takes a majority (%s)"
               .formatted(answers.size(), calls.size(), failure));

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import throng.model.Node;
 import throng.model.Placement;
+import throng.model.Quorum;
 import throng.model.Role;
 
 /** The shapes that a cluster may have. */
@@ -81,8 +82,8 @@ public final class TopologyRules {
   /** How many of a role's nodes, or of the proxies that vote, the cluster needs to do its job. */
   public static int needed(Role role, int of) {
     return switch (role) {
-      case PROXY -> of / 2 + 1;
-      case STORAGE -> Math.max(Placement.COPIES, of / 2 + 1);
+      case PROXY -> Quorum.of(of);
+      case STORAGE -> Math.max(Placement.COPIES, Quorum.of(of));
       default -> 1;
     };
   }

@@ -11,6 +11,7 @@ import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Placement;
+import throng.model.Quorum;
 
 /** Some manifests of the one history that a gateway follows, and who has left it. */
 final class Lineage {
@@ -75,7 +76,7 @@ final class Lineage {
   /** Whether most servers disown this history, or all that ever showed its newest manifest do. */
   boolean isAbandoned(List<Node> servers, Predicate<Node> showedNewest) {
     List<Node> witnesses = servers.stream().filter(showedNewest).toList();
-    return 2 * servers.stream().filter(disowning::contains).count() > servers.size()
+    return Quorum.reached(servers.stream().filter(disowning::contains).count(), servers.size())
         || (!witnesses.isEmpty() && disowning.containsAll(witnesses));
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import throng.model.Epochs;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.protocol.ReadProtocol;
@@ -148,7 +149,7 @@ public final class MajorityWatcher implements AutoCloseable {
 
   private void renew() {
     List<Server> heard = lately();
-    if (heard.size() > servers.size() / 2) {
+    if (Quorum.reached(heard.size(), servers.size())) {
       leaseEnd = reachedByMost(server -> server.spokeAt) + LEASE_MILLIS;
       clockOffset =
           heard.stream()
@@ -165,7 +166,7 @@ public final class MajorityWatcher implements AutoCloseable {
 
   /** The highest value that a majority of the servers have reached. */
   private long reachedByMost(ToLongFunction<Server> value) {
-    return servers.values().stream().mapToLong(value).sorted().toArray()[(servers.size() - 1) / 2];
+    return Quorum.highestReached(servers.values().stream().mapToLong(value));
   }
 
   private void poll(Server server) {

@@ -105,7 +105,7 @@ public final class MemberClient implements AutoCloseable {
     return true;
   }
 
-  /** Returns whether the roster names anyone new. */
+  /** Returns whether the configuration names anyone new. */
   public boolean learn(MemberConfiguration configuration) {
     int known = addresses.size();
     configuration.everyone().forEach(addresses::putIfAbsent);

@@ -121,9 +121,9 @@ final class MembershipReconciler {
   }
 
   /**
-   * The roster after one step, or the same if none is safe yet. A member joins once it is through
-   * its gate. A voter leaves only after the new ones have joined, and if a majority of the rest is
-   * up; one that is to become a listener leaves and joins again.
+   * The configuration after one step, or the same if none is safe yet. A member joins once it is
+   * through its gate. A voter leaves only after the new ones have joined, and if a majority of the
+   * rest is up; one that is to become a listener leaves and joins again.
    */
   static MemberConfiguration next(
       String leader,

@@ -21,7 +21,7 @@ class QuorumProbeTest {
   @ParameterizedTest(name = "{0} voters need {1} others")
   @CsvSource({"1, 0", "3, 2", "4, 2", "5, 3"})
   void theAnswersMustMeetEveryMajority(int voters, int needed) {
-    MemberConfiguration configuration = roster("abcde".substring(0, voters), "");
+    MemberConfiguration configuration = configuration("abcde".substring(0, voters), "");
     for (int answers = 0; answers < voters; answers++) {
       QuorumProbe probe = probe(configuration, "bcde".substring(0, answers));
       assertThat(probe.shortfall().isEmpty()).isEqualTo(answers >= needed);
@@ -30,22 +30,23 @@ class QuorumProbeTest {
 
   @Test
   void aChangeOfMembersNeedsBothTheOldAndTheNew() {
-    MemberConfiguration joint = roster("abcd", "abc");
+    MemberConfiguration joint = configuration("abcd", "abc");
     assertThat(probe(joint, "bd").shortfall()).contains("waits to hear from 1 of: c (no answer)");
     assertThat(probe(joint, "bc").shortfall()).isEmpty();
   }
 
   @Test
   void theNewestLogNamesTheVoters() {
-    MemberStatus self = new MemberStatus("a", State.BLANK, 0, LogPosition.NONE, roster("abc", ""));
-    QuorumProbe probe = new QuorumProbe(self, answers(roster("abcde", ""), "bc"));
+    MemberStatus self =
+        new MemberStatus("a", State.BLANK, 0, LogPosition.NONE, configuration("abc", ""));
+    QuorumProbe probe = new QuorumProbe(self, answers(configuration("abcde", ""), "bc"));
     assertThat(probe.shortfall()).isPresent();
     assertThat(probe.floor()).isEqualTo(LOG);
   }
 
   @Test
   void aTermEndsUnlessItsLeaderOrEveryoneAnswered() {
-    MemberConfiguration configuration = roster("abcde", "");
+    MemberConfiguration configuration = configuration("abcde", "");
     assertThat(probe(configuration, "bcd").fence(CLOCK_AT_ZERO)).isEqualTo(LOG.term() + 1);
     assertThat(probe(configuration, "bcde").fence(CLOCK_AT_ZERO)).isZero();
     List<MemberStatus> withLeader = new ArrayList<>(answers(configuration, "bc"));
@@ -56,7 +57,7 @@ class QuorumProbeTest {
 
   @Test
   void onlyAColdStartMovesToTheClocksTerm() {
-    MemberConfiguration configuration = roster("abc", "");
+    MemberConfiguration configuration = configuration("abc", "");
     Instant now = Instant.parse("2027-01-05T17:00:00Z");
     assertThat(probe(configuration, "bc").fence(now))
         .isEqualTo(LogPosition.termAt(LOG.term(), now))
@@ -68,7 +69,7 @@ class QuorumProbeTest {
 
   @Test
   void onlyAMajorityThatIsThroughItsGatesProvesALogForeign() {
-    MemberConfiguration configuration = roster("abcde", "");
+    MemberConfiguration configuration = configuration("abcde", "");
     MemberStatus self =
         new MemberStatus("a", State.GATED, 9, new LogPosition(9, 50), configuration);
     List<MemberStatus> others = new ArrayList<>(answers(configuration, "b"));
@@ -83,7 +84,7 @@ class QuorumProbeTest {
 
   @Test
   void emptyDisksStartOnlyANewCluster() {
-    MemberConfiguration configuration = roster("abc", "");
+    MemberConfiguration configuration = configuration("abc", "");
     List<MemberStatus> blanks = List.of(blank("b", configuration), blank("c", configuration));
     MemberStatus damaged = new MemberStatus("a", State.DAMAGED, 0, LogPosition.NONE, configuration);
     assertThat(new QuorumProbe(blank("a", configuration), blanks).shortfall()).isEmpty();
@@ -93,7 +94,7 @@ class QuorumProbeTest {
 
   @Test
   void aRecoveryStillNeedsAMajorityAndStartsAGeneration() {
-    MemberConfiguration configuration = roster("abcde", "");
+    MemberConfiguration configuration = configuration("abcde", "");
     MemberStatus self = marked("a", configuration);
     assertThat(new QuorumProbe(self, List.of(blank("b", configuration))).shortfall()).isPresent();
     QuorumProbe probe =
@@ -104,7 +105,7 @@ class QuorumProbeTest {
 
   @Test
   void whoeverHearsOfARecoveryJoinsIt() {
-    MemberConfiguration configuration = roster("abc", "");
+    MemberConfiguration configuration = configuration("abc", "");
     QuorumProbe probe =
         new QuorumProbe(
             blank("a", configuration),
@@ -117,7 +118,7 @@ class QuorumProbeTest {
     StartGate gate = new StartGate();
     assertThat(gate.admitsLeader(9)).isFalse();
     assertThat(gate.admitsCandidate(9, LOG)).isFalse();
-    gate.open(probe(roster("abc", ""), "bc"));
+    gate.open(probe(configuration("abc", ""), "bc"));
     assertThat(gate.admitsLeader(3)).isFalse();
     assertThat(gate.admitsLeader(4)).isTrue();
     assertThat(gate.admitsCandidate(4, LOG)).isFalse();
@@ -128,7 +129,7 @@ class QuorumProbeTest {
   @Test
   void aRecoveryClosesAnOpenGate() {
     StartGate gate = new StartGate();
-    MemberConfiguration configuration = roster("abc", "");
+    MemberConfiguration configuration = configuration("abc", "");
     gate.open(probe(configuration, "bc"));
     gate.promise(LOG.term() + 1, () -> blank("a", configuration));
     assertThat(gate.isOpen()).isTrue();
@@ -138,7 +139,7 @@ class QuorumProbeTest {
 
   @Test
   void aRecoveryIsNotStartedUnderALeader() {
-    MemberConfiguration configuration = roster("abc", "");
+    MemberConfiguration configuration = configuration("abc", "");
     List<MemberStatus> leader =
         List.of(new MemberStatus("b", State.LEADING, LOG.term(), LOG, configuration));
     QuorumProbe probe = new QuorumProbe(marked("a", configuration), leader);
@@ -164,7 +165,7 @@ class QuorumProbeTest {
         .toList();
   }
 
-  private static MemberConfiguration roster(String voters, String former) {
+  private static MemberConfiguration configuration(String voters, String former) {
     return new MemberConfiguration(
         Maps.toMap(letters(voters), name -> name + ":1"),
         Map.of(),

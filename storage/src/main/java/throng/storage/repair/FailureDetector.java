@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.model.Role;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
@@ -123,7 +124,7 @@ public final class FailureDetector {
       }
     }
     // Without a majority it is likelier that this server is cut off than that the others are dead.
-    if (2 * silent.size() >= servers.size()) {
+    if (Quorum.blocked(silent.size(), servers.size())) {
       silent.clear();
     }
     if (!silent.equals(absent)) {

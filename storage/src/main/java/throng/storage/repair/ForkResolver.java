@@ -15,6 +15,7 @@ import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.ManifestId;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.node.NodeContext;
@@ -211,7 +212,7 @@ public final class ForkResolver {
   }
 
   private boolean isMajority(long count) {
-    return 2 * count > servers().size();
+    return Quorum.reached(count, servers().size());
   }
 
   private List<Node> servers() {

@@ -13,6 +13,7 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Parameters;
+import throng.model.Quorum;
 import throng.model.Role;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
@@ -114,7 +115,7 @@ public final class StartupCatchUp {
     Parameters parameters = context.settings().parameters();
     long newest = store.chain().newest();
     return parameters.clock() == ClockSource.WALL
-        && among(heard) >= servers().size() / 2
+        && Quorum.reached(1 + among(heard), servers().size())
         && newest != Epochs.NONE
         && parameters.epochs().endMillis(newest) > startedAtWall;
   }
@@ -161,7 +162,7 @@ public final class StartupCatchUp {
   }
 
   private int half() {
-    return Math.min(servers().size() - 1, (servers().size() + 1) / 2);
+    return Math.min(servers().size() - 1, Quorum.toBlock(servers().size()));
   }
 
   private int halfAndOne() {
