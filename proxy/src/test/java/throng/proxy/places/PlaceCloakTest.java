@@ -1,0 +1,108 @@
+package throng.proxy.places;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static throng.proxy.places.VisitsTest.place;
+import static throng.proxy.places.VisitsTest.units;
+
+import com.google.common.math.PairedStatsAccumulator;
+import com.google.common.math.StatsAccumulator;
+import com.google.common.primitives.Ints;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.cloak.Holdback;
+import throng.model.Epochs;
+import throng.model.PlaceBlock;
+
+class PlaceCloakTest {
+  private static final Epochs EPOCHS = new Epochs(10_000);
+  private static final int K = 20;
+  private static final long END_OF_SLOT = 180_000_029;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void everyNumberIsShortByItsOwnSecretHoldback(int depth) {
+    PlaceIndex index = nested(depth);
+    PlaceTally tally = crowd(Visits.NONE, index, END_OF_SLOT, 1000).tally();
+    List<StatsAccumulator> held =
+        IntStream.range(0, 3).mapToObj(i -> new StatsAccumulator()).toList();
+    PairedStatsAccumulator neighbours = new PairedStatsAccumulator();
+    PairedStatsAccumulator places = new PairedStatsAccumulator();
+    for (int secret = 0; secret < 1000; secret++) {
+      PlaceBlock block = release(index, END_OF_SLOT, tally, secret, 1);
+      PlaceBlock.Entry entry = block.entries().get(0);
+      held.get(0).add(1000 - entry.present());
+      held.get(1).add(1000 - entry.visits());
+      held.get(2).add(1000 - entry.visitors().get(secret % entry.visitors().length()));
+      neighbours.add(entry.visitors().get(0), entry.visitors().get(1));
+      places.add(entry.visitors().get(0), block.entries().get(depth - 1).visitors().get(0));
+      assertThat(PlaceBlock.decode(block.encode())).isEqualTo(block);
+    }
+
+    int[] deviations = {10, 12, 20};
+    for (int i = 0; i < deviations.length; i++) {
+      double sd = deviations[i] * Math.sqrt(depth);
+      assertThat(held.get(i).mean()).isCloseTo(5.5 * sd, within(0.15 * sd));
+      assertThat(held.get(i).sampleStandardDeviation()).isCloseTo(sd, within(0.1 * sd));
+    }
+    assertThat(neighbours.pearsonsCorrelationCoefficient()).isCloseTo(0.75, within(0.06));
+    assertThat(places.pearsonsCorrelationCoefficient()).isCloseTo(depth == 1 ? 1 : 0, within(0.12));
+  }
+
+  @Test
+  void withNoHoldbackACountUnderKIsBlank() {
+    PlaceIndex index = nested(1);
+    for (int phones : new int[] {K - 1, K}) {
+      PlaceTally tally = crowd(Visits.NONE, index, END_OF_SLOT, phones).tally();
+      PlaceBlock.Entry entry = release(index, END_OF_SLOT, tally, 1, 0).entries().get(0);
+      assertThat(
+              Ints.concat(new int[] {entry.present(), entry.visits()}, entry.visitors().toArray()))
+          .containsOnly(phones < K ? 0 : K);
+    }
+  }
+
+  @Test
+  void manyVisitsOfAFewPhonesStayBlank() {
+    PlaceIndex index = nested(1);
+    Visits visits = Visits.NONE;
+    for (int i = 11; i >= 0; i--) {
+      visits = crowd(visits, index, END_OF_SLOT - i, i % 2 * (K - 1));
+    }
+
+    assertThat(visits.tally().visits(1)).isEqualTo(6 * (K - 1));
+    assertThat(release(index, END_OF_SLOT, visits.tally(), 1, 0).entries().get(0).visits())
+        .isZero();
+  }
+
+  @Test
+  void aLostShardShowsInTheBlock() {
+    PlaceIndex index = nested(1);
+    Visits kept = crowd(crowd(Visits.NONE, index, 5, 100), index, 9, 100);
+
+    assertThat(release(index, 9, kept.tally(), 1, 1).since()).isEqualTo(5);
+    PlaceTally sum = PlaceTally.sum(List.of(kept.tally(), PlaceTally.lost(9)));
+    assertThat(release(index, 9, sum, 1, 1).since()).isEqualTo(9);
+  }
+
+  private static PlaceIndex nested(int depth) {
+    return new PlaceIndex(
+        EPOCHS, IntStream.rangeClosed(1, depth).mapToObj(id -> place(id, 0, 300, 0)).toList());
+  }
+
+  private static Visits crowd(Visits before, PlaceIndex index, long epoch, int phones) {
+    Visits.Step step = before.step(epoch, index, 0);
+    for (int phone = 0; phone < phones; phone++) {
+      step.see(phone, units(100), 0, false, true);
+    }
+    return step.finish();
+  }
+
+  private static PlaceBlock release(
+      PlaceIndex index, long epoch, PlaceTally tally, int secret, double scale) {
+    Holdback holdback = new Holdback(Ints.toByteArray(secret), scale);
+    return PlaceCloak.apply(K, holdback, epoch, PlaceBlock.FIRST_PARTITION, index, List.of(tally));
+  }
+}

@@ -1,0 +1,70 @@
+package throng.proxy.places;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.proxy.places.VisitsTest.place;
+import static throng.proxy.places.VisitsTest.units;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.locationtech.jts.geom.Envelope;
+import throng.model.Epochs;
+import throng.model.Place;
+
+class PlaceIndexTest {
+  private static final Epochs EPOCHS = new Epochs(10_000);
+
+  @Test
+  void depthIsTheMostPlacesAtOnePointAtOneTime() {
+    List<Place> places =
+        List.of(
+            place(1, 0, 1000, 0),
+            place(2, 100, 300, 0),
+            place(3, 300, 500, 0),
+            place(4, 400, 450, 0).retiredAt(10),
+            place(5, 1000, 1200, 0),
+            place(2000, 1199.98, 1400, 0).retiredAt(10));
+    PlaceIndex index = new PlaceIndex(EPOCHS, places);
+
+    assertThat(places.stream().map(p -> index.depth(p.id(), 9))).containsExactly(3, 2, 3, 3, 2, 2);
+    assertThat(IntStream.of(1, 2, 3, 5).map(id -> index.depth(id, 10))).containsExactly(2, 2, 2, 1);
+    assertThat(index.at(units(420), 0, 9)).isEqualTo(4L << 32 | 3 << 16 | 1);
+    assertThat(index.at(units(420), 0, 10)).isEqualTo(3 << 16 | 1);
+    assertThat(index.partitions(299)).containsExactly(1024, 1025);
+    assertThat(index.partitions(300)).containsExactly(1024);
+  }
+
+  @Test
+  void withNoPlaceNothingIsWatched() {
+    assertThat(new PlaceIndex(EPOCHS, List.of()).watches(0, 0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void theSquaresAreThoseThatTheBoxesTouch(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Envelope> boxes =
+        Stream.generate(
+                () -> {
+                  double x = random.nextDouble(-0.5, 0.5);
+                  double y = random.nextDouble(-0.5, 0.5);
+                  return new Envelope(x, x + random.nextDouble(0.4), y, y + random.nextDouble(0.4));
+                })
+            .limit(6)
+            .toList();
+    SquareSet squares = new SquareSet(boxes);
+    double side = 16_384 / 1e7;
+    for (int i = 0; i < 20_000; i++) {
+      int x = random.nextInt(-10_000_000, 10_000_000);
+      int y = random.nextInt(-10_000_000, 10_000_000);
+      Envelope square =
+          new Envelope(
+              (x >> 14) * side, ((x >> 14) + 1) * side, (y >> 14) * side, ((y >> 14) + 1) * side);
+      assertThat(squares.holds(x, y)).isEqualTo(boxes.stream().anyMatch(square::intersects));
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package throng.proxy.places;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.Epochs;
+import throng.model.Place;
+import throng.model.VisitorLadder;
+
+/** Positions are metres east of a place's west edge, on the equator. */
+class VisitsTest {
+  private static final Epochs EPOCHS = new Epochs(10_000);
+  private static final long CARRY = 30_000;
+  private static final double UNITS_A_METRE = 1e7 / 111_319.5;
+  private static final Place HALL = place(1, 0, 300, 0);
+
+  private PlaceIndex index = new PlaceIndex(EPOCHS, List.of(HALL));
+  private Visits visits = Visits.NONE;
+  private long epoch = 180_000_000;
+
+  @Test
+  void aPhoneAtRestCountsFromTheFirstEpoch() {
+    assertThat(report(100, false).present(1)).isOne();
+    assertThat(visits.tally().since()).isEqualTo(epoch);
+  }
+
+  @Test
+  void aNewPlaceCountsThoseWhoAreAlreadyThere() {
+    long from = EPOCHS.slot(epoch) + 1;
+    Place later = new Place(1, "Hall", HALL.shape(), from, from + 1);
+    index = new PlaceIndex(EPOCHS, List.of(later));
+    for (int i = 0; i < 3 * EPOCHS.perSlot(); i++) {
+      int present = report(100, false).present(1);
+      assertThat(present).isEqualTo(EPOCHS.slot(epoch) == from ? 1 : 0);
+    }
+  }
+
+  @Test
+  void gpsErrorAndLostReportsDoNotFlickAResidentInAndOut() {
+    SplittableRandom random = new SplittableRandom(1);
+    report(1, false);
+    for (int i = 0; i < 2880; i++) {
+      boolean bad = i % 32 == 31;
+      PlaceTally tally =
+          i % 100 >= 90 ? silence() : report(random.nextGaussian() * (bad ? 30 : 4), bad);
+      assertThat(tally.present(1)).as("epoch %d", i).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWalkerIsCountedOnceWithOrWithoutASpeed(boolean hasSpeed) {
+    int present = 0;
+    for (int x = -700; x < 1000; x += 14) {
+      present += report(x, hasSpeed).present(1);
+    }
+    assertThat(present).isBetween(hasSpeed ? 21 : 16, hasSpeed ? 22 : 27);
+    assertThat(visits.tally().visits(1)).isOne();
+  }
+
+  @Test
+  void aPhoneThatIsHeardElsewhereLeavesAtOnceAndASilentOneAfterFourCarries() {
+    report(100, false);
+    assertThat(report(5000, false).present(1)).isZero();
+    report(100, false);
+    for (int i = 0; i < 12; i++) {
+      assertThat(silence().present(1)).isOne();
+    }
+    assertThat(silence().present(1)).isZero();
+  }
+
+  @Test
+  void aShortStayIsNoVisit() {
+    index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 60_000)));
+    for (int i = 0; i < 6; i++) {
+      report(100, false);
+    }
+    assertThat(silence().visits(1)).as("silence proves no stay").isZero();
+    assertThat(report(5000, true).visits(1)).isZero();
+    for (int i = 0; i < 6; i++) {
+      assertThat(report(100, false).present(1)).isZero();
+    }
+    assertThat(report(100, false).present(1)).isOne();
+  }
+
+  @Test
+  void pacingInAndOutIsCountedSixTimes() {
+    for (int i = 0; i < 60; i++) {
+      report(100, true);
+      report(-50, true);
+    }
+    assertThat(visits.tally().visits(1)).isEqualTo(6);
+    assertThat(visits.tally().visitorsToday(1)).isOne();
+  }
+
+  @Test
+  void aVisitorIsForgottenAfterTwentySixHours() {
+    int empty = Visits.NONE.step(epoch, index, CARRY).finish().encode().length;
+    report(100, false);
+    report(5000, true);
+    assertThat(visits.encode().length).isGreaterThanOrEqualTo(empty + 16);
+    epoch += 26 * 360;
+    silence();
+    assertThat(visits.encode().length).isLessThan(empty + 16);
+  }
+
+  /** Phones jump between far spots, over three days with gaps, and one copy goes through bytes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void countsMatchAPlainReplay(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Epochs epochs = new Epochs(100_000);
+    List<Place> places =
+        List.of(place(1, 0, 2000, 0), place(7, 1000, 3000, 0), place(1025, 1500, 1900, 0));
+    Map<Integer, List<Integer>> spots =
+        Map.of(500, List.of(1), 1200, List.of(1, 7), 1700, List.of(1, 7, 1025), 2500, List.of(7));
+    int[] choices = {500, 1200, 1700, 2500, 3100, 9000, 9000, 9000, 9000};
+    index = new PlaceIndex(epochs, places);
+    Map<Long, Integer> where = new TreeMap<>();
+    random.longs(150, 0, 1L << 57).forEach(phone -> where.put(phone, 9000));
+    Map<List<Long>, Replay> replays = new HashMap<>();
+    Visits copy = Visits.NONE;
+    for (long end = epoch + 3 * 864; epoch < end; epoch += random.nextInt(50) == 0 ? 20 : 1) {
+      Visits.Step step = visits.step(epoch, index, 0);
+      Visits.Step twin = copy.step(epoch, index, 0);
+      for (Map.Entry<Long, Integer> phone : where.entrySet()) {
+        if (random.nextInt(phone.getKey() % 3 == 0 ? 4 : 400) == 0) {
+          phone.setValue(choices[random.nextInt(choices.length)]);
+        }
+        step.see(phone.getKey(), units(phone.getValue()), 0, false, true);
+        twin.see(phone.getKey(), units(phone.getValue()), 0, false, true);
+        for (Place place : places) {
+          replays
+              .computeIfAbsent(List.of(phone.getKey(), (long) place.id()), key -> new Replay(place))
+              .see(epoch, spots.getOrDefault(phone.getValue(), List.of()).contains(place.id()));
+        }
+      }
+      visits = step.finish();
+      copy = random.nextInt(100) == 0 ? Visits.decode(twin.finish().encode()) : twin.finish();
+      PlaceTally tally = PlaceTally.decode(copy.tally().encode());
+      for (Place place : places) {
+        check(tally, place, replays.values().stream().filter(r -> r.place.equals(place)).toList());
+      }
+    }
+    assertThat(copy.encode()).isEqualTo(visits.encode());
+  }
+
+  private void check(PlaceTally whole, Place place, List<Replay> phones) {
+    int id = place.id();
+    PlaceTally tally = whole.partition(id > 1024 ? 1025 : 1024);
+    long midnight = epoch / 864 * 864;
+    assertThat(List.of(tally.present(id), tally.visitorsToday(id), tally.visits(id)))
+        .as("place %d in epoch %d", id, epoch)
+        .containsExactly(
+            since(phones, epoch),
+            since(phones, midnight),
+            phones.stream().mapToInt(phone -> phone.lastEpochs.tailSet(midnight).size()).sum());
+    if (epoch % 3 == 2) {
+      long[] starts = VisitorLadder.starts(epoch / 3 + 1);
+      assertThat(tally.visitors(id, starts.length))
+          .isEqualTo(LongStream.of(starts).mapToInt(start -> since(phones, 3 * start)).toArray());
+    }
+  }
+
+  private static int since(List<Replay> phones, long epoch) {
+    return (int) phones.stream().filter(phone -> phone.lastEpochs.ceiling(epoch) != null).count();
+  }
+
+  /** One phone at one place, with three epochs to a slot. */
+  private static final class Replay {
+    final Place place;
+    final TreeSet<Long> lastEpochs = new TreeSet<>();
+    boolean inside;
+    boolean counted;
+
+    /** In 48ths of an entry. */
+    long ration = 6 * 48;
+
+    long slot;
+
+    Replay(Place place) {
+      this.place = place;
+    }
+
+    void see(long epoch, boolean now) {
+      ration = Math.min(6 * 48, ration + epoch / 3 - slot);
+      slot = epoch / 3;
+      if (now && !inside) {
+        counted = ration >= 48;
+        ration -= counted ? 48 : 0;
+      } else if (now && counted) {
+        lastEpochs.pollLast();
+      }
+      if (now && counted) {
+        lastEpochs.add(epoch);
+      }
+      inside = now;
+    }
+  }
+
+  private PlaceTally report(double metres, boolean moving) {
+    Visits.Step step = visits.step(++epoch, index, CARRY);
+    step.see(42, units(metres), 0, moving, true);
+    visits = step.finish();
+    return visits.tally();
+  }
+
+  private PlaceTally silence() {
+    visits = visits.step(++epoch, index, CARRY).finish();
+    return visits.tally();
+  }
+
+  static int units(double metres) {
+    return (int) (metres * UNITS_A_METRE);
+  }
+
+  static Place place(int id, double west, double east, long minStayMillis) {
+    String shape =
+        "POLYGON ((%1$s -0.001, %2$s -0.001, %2$s 0.001, %1$s 0.001, %1$s -0.001))"
+            .formatted(units(west) / 1e7, units(east) / 1e7);
+    return new Place(id, "place " + id, shape, Place.ALWAYS, Place.FOREVER, minStayMillis);
+  }
+}
