@@ -63,6 +63,11 @@ final class SettingsReader {
       // These are left out while they are empty.
       fields.putIfAbsent("changes", fields.arrayNode());
       fields.putIfAbsent("gaps", fields.arrayNode());
+      for (JsonNode place : fields.path("places")) {
+        if (place instanceof ObjectNode named) {
+          named.putIfAbsent("minStayMillis", named.numberNode(0));
+        }
+      }
     }
     Optional<Catalog> catalog = required("catalog", new TypeReference<Catalog>() {});
     String listen = optional("listen", new TypeReference<String>() {}).orElse("");
