@@ -3,9 +3,8 @@
 # The service area: west, south, east, north.
 bbox: [9.62, 44.73, 10.38, 45.27]
 
-# These are the defaults. Like bbox, they are fixed once the cluster exists.
+# These are the defaults. Once the cluster exists, "throng set" can change bbox, k, carry and retention.
 k: 20
-margin: 4
 min-cell: 100
 max-cell: 1600
 speeds: [1.4, 5, 12, 24]

@@ -35,7 +35,6 @@ final class ClusterFile {
       List.of(
           "bbox",
           "k",
-          "margin",
           "min-cell",
           "max-cell",
           "speeds",
@@ -109,16 +108,16 @@ final class ClusterFile {
     if (!top.has("bbox")) {
       top.problem("bbox", "bbox is missing: give the service area as [west, south, east, north]");
     }
-    int k = top.get("k", ClusterFile::whole, usual.k());
-    int minCell = top.get("min-cell", ClusterFile::whole, usual.minCell());
+    int k = top.get("k", Values::whole, usual.k());
+    int minCell = top.get("min-cell", Values::whole, usual.minCell());
     Function<String, Long> millis = text -> Durations.parse(text).toMillis();
     try {
       return new Parameters(
           top.get("bbox", Values::bounds, usual.bounds()),
           k,
-          top.get("margin", ClusterFile::whole, Parameters.defaultMargin(k)),
+          Parameters.defaultMargin(k),
           minCell,
-          top.get("max-cell", ClusterFile::whole, usualMaxCell(minCell)),
+          top.get("max-cell", Values::whole, usualMaxCell(minCell)),
           top.get("speeds", Values::numbers, usual.speeds()),
           top.get("epoch", millis, usual.epochMillis()),
           top.get("grace", millis, usual.graceMillis()),
@@ -163,7 +162,7 @@ final class ClusterFile {
         YamlSection node = new YamlSection(item, NODE_SETTINGS, problems);
         name = node.get("name", text -> text, name);
         host = node.get("host", text -> text, "");
-        port = node.get("port", ClusterFile::whole, port);
+        port = node.get("port", Values::whole, port);
         rack = node.get("rack", text -> text, rack);
         listen.put(name, node.get("listen", text -> text, ""));
       }
@@ -189,14 +188,6 @@ final class ClusterFile {
 
   private Optional<String> claim(String name) {
     return names.add(name) ? Optional.empty() : Optional.of("the name " + name + " is taken");
-  }
-
-  private static int whole(String text) {
-    Integer number = Ints.tryParse(text);
-    if (number == null) {
-      throw new IllegalArgumentException("'" + text + "' is not a whole number");
-    }
-    return number;
   }
 
   private static double number(String text) {

@@ -16,8 +16,10 @@ import throng.cluster.admin.ClusterStatus;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.Addresses;
 import throng.cluster.folder.ClusterFolder;
+import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Json;
+import throng.model.Parameters;
 
 /** {@code throng status}. */
 @Command(name = "status", description = "Show how every node is doing, and what is wrong.")
@@ -32,11 +34,16 @@ final class StatusCommand extends ClusterCommand {
     View view;
     if (ClusterFolder.exists(dir())) {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
-        view = new View(cluster.status(), cluster.nodes(), cluster.parameters().epochs());
+        view =
+            new View(
+                cluster.status(),
+                cluster.nodes(),
+                cluster.parameters(),
+                cluster.admin().knownCatalog());
       }
     } else {
       try (AdminClient admin = AdminClient.open(dir())) {
-        view = new View(admin.status(), List.of(), admin.parameters().epochs());
+        view = new View(admin.status(), List.of(), admin.parameters(), admin.knownCatalog());
       }
     }
     output.print(view.json(), view.text());
@@ -46,7 +53,8 @@ final class StatusCommand extends ClusterCommand {
   }
 
   /** A status, with the processes of those nodes whose folders are at hand. */
-  record View(ClusterStatus status, List<NodeProcess> processes, Epochs epochs) {
+  record View(
+      ClusterStatus status, List<NodeProcess> processes, Parameters parameters, Catalog catalog) {
     ObjectNode json() {
       ObjectNode json =
           Json.MAPPER
@@ -55,6 +63,7 @@ final class StatusCommand extends ClusterCommand {
               .put("healthy", status.healthy())
               .put("newest", time(status.newest()).orElse(null))
               .put("url", status.url().toString());
+      json.set("notes", Json.MAPPER.valueToTree(notes()));
       ArrayNode nodes = json.putArray("nodes");
       for (Member member : status.nodes()) {
         nodes
@@ -95,7 +104,25 @@ final class StatusCommand extends ClusterCommand {
       for (Member member : status.nodes()) {
         notes(member).forEach(note -> verdict.add(member.name() + " " + note));
       }
+      verdict.addAll(notes());
       return table + "\n\n" + String.join("\n  ", verdict);
+    }
+
+    /** Weakened privacy, and changes that have yet to begin. Neither is a fault. */
+    private List<String> notes() {
+      long next = Math.max(status.newest() + 1, 0);
+      List<String> notes =
+          new ArrayList<>(catalog.rulesAt(parameters, Math.max(status.newest(), 0)).cautions());
+      catalog.changes().stream()
+          .filter(change -> change.from() >= next)
+          .map(
+              change ->
+                  "from "
+                      + parameters.epochs().start(change.from())
+                      + ": "
+                      + SetCommand.text(change))
+          .forEach(notes::add);
+      return notes;
     }
 
     private static List<String> notes(Member member) {
@@ -126,7 +153,9 @@ final class StatusCommand extends ClusterCommand {
     }
 
     private Optional<String> time(long epoch) {
-      return epoch == Epochs.NONE ? Optional.empty() : Optional.of(epochs.start(epoch).toString());
+      return epoch == Epochs.NONE
+          ? Optional.empty()
+          : Optional.of(parameters.epochs().start(epoch).toString());
     }
   }
 }

@@ -46,6 +46,7 @@ import throng.model.Durations;
       SimulateCommand.class,
       CountCommand.class,
       DumpCommand.class,
+      SetCommand.class,
       PlaceCommands.class,
       KeyCommands.class,
       NodeCommands.class,

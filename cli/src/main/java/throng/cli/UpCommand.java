@@ -3,6 +3,8 @@ package throng.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import throng.model.Durations;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Role;
+import throng.model.RuleChange;
 
 /** {@code throng up}. An option that is not given is null, so that it can't contradict anything. */
 @Command(
@@ -54,12 +57,6 @@ final class UpCommand extends ClusterCommand {
 
   @Option(names = "--k", paramLabel = "K", description = "The smallest group. Default: 20.")
   private @Nullable Integer k;
-
-  @Option(
-      names = "--margin",
-      paramLabel = "H",
-      description = "The users to spare that a new still group needs. Default: k / 5.")
-  private @Nullable Integer margin;
 
   @Option(
       names = "--min-cell",
@@ -135,7 +132,7 @@ final class UpCommand extends ClusterCommand {
             new Parameters(
                 requireNonNullElse(bbox, usual.bounds()),
                 group,
-                requireNonNullElse(margin, Parameters.defaultMargin(group)),
+                Parameters.defaultMargin(group),
                 smallest,
                 requireNonNullElse(maxCell, ClusterFile.usualMaxCell(smallest)),
                 usual.speeds(),
@@ -161,16 +158,23 @@ final class UpCommand extends ClusterCommand {
     if (basePort != null && basePort != ClusterSpec.ANY_PORT) {
       check("--base-port", basePort, catalog.nodes().get(0).port(), String::valueOf);
     }
-    check("--bbox", bbox, fixed.bounds(), Values::text);
-    check("--k", k, fixed.k(), String::valueOf);
-    check("--margin", margin, fixed.margin(), String::valueOf);
+    List<RuleChange> values =
+        Lists.asList(RuleChange.initial(fixed), catalog.changes().toArray(RuleChange[]::new));
+    checkAny("--bbox", bbox, Lists.transform(values, RuleChange::bounds), Values::text);
+    checkAny("--k", k, Lists.transform(values, RuleChange::k), String::valueOf);
+
     check("--min-cell", minCell, fixed.minCell(), String::valueOf);
     check("--max-cell", maxCell, fixed.maxCell(), String::valueOf);
     check("--epoch", epoch, Duration.ofMillis(fixed.epochMillis()), time);
     check("--grace", grace, Duration.ofMillis(fixed.graceMillis()), time);
-    check("--carry", carry, Duration.ofMillis(fixed.carryMillis()), time);
+    checkAny(
+        "--carry", carry, Lists.transform(values, at -> Duration.ofMillis(at.carryMillis())), time);
     check("--holdback", holdback, fixed.holdback(), String::valueOf);
-    check("--retention", retention, Duration.ofMillis(fixed.retentionMillis()), time);
+    checkAny(
+        "--retention",
+        retention,
+        Lists.transform(values, at -> Duration.ofMillis(at.retentionMillis())),
+        time);
     check("--clock", clock, fixed.clock(), source -> Ascii.toLowerCase(source.name()));
     if (places != null) {
       Map<String, String> shapes =
@@ -188,6 +192,14 @@ final class UpCommand extends ClusterCommand {
       throw new IllegalArgumentException(
           "%s already holds a cluster that differs. Leave these options out, or use a new folder:\n%s"
               .formatted(dir(), String.join("\n", contradictions)));
+    }
+  }
+
+  /** So that the command that created a cluster still starts it after {@code throng set}. */
+  private <T> void checkAny(
+      String option, @Nullable T given, List<T> ever, Function<T, String> text) {
+    if (given != null && !ever.contains(given)) {
+      check(option, given, Iterables.getLast(ever), text);
     }
   }
 

@@ -2,6 +2,7 @@ package throng.cli;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -15,6 +16,14 @@ import throng.model.Times;
 /** Numbers and times as users write them, in options and in the cluster file. */
 final class Values {
   private Values() {}
+
+  static int whole(String text) {
+    Integer number = Ints.tryParse(text);
+    if (number == null) {
+      throw new IllegalArgumentException("'" + text + "' is not a whole number");
+    }
+    return number;
+  }
 
   static List<Double> numbers(String text) {
     List<Double> numbers = new ArrayList<>();

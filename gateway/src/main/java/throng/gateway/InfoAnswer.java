@@ -15,6 +15,7 @@ import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
+import throng.model.RuleChange;
 import throng.net.http.Request;
 
 /**
@@ -25,11 +26,14 @@ import throng.net.http.Request;
  * @param newest the start of the newest
  * @param now its end, from which relative times count
  * @param current whether this gateway knows that there is no newer epoch
+ * @param notes the settings that protect phones less than their defaults do
  */
 @JsonNaming(SnakeCaseStrategy.class)
 record InfoAnswer(
     List<Double> serviceArea,
     int k,
+    double holdback,
+    String carry,
     int margin,
     int minCell,
     int maxCell,
@@ -41,6 +45,7 @@ record InfoAnswer(
     @Nullable Instant newest,
     @Nullable Instant now,
     boolean current,
+    List<String> notes,
     StatedLimits limits) {
 
   @JsonNaming(SnakeCaseStrategy.class)
@@ -57,24 +62,30 @@ record InfoAnswer(
       double costPerSecond) {}
 
   static InfoAnswer of(Parameters parameters, StorageReaders readers, PartnerKey key) {
-    Bounds bounds = parameters.bounds();
+
     Epochs epochs = parameters.epochs();
     StoredRange range = readers.follower().range();
     long newest = readers.resolver().newest();
+    RuleChange inForce =
+        readers.follower().catalog().changeAt(parameters, range.isEmpty() ? 0 : newest);
+    Bounds bounds = inForce.bounds();
     return new InfoAnswer(
         List.of(bounds.west(), bounds.south(), bounds.east(), bounds.north()),
-        parameters.k(),
+        inForce.k(),
+        parameters.holdback(),
+        Durations.text(inForce.carryMillis()),
         parameters.margin(),
         parameters.minCell(),
         parameters.maxCell(),
         parameters.speeds(),
         Durations.text(parameters.epochMillis()),
-        Durations.text(parameters.retentionMillis()),
+        Durations.text(inForce.retentionMillis()),
         Ascii.toLowerCase(parameters.clock().name()),
         range.isEmpty() ? null : epochs.start(range.oldest()),
         range.isEmpty() ? null : epochs.start(newest),
         range.isEmpty() ? null : Instant.ofEpochMilli(epochs.endMillis(newest)),
         readers.follower().majority().current(),
+        inForce.rules(parameters).cautions(),
         new StatedLimits(
             Request.MAX_BODY_BYTES,
             Area.MAX_VERTICES,

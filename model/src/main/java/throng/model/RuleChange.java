@@ -16,6 +16,11 @@ public record RuleChange(long from, Bounds bounds, int k, long carryMillis, long
         parameters.retentionMillis());
   }
 
+  /** The same values from another epoch on. */
+  public RuleChange startingAt(long epoch) {
+    return new RuleChange(epoch, bounds, k, carryMillis, retentionMillis);
+  }
+
   public Rules rules(Parameters parameters) {
     return new Rules(Rules.CURRENT, bounds, k, parameters.holdback(), carryMillis);
   }

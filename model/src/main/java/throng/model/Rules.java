@@ -1,5 +1,9 @@
 package throng.model;
 
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * What an epoch was made under. Its manifest says, so no later change alters what stored data
  * means.
@@ -19,6 +23,23 @@ public record Rules(int version, Bounds bounds, int k, double holdback, long car
     Bounds bounds = new Bounds(number(in), number(in), number(in), number(in));
     return new Rules(
         version, bounds, in.upTo(Parameters.MAX_K), number(in), in.upTo(Integer.MAX_VALUE));
+  }
+
+  /** In words, the ways in which these protect phones less than the defaults do. */
+  public List<String> cautions() {
+    List<String> cautions = new ArrayList<>();
+    if (holdback < Parameters.DEFAULT_HOLDBACK) {
+      cautions.add(
+          "holdback is %s, under its default of 1: someone who knows the other phones can follow one"
+              .formatted(BigDecimal.valueOf(holdback).stripTrailingZeros().toPlainString()));
+    }
+    if (carryMillis < Parameters.DEFAULT_CARRY_MILLIS) {
+      cautions.add(
+          "carry is %s, under its default of %s: lost reports lower the counts, and can mark a phone"
+              .formatted(
+                  Durations.text(carryMillis), Durations.text(Parameters.DEFAULT_CARRY_MILLIS)));
+    }
+    return cautions;
   }
 
   public void write(Output out) {

@@ -113,7 +113,7 @@ public final class WindowResolver {
           "data before %s has expired; it is kept for %s"
               .formatted(
                   epochs.start(range.expiredBefore()),
-                  Durations.text(parameters.retentionMillis())));
+                  Durations.text(follower.catalog().retentionAt(parameters, range.newest()))));
     }
     if (window.length() > Limits.MAX_WINDOW_MILLIS / epochs.lengthMillis()) {
       throw Problem.invalid(

@@ -72,9 +72,11 @@ public final class CatalogHandler {
           "most storage servers have yet to take the last change of servers; start them");
     }
     long slot = slotAfter(0);
+    Parameters inForce =
+        parameters.after(catalog.changeAt(parameters, ledgerClient.now().lastEpoch()));
     return context
         .loop()
-        .offload(() -> allowed(catalog, next, slot))
+        .offload(() -> allowed(inForce, catalog, next, slot))
         .thenCompose(ledgerClient::append)
         .thenCompose(done -> ledgerClient.await(now -> decided(next), APPLY_MILLIS))
         .thenApply(
@@ -86,9 +88,10 @@ public final class CatalogHandler {
             });
   }
 
-  private Change allowed(Catalog catalog, Catalog next, long slot) {
+  private Change allowed(Parameters inForce, Catalog catalog, Catalog next, long slot) {
     try {
-      CatalogValidator.checkChange(parameters, catalog, next, slot);
+      RuleChangeValidator.check(parameters, catalog.changes(), next.changes(), slot);
+      CatalogValidator.checkChange(inForce, catalog, next, slot);
       return new Change(next);
     } catch (IllegalArgumentException e) {
       throw new CallException(CallException.Code.INVALID, String.valueOf(e.getMessage()));

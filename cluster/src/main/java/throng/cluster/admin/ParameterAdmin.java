@@ -1,0 +1,56 @@
+package throng.cluster.admin;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import throng.model.Catalog;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.model.Placement;
+import throng.model.Role;
+import throng.model.RuleChange;
+
+/** Changes parameters from an hour that has not begun, so that no stored epoch changes meaning. */
+public final class ParameterAdmin {
+  private static final long SLOTS_PER_HOUR = Placement.SPAN_MILLIS / Epochs.SLOT_MILLIS;
+
+  /** An hour before every report, for a cluster whose time has yet to start. */
+  private static final long FIRST_HOUR = -300_000;
+
+  private final AdminClient admin;
+  private final Parameters parameters;
+
+  public ParameterAdmin(AdminClient admin) {
+    this.admin = admin;
+    parameters = admin.parameters();
+  }
+
+  /** Whether a change was made before the cluster's time had started. */
+  public boolean isFromTheStart(RuleChange change) {
+    return change.from() <= firstEpoch(FIRST_HOUR);
+  }
+
+  /** Edits the newest values, in place of any change for the same hour, and gives the result. */
+  public RuleChange set(UnaryOperator<RuleChange> edit) throws IOException {
+    Catalog catalog =
+        admin.change(
+            current -> {
+              long hour = -Math.floorDiv(-current.firstFreeSlot(), SLOTS_PER_HOUR);
+              long from = firstEpoch(Math.max(FIRST_HOUR, hour));
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              draft.changes().removeIf(change -> change.from() >= from);
+              draft.changes().add(edit.apply(newest(current.catalog())).startingAt(from));
+              return draft;
+            });
+    admin.awaitSpread(catalog, List.of(Role.PROXY, Role.GATEWAY));
+    return newest(catalog);
+  }
+
+  private RuleChange newest(Catalog catalog) {
+    return catalog.changeAt(parameters, Long.MAX_VALUE);
+  }
+
+  private long firstEpoch(long hour) {
+    return parameters.epochs().at(hour * Placement.SPAN_MILLIS);
+  }
+}
