@@ -95,7 +95,7 @@ public final class DemoCommand implements Callable<Integer> {
             START.toSecondOfDay(),
             !clean);
     Simulation simulation = city.simulation();
-    Truth truth = new Truth(simulation, epochs);
+    Truth truth = new Truth(simulation, epochs, !clean);
     TruthArea near = TruthArea.circle(stadium.longitude(), stadium.latitude(), NEAR_METRES);
     var atStation =
         CompletableFuture.supplyAsync(() -> truth.visitors(station, epoch(START), epoch(NOW)));
@@ -184,30 +184,29 @@ public final class DemoCommand implements Callable<Integer> {
     for (LocalTime time = NOW.plusMinutes(5); !time.isAfter(HORIZON); time = time.plusMinutes(5)) {
       int index = (int) (epoch(time) - 1 - epoch(NOW));
       JsonNode point = answer.path("series").path(index);
-      row(out, "at " + time + ", straight on", point, truth.present()[index]);
-      if (point.has("forecast")) {
-        row(
-            out,
-            "at " + time + ", forecast",
-            point.get("forecast").asDouble(),
-            "an estimate",
-            truth.present()[index]);
-      }
+      row(out, "present at " + time, point, truth.present()[index]);
     }
   }
 
   private static void heading(PrintWriter out, String question) {
-    out.printf("%n%s%n%-28s%8s%20s%9s%n", question, "", "Throng", "min to max", "truth");
+    out.printf(
+        "%n%s%n%-24s%9s%18s%8s%18s%n",
+        question, "", "estimate", "90% range", "truth", "min to max");
   }
 
-  private static void row(PrintWriter out, String label, JsonNode answer, long truth) {
-    String bounds =
-        "%,.0f to %,.0f".formatted(answer.path("min").asDouble(), answer.path("max").asDouble());
-    row(out, label, answer.path("count").asDouble(), bounds, truth);
+  private static void row(PrintWriter out, String label, JsonNode number, long truth) {
+    JsonNode estimate = number.path("estimate");
+    out.printf(
+        "  %-22s%9s%18s%,8d%18s%n",
+        label,
+        estimate.isObject() ? "%,.0f".formatted(estimate.path("value").asDouble()) : "too few",
+        estimate.isObject() ? range(estimate, "low", "high") : "",
+        truth,
+        range(number, "min", "max"));
   }
 
-  private static void row(PrintWriter out, String label, double count, String bounds, long truth) {
-    out.printf("  %-26s%,8.0f%20s%,9d%n", label, count, bounds, truth);
+  private static String range(JsonNode number, String from, String to) {
+    return "%,.0f to %,.0f".formatted(number.path(from).asDouble(), number.path(to).asDouble());
   }
 
   private Instant at(LocalTime time) {

@@ -23,6 +23,9 @@ public record RoughPhones(Simulation simulation, Epochs epochs) {
   /** Poor fixes claim a worse accuracy than this, in metres, and all others a better one. */
   public static final double POOR_ACCURACY = 200;
 
+  /** In metres a second. A slower report is still, and is carried where it is. */
+  private static final double MIN_MOVING_SPEED = 0.5;
+
   private static final int LOST_ONE_IN = 8;
   private static final int POOR_ONE_IN = 40;
 
@@ -93,7 +96,7 @@ public record RoughPhones(Simulation simulation, Epochs epochs) {
   /**
    * What a cluster that loses nothing should count a phone by in an epoch: its newest good fix that
    * has arrived when the epoch closes, and is of the epoch's time or at most the carry before its
-   * middle. If there is one it is filled in, moved to the middle if it is carried.
+   * middle. If there is one it is filled in, moved to the middle if it is carried and moving.
    */
   public Standing standing(int phone, long epoch, long graceMillis, long carryMillis, Fix fix) {
     long start = epochs.startMillis(epoch);
@@ -122,7 +125,9 @@ public record RoughPhones(Simulation simulation, Epochs epochs) {
     if (bestTime >= start) {
       return Standing.FRESH;
     }
-    fix.moveTo(middle);
+    if (fix.speed() >= MIN_MOVING_SPEED) {
+      fix.moveTo(middle);
+    }
     return Standing.CARRIED;
   }
 

@@ -4,10 +4,13 @@ import java.util.stream.IntStream;
 import throng.model.Epochs;
 
 /**
- * True answers, from what every phone reports, uncloaked. Each call replays all phones through the
- * epochs that it names, on all cores, skipping those in which a phone can't have reached the area.
+ * True answers, uncloaked. Each call replays all phones through the epochs that it names, on all
+ * cores, skipping those in which a phone can't have reached the area.
+ *
+ * @param rough whether to go by where the {@link RoughPhones} that are on really are in each
+ *     epoch's middle; otherwise it goes by every phone's report
  */
-public record Truth(Simulation simulation, Epochs epochs) {
+public record Truth(Simulation simulation, Epochs epochs, boolean rough) {
   private static final int PHONES_A_TASK = 4096;
 
   /** Nobody is faster, in metres a second. */
@@ -35,6 +38,11 @@ public record Truth(Simulation simulation, Epochs epochs) {
     }
   }
 
+  /** The truth of phones that never miss a report. */
+  public Truth(Simulation simulation, Epochs epochs) {
+    this(simulation, epochs, false);
+  }
+
   /** The phones whose report for an epoch is in an area. */
   public long present(TruthArea area, long epoch) {
     return visitors(area, epoch, epoch + 1).different();
@@ -50,6 +58,17 @@ public record Truth(Simulation simulation, Epochs epochs) {
         .orElseThrow();
   }
 
+  /** Fills in the position that a phone counts by, and says whether it is on. */
+  private boolean look(int phone, long epoch, Fix fix) {
+    if (!rough) {
+      simulation.report(phone, epochs, epoch, fix);
+      return true;
+    }
+    long middle = epochs.referenceMillis(epoch);
+    simulation.locate(phone, middle, fix);
+    return new RoughPhones(simulation, epochs).isOn(phone, middle);
+  }
+
   private Visitors replay(int first, TruthArea area, long from, int length) {
     double metresAnEpoch = TOP_SPEED * epochs.lengthMillis() / 1000;
     Fix fix = new Fix();
@@ -62,13 +81,14 @@ public record Truth(Simulation simulation, Epochs epochs) {
       boolean wasInside = false;
       int i = 0;
       while (i < length) {
-        simulation.report(phone, epochs, from + i, fix);
-        boolean reportedInside = area.contains(fix.longitude(), fix.latitude());
+        boolean on = look(phone, from + i, fix);
+        boolean reportedInside = on && area.contains(fix.longitude(), fix.latitude());
         present[i] += reportedInside ? 1 : 0;
         seen |= reportedInside;
         boolean inside =
-            area.contains(
-                fix.projection.longitude(fix.trace.x), fix.projection.latitude(fix.trace.y));
+            on
+                && area.contains(
+                    fix.projection.longitude(fix.trace.x), fix.projection.latitude(fix.trace.y));
         visits += inside && !wasInside ? 1 : 0;
         wasInside = inside;
         double away = area.metresAway(fix.longitude(), fix.latitude()) - SLACK_METRES;

@@ -82,6 +82,25 @@ class SimulatedPhonesIT {
   }
 
   @Test
+  void nearlyAllRoughPhonesAreCountedInEveryEpoch() throws Exception {
+    throng.ok("up", "--dir", "rough");
+    try {
+      JsonNode result =
+          run(
+              "bench --dir rough --rough --phones 20000 --counts-per-second 10"
+                  + " --warmup 30s --duration 20s --json");
+
+      assertThat(result.get("correct").asBoolean()).isTrue();
+      assertThat(result.get("served_share").asDouble()).isGreaterThan(0.995);
+      assertThat(result.at("/reports/duplicate").asLong()).isPositive();
+      assertThat(result.at("/reports/reasons/inaccurate").asLong()).isPositive();
+      assertThat(result.at("/phones_counted_share/worst").asDouble()).isBetween(0.99, 1.005);
+    } finally {
+      throng.ok("down", "--dir", "rough");
+    }
+  }
+
+  @Test
   void demoAnswersBothQuestionsBesideTheTruth() throws Exception {
     assertThat(throng.ok("demo", "--exit", "--phones", 20_000).out())
         .contains("inside Quay Station between 17:00 and 17:20?", "in the next 15 minutes?")

@@ -12,7 +12,6 @@ import throng.bench.servers.Meter;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.model.Epochs;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.net.node.ClientEndpoint;
@@ -29,6 +28,7 @@ final class HistoryBenchmarkRun {
   private final List<NodeProcess> servers;
   private final Disks disks;
   private final ClusterWaiter waiter;
+  private int partitions;
 
   HistoryBenchmarkRun(
       LocalCluster cluster, SimulatedHour hour, long first, int hours, Consumer<String> progress) {
@@ -76,6 +76,7 @@ final class HistoryBenchmarkRun {
     int length = hour.releases().size();
     try (ClientEndpoint proxy = ClientEndpoint.open(cluster.nodes(Role.PROXY).get(0).folder())) {
       Loader loader = new Loader(proxy, hour);
+      partitions = loader.partitions();
       long epoch = first;
       for (int done = 1; done <= hours; done++, epoch += length) {
         loader.publish(epoch, epoch + length);
@@ -114,7 +115,7 @@ final class HistoryBenchmarkRun {
   }
 
   private boolean hasThreeCopies(Disks live) {
-    return live.count(".segment") >= (long) hours * Partitions.COUNT * Placement.COPIES
+    return live.count(".segment") >= (long) hours * partitions * Placement.COPIES
         && live.count(".manifests") == (long) hours * live.servers().size();
   }
 

@@ -1,24 +1,29 @@
 package throng.bench.history;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import throng.model.Block;
 import throng.model.Digest;
 import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Parameters;
-import throng.model.Partitions;
-import throng.model.PlaceCount;
+import throng.model.Place;
+import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
+import throng.model.VisitorLadder;
 import throng.net.node.ClientEndpoint;
 import throng.protocol.PublishProtocol;
 
@@ -35,32 +40,38 @@ public final class Loader {
   private final Parameters parameters;
   private final Placement placement;
 
-  /** Made up: in each slot, every named place has k new visitors. */
-  private final List<PlaceCount> visitors;
+  /** The places' ids, by partition. */
+  private final Map<Integer, List<Integer>> places;
 
-  private long previous = Epochs.NONE;
-  private Digest previousDigest = Digest.NONE;
+  private ManifestId previous = ManifestId.NONE;
+  private long since = Epochs.NONE;
 
   public Loader(ClientEndpoint proxy, SimulatedHour hour) {
     this.proxy = proxy;
     this.hour = hour;
     parameters = proxy.settings().parameters();
     placement = new Placement(proxy.settings().catalog(), parameters.epochs());
-    List<Integer> newSince = Collections.nCopies(PlaceCount.SLOTS, parameters.k());
-    visitors =
+    places =
         proxy.settings().catalog().places().stream()
-            .map(place -> new PlaceCount(place.id(), newSince))
-            .toList();
+            .map(Place::id)
+            .sorted()
+            .collect(Collectors.groupingBy(PlaceBlock::partitionOf));
+  }
+
+  /** How many partitions each epoch has a block in. */
+  int partitions() {
+    return hour.at(0).blocks().size() + places.size();
   }
 
   /** Publishes the epochs {@code [from, to)}, which are in one span. */
   public void publish(long from, long to) {
-    List<List<Node>> homes =
-        IntStream.range(0, Partitions.COUNT)
-            .mapToObj(at -> placement.rank(at, placement.span(from)).subList(0, Placement.COPIES))
-            .toList();
+    since = since == Epochs.NONE ? from : since;
+    Map<Integer, List<Node>> homes =
+        Maps.toMap(
+            encode(from).keySet(),
+            at -> placement.rank(at, placement.span(from)).subList(0, Placement.COPIES));
     for (long first = from; first < to; first += EPOCHS_AT_ONCE) {
-      List<List<byte[]>> blocks =
+      List<Map<Integer, byte[]>> blocks =
           LongStream.range(first, Math.min(to, first + EPOCHS_AT_ONCE))
               .parallel()
               .mapToObj(this::encode)
@@ -80,19 +91,46 @@ public final class Loader {
     }
   }
 
-  private List<byte[]> encode(long epoch) {
-    return hour.at(epoch).blocks().stream()
-        .map(block -> new Block(epoch, block.partition(), block.objects()).encode(parameters.k()))
-        .toList();
+  /** An epoch's blocks, by partition. */
+  private Map<Integer, byte[]> encode(long epoch) {
+    Map<Integer, byte[]> blocks = new TreeMap<>();
+    for (Block block : hour.at(epoch).blocks()) {
+      int at = block.partition();
+      blocks.put(at, new Block(epoch, at, block.objects()).encode(parameters.k()));
+    }
+    places.forEach((at, ids) -> blocks.put(at, placeBlock(epoch, at, ids).encode()));
+    return blocks;
   }
 
-  private List<CompletableFuture<?>> send(List<byte[]> blocks, List<List<Node>> homes) {
+  /** Made up: in each slot, every named place has k new visitors, who stay until its end. */
+  private PlaceBlock placeBlock(long epoch, int partition, List<Integer> ids) {
+    int k = parameters.k();
+    long slot = parameters.epochs().slot(epoch);
+    long end = parameters.epochs().slot(epoch + 1);
+    int visits = k * (1 + Math.floorMod(slot, Epochs.SLOTS_PER_DAY));
+    ImmutableIntArray visitors =
+        end == slot
+            ? ImmutableIntArray.of()
+            : ImmutableIntArray.copyOf(
+                Arrays.stream(VisitorLadder.starts(end))
+                    .mapToInt(start -> k * (int) (end - start)));
+    return new PlaceBlock(
+        epoch,
+        partition,
+        since,
+        ids.stream().map(id -> new PlaceBlock.Entry(id, 1, k, visits, visitors)).toList());
+  }
+
+  private List<CompletableFuture<?>> send(
+      Map<Integer, byte[]> blocks, Map<Integer, List<Node>> homes) {
     Map<Node, List<byte[]>> shares = new LinkedHashMap<>();
-    for (int partition = 0; partition < blocks.size(); partition++) {
-      for (Node home : homes.get(partition)) {
-        shares.computeIfAbsent(home, node -> new ArrayList<>()).add(blocks.get(partition));
-      }
-    }
+    homes.forEach(
+        (partition, nodes) ->
+            nodes.forEach(
+                home ->
+                    shares
+                        .computeIfAbsent(home, node -> new ArrayList<>())
+                        .add(blocks.get(partition))));
     List<CompletableFuture<?>> calls = new ArrayList<>();
     shares.forEach(
         (home, share) ->
@@ -107,23 +145,12 @@ public final class Loader {
     return calls;
   }
 
-  private byte[] chain(long epoch, List<byte[]> blocks) {
-    List<Digest> digests = blocks.stream().map(Digest::of).toList();
+  private byte[] chain(long epoch, Map<Integer, byte[]> blocks) {
+    Map<Integer, Digest> digests = Maps.transformValues(blocks, Digest::of);
     long expiredBefore = epoch + 1 - parameters.retentionMillis() / parameters.epochMillis();
     byte[] manifest =
-        new Manifest(
-                epoch,
-                previous,
-                previousDigest,
-                digests,
-                hour.at(epoch).rest(),
-                1,
-                1,
-                expiredBefore,
-                (epoch + 1) % parameters.epochs().perSlot() == 0 ? visitors : List.of())
-            .encode();
-    previous = epoch;
-    previousDigest = Digest.of(manifest);
+        Manifest.of(epoch, previous, digests, hour.at(epoch).totals(), expiredBefore).encode();
+    previous = new ManifestId(epoch, Digest.of(manifest));
     return manifest;
   }
 

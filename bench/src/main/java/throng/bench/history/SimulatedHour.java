@@ -1,28 +1,39 @@
 package throng.bench.history;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import throng.city.Fix;
 import throng.city.Simulation;
-import throng.cloak.Cloak;
-import throng.cloak.Cloaked;
-import throng.cloak.Tally;
+import throng.cloak.CellTally;
+import throng.cloak.CloakedPartition;
+import throng.cloak.Holdback;
+import throng.cloak.PartitionCloak;
+import throng.cloak.RestObject;
 import throng.model.Block;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Placement;
-import throng.model.Rest;
+import throng.model.Rules;
 
 /**
  * One simulated and cloaked hour, to be published again and again. A segment holds one hour, so
  * repeating it makes nothing smaller or faster than it would be.
  */
 public record SimulatedHour(List<Release> releases) {
+  /** Simulated phones need no real secret, and with this one runs compare. */
+  private static final byte[] SECRET = {};
+
   /** One epoch's objects. The blocks' own epoch means nothing. */
-  public record Release(List<Block> blocks, @Nullable Rest rest) {}
+  public record Release(List<Block> blocks, EpochTotals.V2 totals) {}
 
   public static SimulatedHour simulate(Simulation city, Parameters parameters, long first) {
     long length = Placement.SPAN_MILLIS / parameters.epochMillis();
@@ -45,21 +56,45 @@ public record SimulatedHour(List<Release> releases) {
   }
 
   private static Release cloak(Simulation city, Parameters parameters, long epoch) {
-    Grid grid = parameters.grid();
+    Rules rules = parameters.initialRules();
+    Grid grid = parameters.grid(rules);
+    Holdback holdback = new Holdback(SECRET, rules.holdback());
+    SortedMap<Integer, CellTally> tallies = tally(city, parameters, grid, epoch);
+    List<Integer> partitions = Partitions.cells(grid);
+    List<CloakedPartition> cloaked = new ArrayList<>();
+    for (int partition : partitions) {
+      List<CellTally> own = Stream.ofNullable(tallies.get(partition)).toList();
+      cloaked.add(PartitionCloak.apply(parameters, rules, grid, holdback, epoch, partition, own));
+    }
+    long released = cloaked.stream().mapToLong(CloakedPartition::weight).sum();
+    RestObject rest = RestObject.of(rules.k(), city.phones(), released);
+    if (rest.takeBack()) {
+      int first = Iterables.indexOf(cloaked, part -> part.weight() > 0);
+      cloaked.set(first, cloaked.get(first).takeBack(grid, rules.k()));
+    }
+    int tiles = cloaked.stream().mapToInt(CloakedPartition::releasedTiles).sum();
+    return new Release(
+        IntStream.range(0, partitions.size())
+            .mapToObj(i -> new Block(epoch, partitions.get(i), cloaked.get(i).objects()))
+            .toList(),
+        new EpochTotals.V2(rules, 0, rest.weight(), tiles, EpochCoverage.FULL));
+  }
+
+  private static SortedMap<Integer, CellTally> tally(
+      Simulation city, Parameters parameters, Grid grid, long epoch) {
     Motions motions = parameters.motions();
     Fix fix = new Fix();
-    int[] keys = new int[city.phones()];
+    long[] keys = new long[city.phones()];
     int size = 0;
     for (int phone = 0; phone < keys.length; phone++) {
       city.report(phone, parameters.epochs(), epoch, fix);
       long cell = grid.cellAt(units(fix.longitude()), units(fix.latitude()));
       if (cell >= 0) {
         int motion = motions.classify(hundredths(fix.speed()), hundredths(fix.heading()));
-        keys[size++] = Tally.key(cell, motion);
+        keys[size++] = CellTally.key(cell, motion);
       }
     }
-    Cloaked cloaked = Cloak.apply(parameters, List.of(Tally.of(grid, keys, size)));
-    return new Release(Partitions.split(grid, epoch, cloaked.objects()), cloaked.rest());
+    return CellTally.byPartition(grid, keys, size);
   }
 
   private static int units(double degrees) {

@@ -19,9 +19,9 @@ import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.Block;
 import throng.model.Box;
 import throng.model.ClockSource;
-import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Parameters;
 
@@ -33,17 +33,21 @@ final class Workload {
   private static final long START = Instant.parse("2027-01-05T17:00:00Z").toEpochMilli();
 
   final Parameters parameters = Parameters.defaults(City.HALVERN.bounds(), ClockSource.FEED);
-  final ReferenceFrame frame = new ReferenceFrame(parameters);
+  final ReferenceFrame frame = new ReferenceFrame(parameters, parameters.initialRules());
   final long firstEpoch = frame.epochs().at(START);
   final int epochs = frame.epochsPerSpan();
   final SimulatedHour hour;
   final int hours;
   private final Simulation city;
 
+  /** By epoch of the hour, the tiles that share its rest object. */
+  private final List<int[]> releasing;
+
   Workload(int phones, int hours) {
     this.hours = hours;
     city = new Simulation(City.HALVERN, Scenario.RUSH, 1, phones, START);
     hour = SimulatedHour.simulate(city, parameters, firstEpoch);
+    releasing = hour.releases().stream().map(this::releasingTiles).toList();
   }
 
   /**
@@ -77,16 +81,37 @@ final class Workload {
   double[] rest(PeerQuestion question) {
     Area area = Area.read(frame, geoJson(question.box()), "area");
     if (question.kind().predicted()) {
-      return new double[] {(double) rest(area, epochs - 1L).max()};
+      return new double[] {(double) rest(area, question.box(), epochs - 1L).max()};
     }
     return IntStream.range(question.first(), question.end())
-        .mapToDouble(epoch -> rest(area, epoch).count())
+        .mapToDouble(epoch -> rest(area, question.box(), epoch).count())
         .toArray();
   }
 
-  private Total rest(Area area, long epoch) {
-    EpochTotals totals = new EpochTotals.V1(hour.at(epoch).rest(), 1, 1, List.of());
-    return area.rest(totals, new Counts(epoch, 1), epoch).total();
+  private Total rest(Area area, Box box, long epoch) {
+    Counts counts = new Counts(epoch, 1);
+    for (int tile : releasing.get(Math.floorMod(epoch, epochs))) {
+      Box own = frame.grid().servedTileBox(tile);
+      double share =
+          overlap(box.west(), box.east(), own.west(), own.east())
+              * overlap(box.south(), box.north(), own.south(), own.north());
+      counts.addReleasingShare(epoch, Math.round(Math.scalb(share, Integer.SIZE)));
+    }
+    return area.rest(hour.at(epoch).totals(), counts, epoch).total();
+  }
+
+  private int[] releasingTiles(SimulatedHour.Release release) {
+    return release.blocks().stream()
+        .map(Block::objects)
+        .flatMapToInt(
+            all -> IntStream.range(0, all.size()).map(i -> frame.grid().tile(all.region(i))))
+        .distinct()
+        .toArray();
+  }
+
+  /** The share of the second range that is in the first. */
+  private static double overlap(int from, int to, int low, int high) {
+    return Math.max(0, Math.min(to, high) - Math.max(from, low)) / (double) (high - low);
   }
 
   private PeerQuestion draw(QuestionKind kind, Random random) {
