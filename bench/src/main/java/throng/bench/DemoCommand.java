@@ -63,7 +63,7 @@ public final class DemoCommand implements Callable<Integer> {
   private boolean exit;
 
   @Option(names = "--phones", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  private int phones = 200_000;
+  private int phones = 300_000;
 
   @Option(names = "--clean", description = "Phones are always on, and no report is late or lost.")
   private boolean clean;
