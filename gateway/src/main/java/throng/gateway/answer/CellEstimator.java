@@ -1,5 +1,7 @@
 package throng.gateway.answer;
 
+import throng.model.EpochTotals;
+import throng.index.estimate.AreaEstimator;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
@@ -13,6 +15,11 @@ final class CellEstimator {
   private CellEstimator() {}
 
   static EpochEstimate estimate(Area area, Counts counts, EpochSummary summary) {
+    if (summary.totals() instanceof EpochTotals.V2 totals) {
+      AreaEstimator estimator = new AreaEstimator(totals, area.frame().grid().tiles());
+      AreaEstimator.Evidence evidence = area.evidence(counts, summary.epoch());
+      return new EpochEstimate(estimator.estimate(evidence), estimator.isBlank(evidence) ? EpochEstimate.Basis.BLANK : EpochEstimate.Basis.RELEASED);
+    }
     double count =
         counts.count(summary.epoch())
             + area.rest(summary.totals(), counts, summary.epoch()).total().count();

@@ -1,5 +1,6 @@
 package throng.gateway.answer;
 
+import throng.index.estimate.AreaEstimator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,8 +63,9 @@ record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<Spa
     return stored;
   }
 
+  /** The coverage, but for shedding, which estimates make up for. */
   private static double reached(Area area, EpochSummary summary) {
-    return area.coverage(summary.totals());
+    return area.coverage(summary.totals()) / AreaEstimator.admitted(summary.totals());
   }
 
   private Counts moved(EpochSnapshot newest, long epoch) {

@@ -45,7 +45,8 @@ public record GridAnswer(
       List<List<BigDecimal>> count,
       List<List<Integer>> min,
       List<List<Integer>> max,
-      @JsonProperty("withheld_at_most") List<List<Long>> withheldAtMost) {}
+      @JsonProperty("withheld_at_most") List<List<Long>> withheldAtMost,
+ @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate) {}
 
   /** {@code source} is the window's one epoch or, if that is predicted, the newest. */
   public static GridAnswer of(
@@ -98,7 +99,8 @@ public record GridAnswer(
         rows(raster, (column, row) -> Decimals.of(map.count(column, row))),
         rows(raster, map::min),
         rows(raster, map::max),
-        rows(raster, map::withheldAtMost));
+        rows(raster, map::withheldAtMost),
+ GridEstimate.of(snapshot, map, epoch));
   }
 
   private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {

@@ -8,7 +8,7 @@ public final class Footprint {
   /** The sums of a long window are read a page at a time, which bounds them. */
   public static final long PAGE_EPOCHS = 65_536;
 
-  private static final int BYTES_PER_EPOCH = 64;
+  private static final int BYTES_PER_EPOCH = 80;
 
   /** Other work, for each unit of its cost: a body's tree, or a heat map's cells. */
   private static final int BYTES_PER_UNIT = 64 << 10;

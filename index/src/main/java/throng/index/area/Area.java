@@ -1,5 +1,6 @@
 package throng.index.area;
 
+import throng.index.estimate.AreaEstimator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class Area {
   /** In sides of the finest cell. Thinner bands spare a few shares, but there are more to try. */
   private static final double BAND_TOLERANCE = 0.125;
 
-  private static final int BYTES_PER_CELL = 400;
+  private static final int BYTES_PER_CELL = 600;
   private static final int BYTES_PER_EDGE_CELL = 2;
   private static final int MIN_CELLS = 8;
 
@@ -209,6 +210,11 @@ public final class Area {
         totals,
         this::shareOfRest,
         new RestShare.Tiles(tiles(), counts.blankTiles(epoch), counts.releasingShare(epoch)));
+  }
+
+  /** What this area's counts say for the estimate of a stored epoch. */
+  public AreaEstimator.Evidence evidence(Counts counts, long epoch) {
+    return AreaEstimator.Evidence.of(counts.fixedCount(epoch), counts.shift(epoch), counts.variance(epoch), cover().tileShares(), counts.releasingShare(epoch));
   }
 
   private long shareOfRest(Box region) {

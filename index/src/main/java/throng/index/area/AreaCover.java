@@ -24,6 +24,7 @@ public final class AreaCover {
   private final Int2ObjectSortedMap<PartitionCover> byPartition = new Int2ObjectAVLTreeMap<>();
   private final List<Integer> partitions;
   private final int overlappedTiles;
+  private long tileShares;
 
   AreaCover(Area area) {
     this.area = area;
@@ -53,6 +54,11 @@ public final class AreaCover {
     return (double) tiles / grid.tilesIn(box);
   }
 
+  /** The sum of the area's shares of all tiles, as {@link Share#count}. */
+  long tileShares() {
+ return tileShares;
+}
+
   List<Integer> partitions() {
     return partitions;
   }
@@ -67,6 +73,7 @@ public final class AreaCover {
     long share = area.shape().share(box);
     if (share == Share.WHOLE) {
       whole.add(from, to);
+ tileShares += (to - from) * Share.WHOLE;
       overlapped.add(from, to);
       Partitions.count(grid, from, to, (partition, tiles) -> part(partition).addWhole(tiles));
     } else if (share != Share.OUTSIDE || area.flux(from, box).open()) {
@@ -79,6 +86,7 @@ public final class AreaCover {
       if (share != Share.OUTSIDE) {
         overlapped.add(from, to);
       }
+      tileShares += Share.count(share);
       part(Partitions.ofTile(grid, from)).addOutline(new TileCover(area, from, share));
     }
   }

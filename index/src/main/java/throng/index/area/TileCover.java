@@ -1,5 +1,6 @@
 package throng.index.area;
 
+import throng.index.estimate.CutRegion;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ public final class TileCover {
   /** Worked out on first use, since a gateway never needs it. Racing threads get equal lists. */
   private volatile @Nullable List<Term> terms;
 
+  private volatile @Nullable CutRegion cut;
+
   TileCover(Area area, int tile, long share) {
     this.area = area;
     this.tile = tile;
@@ -56,6 +59,16 @@ public final class TileCover {
 
   long share() {
     return share;
+  }
+
+  /** The tile, for an estimate. */
+  public CutRegion cut() {
+    CutRegion known = cut;
+    if (known == null) {
+      known = CutRegion.of(area.frame().grid(), tile, area.shape());
+      cut = known;
+    }
+    return known;
   }
 
   /** Sums a table that has the keys of a {@link TileRollup}. */

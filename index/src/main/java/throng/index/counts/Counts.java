@@ -18,6 +18,8 @@ public final class Counts {
   private final long[] drift;
   private final long[] blankTiles;
   private final long[] releasing;
+  private final long[] shift;
+  private final long[] variance;
 
   /** All zero. */
   public Counts(long first, int length) {
@@ -29,6 +31,8 @@ public final class Counts {
     drift = new long[length];
     blankTiles = new long[length];
     releasing = new long[length];
+ shift = new long[length];
+ variance = new long[length];
   }
 
   public long first() {
@@ -64,6 +68,16 @@ public final class Counts {
   /** The area's shares of the tiles that hold an object, added up, in units of 2<sup>-32</sup>. */
   public long releasingShare(long epoch) {
     return releasing[at(epoch)];
+  }
+
+  /** As {@link throng.index.estimate.TileEstimator#shift}, for a stored epoch of version 2. */
+  public long shift(long epoch) {
+    return shift[at(epoch)];
+  }
+
+  /** The variance that goes with {@link #shift}. */
+  public long variance(long epoch) {
+    return variance[at(epoch)];
   }
 
   /** Adds a part whose epochs all lie within these. */
@@ -147,11 +161,16 @@ public final class Counts {
     releasing[at(epoch)] += share;
   }
 
+  public void addShift(long epoch, long itsShift, long itsVariance) {
+    shift[at(epoch)] += itsShift;
+    variance[at(epoch)] += itsVariance;
+  }
+
   private int at(long epoch) {
     return (int) Objects.checkIndex(epoch - first, length());
   }
 
   private long[][] columns() {
-    return new long[][] {count, min, max, inflow, drift, blankTiles, releasing};
+    return new long[][] {count, min, max, inflow, drift, blankTiles, releasing, shift, variance};
   }
 }

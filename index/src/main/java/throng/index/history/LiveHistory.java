@@ -94,7 +94,7 @@ public final class LiveHistory implements History {
             () ->
                 new SeriesSum(epochs, slots, into)
                     .addBlankTiles(tiles, occupancy)
-                    .addWeights(tiles, tables))
+                    .addWeights(frame, tiles, tables))
         .finish(frame.k());
   }
 

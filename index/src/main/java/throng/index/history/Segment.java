@@ -176,7 +176,7 @@ public final class Segment implements History, CompactedBlocks {
     PartitionCover tiles = area.cover().of(partition);
     new SeriesSum(epochs, epochs.length, into)
         .addBlankTiles(tiles, head.occupancy())
-        .addWeights(tiles, new CachedTables())
+        .addWeights(frame, tiles, new CachedTables())
         .finish(frame.k());
   }
 

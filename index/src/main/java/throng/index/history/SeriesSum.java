@@ -1,5 +1,11 @@
 package throng.index.history;
 
+import throng.index.series.TileRollup;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.estimate.TileEstimator;
+import throng.index.estimate.SubtreeWeights;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import throng.index.area.PartitionCover;
 import throng.index.area.TileCover;
 import throng.index.counts.Counts;
@@ -21,11 +27,33 @@ final class SeriesSum {
     SeriesTable detail(int tile);
   }
 
+  private record DetailWeights(SeriesTable detail, int firstSlot) implements SubtreeWeights {
+    @Override
+    public boolean has(int node) {
+      return detail.find(TileRollup.key(node, TileRollup.SUBTREE)) >= 0;
+    }
+
+    @Override
+    public void read(int node, int[] into) {
+      int entry = detail.find(TileRollup.key(node, TileRollup.SUBTREE));
+      if (entry < 0) {
+        Arrays.fill(into, 0);
+      } else {
+        detail.reader(entry).values(firstSlot, into);
+      }
+    }
+  }
+
   private static final int MIN_SHIFT = Integer.SIZE;
 
   private final long[] epochs;
   private final Counts into;
   private final int slots;
+
+  /** The first slot that is asked about. Only estimates can skip those before it. */
+  private final int firstSlot;
+
+  private @Nullable TileEstimator estimator;
   private final long[] count;
 
   /** {@code min} in the high half and {@code max} in the low, to save a store for each change. */
@@ -45,6 +73,11 @@ final class SeriesSum {
       needed--;
     }
     slots = needed;
+    int first = 0;
+ while (first < slots && !into.covers(epochs[first])) {
+ first++;
+}
+ firstSlot = first;
     count = new long[slots];
     bounds = new long[slots];
     inflow = new long[slots];
@@ -67,7 +100,7 @@ final class SeriesSum {
     return this;
   }
 
-  SeriesSum addWeights(PartitionCover tiles, Tables tables) {
+  SeriesSum addWeights(ReferenceFrame frame, PartitionCover tiles, Tables tables) {
     if (slots == 0) {
       return this;
     }
@@ -76,7 +109,12 @@ final class SeriesSum {
       tiles.forEachWhole(totals, entry -> addSubtree(totals, entry, Share.WHOLE, 1, 1));
     }
     for (TileCover tile : tiles.outline()) {
-      addDetail(tile, tables.detail(tile.tile()));
+      SeriesTable detail = tables.detail(tile.tile());
+      addDetail(tile, detail);
+      if (frame.rules().version() > 1 && detail.size() > 0) {
+        estimator = estimator == null ? new TileEstimator(frame, slots - firstSlot) : estimator;
+        estimator.add(tile.cut(), new DetailWeights(detail, firstSlot));
+      }
     }
     return this;
   }
@@ -104,7 +142,10 @@ final class SeriesSum {
         into.addInflow(epoch, k * flowing);
         into.addDrift(epoch, k * drifting);
         into.addBlankTiles(epoch, blank);
-        into.addReleasingShare(epoch, released);
+ into.addReleasingShare(epoch, released);
+        if (estimator != null) {
+          into.addShift(epoch, estimator.shift(slot - firstSlot), estimator.variance(slot - firstSlot));
+        }
       }
     }
   }

@@ -1,5 +1,7 @@
 package throng.index.prediction;
 
+import throng.index.area.TileCover;
+import throng.index.estimate.TileEstimator;
 import com.google.common.base.Preconditions;
 import java.util.BitSet;
 import java.util.Collection;
@@ -122,7 +124,28 @@ public final class DualSpaceIndex {
     sum.addTo(into);
     if (holdsStill()) {
       addTiles(area, into);
+      if (estimates(from)) {
+        addShift(area, into);
+      }
     }
+  }
+
+  /** Whether a step is this epoch itself, and of a version that has estimates. */
+  private boolean estimates(int step) {
+    return step == 0 && frame.rules().version() > 1;
+  }
+
+  private void addShift(Area area, Counts into) {
+    TileEstimator estimator = new TileEstimator(frame, 1);
+    for (ObjectBuckets buckets : partitions) {
+      for (TileCover tile : area.cover().of(buckets.partition()).outline()) {
+        int entry = buckets.find(tile.tile());
+        if (entry >= 0) {
+          estimator.add(tile.cut(), buckets.subtreeWeights(entry, frame.k()));
+        }
+      }
+    }
+    into.addShift(epoch, estimator.shift(0), estimator.variance(0));
   }
 
   private void addTiles(Area area, Counts into) {
@@ -219,7 +242,11 @@ public final class DualSpaceIndex {
       for (int entry = buckets.ceiling(first);
           entry < buckets.size() && buckets.key(entry) <= last;
           entry++) {
+        int held = entry;
         into.addOccupied(grid.servedTileBox(buckets.key(entry)));
+        if (estimates(step)) {
+          into.addShifts(frame, buckets.key(entry), () -> buckets.subtreeWeights(held, frame.k()));
+        }
       }
     }
   }

@@ -24,7 +24,7 @@ public final class Forecast {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   /** The far horizon, in lengths of the trend. Past it the trend has no more to say. */
-  private static final int FAR = 3;
+  public static final int FAR = 3;
 
   private static final Weights GROWING_NEAR = new Weights(1.05, 0.3);
   private static final Weights GROWING_FAR = new Weights(2.9, 0);

@@ -1,5 +1,11 @@
 package throng.index.prediction;
 
+import throng.index.estimate.TileEstimator;
+import throng.index.estimate.SubtreeWeights;
+import throng.index.estimate.CutRegion;
+import throng.index.estimate.AreaEstimator;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import throng.index.counts.RestShare;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
@@ -22,6 +28,12 @@ public final class HeatMap {
 
   private final long[] withheld;
 
+  /** The rest object's part of the count, and {@link TileEstimator}'s sums. */
+  private final long[] fromRest;
+
+  private final long[] shift;
+  private final long[] variance;
+
   /** All zero: every tile is blank. */
   public HeatMap(Raster raster) {
     this.raster = raster;
@@ -31,6 +43,9 @@ public final class HeatMap {
     occupiedTiles = new int[count.length];
     releasingShare = new long[count.length];
     withheld = new long[count.length];
+ fromRest = new long[count.length];
+ shift = new long[count.length];
+ variance = new long[count.length];
   }
 
   public Raster raster() {
@@ -58,6 +73,12 @@ public final class HeatMap {
     return withheld[at(column, row)];
   }
 
+  /** What a cell's numbers say for its estimate, if the objects were not moved. */
+  public AreaEstimator.Evidence evidence(int column, int row) {
+    int at = at(column, row);
+    return AreaEstimator.Evidence.of(count[at] - fromRest[at], shift[at], variance[at], raster.tileShares(column, row), releasingShare[at]);
+  }
+
   /** Adds the map of other partitions, on the same raster. */
   public void add(HeatMap other) {
     for (int at = 0; at < count.length; at++) {
@@ -66,6 +87,8 @@ public final class HeatMap {
       max[at] += other.max[at];
       occupiedTiles[at] += other.occupiedTiles[at];
       releasingShare[at] += other.releasingShare[at];
+ shift[at] += other.shift[at];
+ variance[at] += other.variance[at];
     }
   }
 
@@ -113,6 +136,26 @@ public final class HeatMap {
     }
   }
 
+  /** Adds a tile's shift to each cell that cuts it. */
+  void addShifts(ReferenceFrame frame, int tile, Supplier<SubtreeWeights> source) {
+    Box box = frame.grid().servedTileBox(tile);
+    Supplier<SubtreeWeights> weights = Suppliers.memoize(source::get);
+    Supplier<TileEstimator> estimator = Suppliers.memoize(() -> new TileEstimator(frame, 1));
+    int lastColumn = raster.columnAt(box.east());
+    for (int row = raster.rowAt(box.south()), lastRow = raster.rowAt(box.north()); row <= lastRow; row++) {
+      for (int column = raster.columnAt(box.west()); column <= lastColumn; column++) {
+        long share = cell(column, row).share(box);
+        if (share != Share.OUTSIDE && share != Share.WHOLE) {
+          TileEstimator sums = estimator.get();
+          sums.clear();
+          sums.add(CutRegion.of(frame.grid(), tile, cell(column, row)), weights.get());
+          shift[at(column, row)] += sums.shift(0);
+          variance[at(column, row)] += sums.variance(0);
+        }
+      }
+    }
+  }
+
   private void add(int at, long share, int weight) {
     count[at] += weight * Share.count(share);
     min[at] += weight * Share.min(share);
@@ -121,6 +164,7 @@ public final class HeatMap {
 
   private void add(int at, RestShare rest) {
     count[at] += rest.fixedCount();
+ fromRest[at] = rest.fixedCount();
     min[at] += rest.min();
     max[at] += rest.max();
     withheld[at] = rest.withheldAtMost();

@@ -1,5 +1,6 @@
 package throng.index.prediction;
 
+import throng.index.estimate.SubtreeWeights;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -176,6 +177,18 @@ public final class ObjectBuckets extends KeyedTable {
         }
       }
     }
+  }
+
+  /** The weights of the tile at an entry, over k. */
+  SubtreeWeights subtreeWeights(int entry, int k) {
+    int[] own = new int[grid.regionsPerTile()];
+    TileCells cells = grid.cellsOf(key(entry));
+    int end = starts[firstBuckets[entry] + Long.bitCount(classes[entry])];
+    for (int i = starts[firstBuckets[entry]]; i < end; i++) {
+      long corner = grid.nearestCell(cells.columnEdge(squares[i] & SIDE_MASK), cells.rowEdge(squares[i] >> SIDE_BITS & SIDE_MASK));
+      own[(int) (grid.regionOfCell(corner, squares[i] >> (2 * SIDE_BITS)) % own.length)] += weights[i] / k;
+    }
+    return SubtreeWeights.of(grid, own);
   }
 
   private short square(long node) {

@@ -1,5 +1,6 @@
 package throng.index.prediction;
 
+import throng.index.geometry.Share;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import throng.index.area.AreaException;
@@ -82,6 +83,23 @@ public final class Raster {
     return cell.west() < cell.east() && cell.south() < cell.north()
         ? grid.tilesIn(cell.outerBox())
         : 0;
+  }
+
+  /** The sum of a cell's shares of all tiles, as {@link Share#count}. */
+  long tileShares(int column, int row) {
+    Rectangle cell = served(column, row, column + 1, row + 1);
+    long shares = 0;
+    for (int tileRow = grid.tileRowAt(cell.south()); tileRow <= grid.tileRowAt(cell.north()); tileRow++) {
+      int first = grid.tileInRow(tileRow, cell.west());
+      int last = grid.tileInRow(tileRow, cell.east());
+      shares += share(cell, first) + (last > first ? share(cell, last) : 0);
+      shares += last > first + 1 ? (last - first - 1) * share(cell, first + 1) : 0;
+    }
+    return shares;
+  }
+
+  private long share(Rectangle cell, int tile) {
+    return Share.count(cell.share(grid.servedTileBox(tile)));
   }
 
   /** The column that holds a position, or else the nearest. */

@@ -129,6 +129,17 @@ public final class Series {
       }
     }
 
+    /** Fills in the number at each slot from {@code first} on, and ends the reading. */
+    public void values(int first, int[] into) {
+      Arrays.fill(into, 0);
+      while (next(first + into.length)) {
+        into[Math.max(0, slot - first)] += change;
+      }
+      for (int i = 1; i < into.length; i++) {
+        into[i] += into[i - 1];
+      }
+    }
+
     int slot() {
       return slot;
     }

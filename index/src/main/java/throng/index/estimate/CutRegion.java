@@ -1,0 +1,77 @@
+package throng.index.estimate;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.index.geometry.Shape;
+import throng.index.geometry.Share;
+import throng.model.Box;
+import throng.model.Grid;
+import throng.model.TileCells;
+
+/** A region of one tile, and how a shape cuts it. Threads may share it. */
+public final class CutRegion {
+  private record Tile(Grid grid, TileCells cells, Shape shape) {}
+
+  private final Tile tile;
+  private final int index;
+  private final int column;
+  private final int row;
+  final int level;
+  final int node;
+
+  /** The part of it that is inside the shape, from 0 to 1. */
+  final double inside;
+
+  /** Its served area. */
+  final double size;
+
+  /** Measured on first use. Racing threads get equal arrays. */
+  private volatile CutRegion @Nullable [] children;
+
+  private CutRegion(Tile tile, int level, int index, int column, int row, Box box) {
+    this.tile = tile;
+    this.level = level;
+    this.index = index;
+    this.column = column;
+    this.row = row;
+    node = tile.grid.node(level, index);
+    inside = (double) Share.count(tile.shape.share(box)) / Share.WHOLE;
+    size = (double) (box.east() - box.west()) * (box.north() - box.south());
+  }
+
+  /** A whole tile. */
+  public static CutRegion of(Grid grid, int tile, Shape shape) {
+    return new CutRegion(
+        new Tile(grid, grid.cellsOf(tile), shape), grid.topLevel(), 0, 0, 0, grid.servedTileBox(tile));
+  }
+
+  boolean isCut() {
+    return inside > 0 && inside < 1;
+  }
+
+  /** The first of the four nodes under this one, which is not a finest cell. */
+  int firstChildNode() {
+    return tile.grid.node(level - 1, 4 * index);
+  }
+
+  /** Those in the service area. */
+  CutRegion[] children() {
+    CutRegion[] known = children;
+    if (known == null) {
+      List<CutRegion> found = new ArrayList<>();
+      int side = 1 << level - 1;
+      for (int child = 0; child < 4; child++) {
+        int childColumn = column + (child & 1) * side;
+        int childRow = row + (child >> 1) * side;
+        Box box = tile.cells.box(childColumn, childRow, side);
+        if (!box.isEmpty()) {
+          found.add(new CutRegion(tile, level - 1, 4 * index + child, childColumn, childRow, box));
+        }
+      }
+      known = found.toArray(CutRegion[]::new);
+      children = known;
+    }
+    return known;
+  }
+}
