@@ -1,10 +1,10 @@
 package throng.gateway.answer;
 
-import throng.model.EpochTotals;
-import throng.index.estimate.AreaEstimator;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
+import throng.index.estimate.AreaEstimator;
+import throng.model.EpochTotals;
 import throng.protocol.EpochSummary;
 
 /** An area's estimate for one epoch, from the cloaked objects. */
@@ -18,7 +18,9 @@ final class CellEstimator {
     if (summary.totals() instanceof EpochTotals.V2 totals) {
       AreaEstimator estimator = new AreaEstimator(totals, area.frame().grid().tiles());
       AreaEstimator.Evidence evidence = area.evidence(counts, summary.epoch());
-      return new EpochEstimate(estimator.estimate(evidence), estimator.isBlank(evidence) ? EpochEstimate.Basis.BLANK : EpochEstimate.Basis.RELEASED);
+      return new EpochEstimate(
+          estimator.estimate(evidence),
+          estimator.isBlank(evidence) ? EpochEstimate.Basis.BLANK : EpochEstimate.Basis.RELEASED);
     }
     double count =
         counts.count(summary.epoch())

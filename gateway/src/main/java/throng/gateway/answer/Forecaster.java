@@ -1,6 +1,5 @@
 package throng.gateway.answer;
 
-import throng.index.estimate.AreaEstimator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
+import throng.index.estimate.AreaEstimator;
 import throng.index.prediction.Forecast;
 import throng.protocol.EpochSummary;
 

@@ -46,7 +46,7 @@ public record GridAnswer(
       List<List<Integer>> min,
       List<List<Integer>> max,
       @JsonProperty("withheld_at_most") List<List<Long>> withheldAtMost,
- @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate) {}
+      @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate) {}
 
   /** {@code source} is the window's one epoch or, if that is predicted, the newest. */
   public static GridAnswer of(
@@ -100,7 +100,7 @@ public record GridAnswer(
         rows(raster, map::min),
         rows(raster, map::max),
         rows(raster, map::withheldAtMost),
- GridEstimate.of(snapshot, map, epoch));
+        GridEstimate.of(snapshot, map, epoch));
   }
 
   private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {

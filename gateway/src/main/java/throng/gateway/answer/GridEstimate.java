@@ -14,16 +14,25 @@ import throng.index.prediction.Raster;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 
-/** Each cell's {@link Estimate}, by row and then column; null where too few were released to say. */
+/**
+ * Each cell's {@link Estimate}, by row and then column; null where too few were released to say.
+ */
 public record GridEstimate(
-    List<List<@Nullable Long>> value, List<List<@Nullable Long>> low, List<List<@Nullable Long>> high) {
+    List<List<@Nullable Long>> value,
+    List<List<@Nullable Long>> low,
+    List<List<@Nullable Long>> high) {
   /** What a forecast with no history needs of the newest epoch's objects. */
   private record Moves(Epochs epochs, long newest, HeatMap now, HeatMap near, HeatMap far) {
     static Moves of(EpochSnapshot source, Raster raster) {
       Epochs epochs = source.frame().epochs();
       long newest = source.summary().epoch();
       long near = Forecast.trendEpochs(epochs);
-      return new Moves(epochs, newest, moved(source, raster, newest), moved(source, raster, newest + near), moved(source, raster, newest + Forecast.FAR * near));
+      return new Moves(
+          epochs,
+          newest,
+          moved(source, raster, newest),
+          moved(source, raster, newest + near),
+          moved(source, raster, newest + Forecast.FAR * near));
     }
 
     Approximation forecast(int column, int row, Approximation present, long epoch) {
@@ -33,7 +42,8 @@ public record GridEstimate(
               newest,
               present,
               earlier -> Double.NaN,
-              later -> (later == nearEpoch ? near : far).count(column, row) - now.count(column, row))
+              later ->
+                  (later == nearEpoch ? near : far).count(column, row) - now.count(column, row))
           .estimate(epoch);
     }
 
@@ -64,14 +74,19 @@ public record GridEstimate(
           cells.add(Estimate.UNKNOWN);
         } else {
           Approximation present = estimator.estimate(evidence);
-          cells.add(Estimate.of(moves == null ? present : moves.forecast(column, row, present, epoch)));
+          cells.add(
+              Estimate.of(moves == null ? present : moves.forecast(column, row, present, epoch)));
         }
       }
     }
-    return new GridEstimate(rows(cells, raster, Estimate::value), rows(cells, raster, Estimate::low), rows(cells, raster, Estimate::high));
+    return new GridEstimate(
+        rows(cells, raster, Estimate::value),
+        rows(cells, raster, Estimate::low),
+        rows(cells, raster, Estimate::high));
   }
 
-  private static List<List<@Nullable Long>> rows(List<Estimate> cells, Raster raster, ToLongFunction<Estimate> part) {
+  private static List<List<@Nullable Long>> rows(
+      List<Estimate> cells, Raster raster, ToLongFunction<Estimate> part) {
     List<@Nullable Long> numbers = new ArrayList<>(cells.size());
     cells.forEach(cell -> numbers.add(cell.known() ? part.applyAsLong(cell) : null));
     return Lists.partition(numbers, raster.columns());

@@ -1,6 +1,5 @@
 package throng.index.area;
 
-import throng.index.estimate.AreaEstimator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
 import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
+import throng.index.estimate.AreaEstimator;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Disc;
 import throng.index.geometry.MotionZone;
@@ -214,7 +214,12 @@ public final class Area {
 
   /** What this area's counts say for the estimate of a stored epoch. */
   public AreaEstimator.Evidence evidence(Counts counts, long epoch) {
-    return AreaEstimator.Evidence.of(counts.fixedCount(epoch), counts.shift(epoch), counts.variance(epoch), cover().tileShares(), counts.releasingShare(epoch));
+    return AreaEstimator.Evidence.of(
+        counts.fixedCount(epoch),
+        counts.shift(epoch),
+        counts.variance(epoch),
+        cover().tileShares(),
+        counts.releasingShare(epoch));
   }
 
   private long shareOfRest(Box region) {

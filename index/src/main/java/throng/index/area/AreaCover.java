@@ -56,8 +56,8 @@ public final class AreaCover {
 
   /** The sum of the area's shares of all tiles, as {@link Share#count}. */
   long tileShares() {
- return tileShares;
-}
+    return tileShares;
+  }
 
   List<Integer> partitions() {
     return partitions;
@@ -73,7 +73,7 @@ public final class AreaCover {
     long share = area.shape().share(box);
     if (share == Share.WHOLE) {
       whole.add(from, to);
- tileShares += (to - from) * Share.WHOLE;
+      tileShares += (to - from) * Share.WHOLE;
       overlapped.add(from, to);
       Partitions.count(grid, from, to, (partition, tiles) -> part(partition).addWhole(tiles));
     } else if (share != Share.OUTSIDE || area.flux(from, box).open()) {

@@ -1,9 +1,9 @@
 package throng.index.area;
 
-import throng.index.estimate.CutRegion;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.index.estimate.CutRegion;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Share;
 import throng.index.series.KeyedTable;

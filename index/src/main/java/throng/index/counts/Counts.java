@@ -31,8 +31,8 @@ public final class Counts {
     drift = new long[length];
     blankTiles = new long[length];
     releasing = new long[length];
- shift = new long[length];
- variance = new long[length];
+    shift = new long[length];
+    variance = new long[length];
   }
 
   public long first() {

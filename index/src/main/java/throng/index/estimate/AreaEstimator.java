@@ -1,16 +1,17 @@
 package throng.index.estimate;
 
-import throng.index.geometry.Share;
 import throng.index.counts.Approximation;
+import throng.index.geometry.Share;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.HoldbackSpec;
 import throng.model.Rules;
 
 /**
- * The phones in any area in one epoch of version 2: its objects as {@link TileEstimator} shares them
- * out, and its part of the rest object. That holds about one holdback for each tile that released
- * something, and otherwise the people of the blank tiles. The whole service area gets the total.
+ * The phones in any area in one epoch of version 2: its objects as {@link TileEstimator} shares
+ * them out, and its part of the rest object. That holds about one holdback for each tile that
+ * released something, and otherwise the people of the blank tiles. The whole service area gets the
+ * total.
  */
 public final class AreaEstimator {
   /** Blank tiles beside released ones hold about this share of a leftover. */
@@ -22,7 +23,7 @@ public final class AreaEstimator {
   private static final double BLANK_COMMON_ERROR = 0.4;
 
   /** Phones that are on but unheard, or have no position, as a share of all. */
-  private static final double UNSEEN = P.p("un", 0.002);
+  private static final double UNSEEN = 0.003;
 
   /**
    * What an epoch's objects say about an area.
@@ -32,10 +33,16 @@ public final class AreaEstimator {
    * @param releasing the same, of those that hold an object
    */
   public record Evidence(double users, double variance, double tiles, double releasing) {
-    /** From a count and shares in units of {@link Share#WHOLE}, and {@link TileEstimator}'s sums. */
+    /**
+     * From a count and shares in units of {@link Share#WHOLE}, and {@link TileEstimator}'s sums.
+     */
     public static Evidence of(long count, long shift, long variance, long tiles, long releasing) {
       double whole = (double) Share.WHOLE;
-      return new Evidence(count / whole + shift / TileEstimator.PARTS, variance / TileEstimator.PARTS, tiles / whole, releasing / whole);
+      return new Evidence(
+          count / whole + shift / TileEstimator.PARTS,
+          variance / TileEstimator.PARTS,
+          tiles / whole,
+          releasing / whole);
     }
   }
 
@@ -63,7 +70,9 @@ public final class AreaEstimator {
 
   /** The share of phones that were not shed, which estimates are scaled up by. */
   public static double admitted(EpochTotals totals) {
-    return totals instanceof EpochTotals.V2 second ? (double) Math.max(1, second.coverage().admitted()) / EpochCoverage.WHOLE : 1;
+    return totals instanceof EpochTotals.V2 second
+        ? (double) Math.max(1, second.coverage().admitted()) / EpochCoverage.WHOLE
+        : 1;
   }
 
   /** The mean of what a still pool that releases passes up. */
@@ -81,7 +90,9 @@ public final class AreaEstimator {
     double ofReleasing = releasingTiles == 0 ? 0 : area.releasing / releasingTiles;
     double ofBlank = blankTiles == 0 ? 0 : Math.min(1, blank / blankTiles);
     // In a country most blank tiles are empty, and those with people lie around the released ones.
-    double inItsBlank = Math.max(inBlank * ofBlank, Math.min(inBlank * ofReleasing, BLANK_NEIGHBOUR * leftOver * blank));
+    double inItsBlank =
+        Math.max(
+            inBlank * ofBlank, Math.min(inBlank * ofReleasing, BLANK_NEIGHBOUR * leftOver * blank));
     double users = Math.max(0, area.users + inReleasing * ofReleasing + inItsBlank);
     double variance =
         area.variance

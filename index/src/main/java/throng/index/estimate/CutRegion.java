@@ -43,7 +43,12 @@ public final class CutRegion {
   /** A whole tile. */
   public static CutRegion of(Grid grid, int tile, Shape shape) {
     return new CutRegion(
-        new Tile(grid, grid.cellsOf(tile), shape), grid.topLevel(), 0, 0, 0, grid.servedTileBox(tile));
+        new Tile(grid, grid.cellsOf(tile), shape),
+        grid.topLevel(),
+        0,
+        0,
+        0,
+        grid.servedTileBox(tile));
   }
 
   boolean isCut() {

@@ -1,10 +1,7 @@
 package throng.index.estimate;
 
 import java.util.Arrays;
-import java.util.Collections;
-import throng.model.CloakedObjects;
 import throng.model.Grid;
-import throng.model.Motions;
 
 /** One tile's weights in some epochs: for each node, of all objects in and under it, over k. */
 public interface SubtreeWeights {

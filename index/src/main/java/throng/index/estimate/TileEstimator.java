@@ -20,26 +20,31 @@ public final class TileEstimator {
   /** Shifts and variances are in these parts of one. */
   public static final double PARTS = 256;
 
-  /** A quarter that released gets so much of the usual leftover, from at most this of the pool. */
-  private static final double LEFT_OVER_SHARE = 0.9;
-
-  private static final double MOST_OF_POOL = 0.85;
+  /** A quarter that released gets so much of the usual leftover, if the pool has it. */
+  private static final double LEFT_OVER_SHARE = 0.82;
 
   /** It also claims this much of the remainder, where a blank quarter claims 1... */
-  private static final double CLAIM = 0.1;
+  private static final double CLAIM = 0.15;
 
   /** ...and this much more by the root of its weight in leftovers, for its movers. */
-  private static final double CLAIM_BY_WEIGHT = 0.19;
+  private static final double CLAIM_BY_WEIGHT = 0.5;
 
-  /** The error of a quarter's part of the pool, as a share of it, if blank and if not. */
-  private static final double BLANK_ERROR = P.p("be", 0.5);
+  /** The error of a quarter's part of the pool, if the quarter is blank and if not. */
+  private static final ErrorModel BLANK = new ErrorModel(5, 0.2);
 
-  private static final double RELEASED_ERROR = P.p("re", 0.3);
+  private static final ErrorModel RELEASED = new ErrorModel(0, 0.43);
 
-  /** People stand in clumps: the error of spreading n evenly is this share of n, beside chance. */
-  private static final double CLUMPING = P.p("cl", 0.35);
+  /** People stand in clumps. The error of spreading them evenly over a cell, or a wider region. */
+  private static final ErrorModel IN_CELL = new ErrorModel(40, 0.15);
 
-  private static final double CHANCE = P.p("ch", 4);
+  private static final ErrorModel IN_REGION = new ErrorModel(3, 0.07);
+
+  /** A variance for each user, and a deviation that is a share of them all. */
+  private record ErrorModel(double each, double share) {
+    double variance(double users) {
+      return users * (each + share * share * users);
+    }
+  }
 
   private final int k;
   private final double leftOver;
@@ -130,11 +135,15 @@ public final class TileEstimator {
 
   private static boolean anyChild(CutRegion region, SubtreeWeights source) {
     int first = region.firstChildNode();
-    return source.has(first) || source.has(first + 1) || source.has(first + 2) || source.has(first + 3);
+    return source.has(first)
+        || source.has(first + 1)
+        || source.has(first + 2)
+        || source.has(first + 3);
   }
 
   /** Shares one epoch's pool among the quarters. {@code users} are all in and under the region. */
-  private void share(CutRegion region, CutRegion[] children, int i, double users, int[][] under, double[][] down) {
+  private void share(
+      CutRegion region, CutRegion[] children, int i, double users, int[][] under, double[][] down) {
     int groups = 0;
     int releasing = 0;
     for (int child = 0; child < children.length; child++) {
@@ -149,11 +158,14 @@ public final class TileEstimator {
     double claims = 0;
     for (int child = 0; child < children.length; child++) {
       int weight = under[child][i];
-      down[child][i] = weight > 0 ? CLAIM + claimByGroups * Math.sqrt(weight) : 4 * children[child].size / region.size;
+      down[child][i] =
+          weight > 0
+              ? CLAIM + claimByGroups * Math.sqrt(weight)
+              : 4 * children[child].size / region.size;
       claims += down[child][i];
     }
     double pool = users - (double) k * groups;
-    double certain = Math.min(LEFT_OVER_SHARE * leftOver, MOST_OF_POOL * pool / releasing);
+    double certain = Math.min(LEFT_OVER_SHARE * leftOver, pool / releasing);
     double byClaim = (pool - certain * releasing) / claims;
     double inside = 0;
     for (int child = 0; child < children.length; child++) {
@@ -162,14 +174,17 @@ public final class TileEstimator {
     }
     shift[i] += inside - pool * region.inside;
     for (int child = 0; child < children.length; child++) {
-      double error = down[child][i] * (under[child][i] > 0 ? RELEASED_ERROR : BLANK_ERROR);
-      double effect = error * (children[child].inside - region.inside);
-      variance[i] += effect * effect;
+      double effect = children[child].inside - region.inside;
+      variance[i] +=
+          effect * effect * (under[child][i] > 0 ? RELEASED : BLANK).variance(down[child][i]);
     }
   }
 
   /** Leaves users spread evenly over a region, for lack of evidence. */
   private void spread(CutRegion region, int i, double users) {
-    variance[i] += region.inside * (1 - region.inside) * users * (CHANCE + CLUMPING * CLUMPING * users);
+    variance[i] +=
+        region.inside
+            * (1 - region.inside)
+            * (region.level == 0 ? IN_CELL : IN_REGION).variance(users);
   }
 }

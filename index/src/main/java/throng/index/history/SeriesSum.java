@@ -1,16 +1,16 @@
 package throng.index.history;
 
-import throng.index.series.TileRollup;
-import throng.index.geometry.ReferenceFrame;
-import throng.index.estimate.TileEstimator;
-import throng.index.estimate.SubtreeWeights;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import throng.index.area.PartitionCover;
 import throng.index.area.TileCover;
 import throng.index.counts.Counts;
+import throng.index.estimate.SubtreeWeights;
+import throng.index.estimate.TileEstimator;
+import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
 import throng.index.series.SeriesTable;
+import throng.index.series.TileRollup;
 
 /**
  * One question's pass over a history. It adds up the <em>changes</em> of each series that the
@@ -74,10 +74,10 @@ final class SeriesSum {
     }
     slots = needed;
     int first = 0;
- while (first < slots && !into.covers(epochs[first])) {
- first++;
-}
- firstSlot = first;
+    while (first < slots && !into.covers(epochs[first])) {
+      first++;
+    }
+    firstSlot = first;
     count = new long[slots];
     bounds = new long[slots];
     inflow = new long[slots];
@@ -142,9 +142,10 @@ final class SeriesSum {
         into.addInflow(epoch, k * flowing);
         into.addDrift(epoch, k * drifting);
         into.addBlankTiles(epoch, blank);
- into.addReleasingShare(epoch, released);
+        into.addReleasingShare(epoch, released);
         if (estimator != null) {
-          into.addShift(epoch, estimator.shift(slot - firstSlot), estimator.variance(slot - firstSlot));
+          into.addShift(
+              epoch, estimator.shift(slot - firstSlot), estimator.variance(slot - firstSlot));
         }
       }
     }

@@ -1,7 +1,5 @@
 package throng.index.prediction;
 
-import throng.index.area.TileCover;
-import throng.index.estimate.TileEstimator;
 import com.google.common.base.Preconditions;
 import java.util.BitSet;
 import java.util.Collection;
@@ -10,8 +8,10 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import throng.index.area.Area;
 import throng.index.area.PartitionCover;
+import throng.index.area.TileCover;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.estimate.TileEstimator;
 import throng.index.geometry.MotionZone;
 import throng.index.geometry.OverlapTimes;
 import throng.index.geometry.Rectangle;

@@ -1,12 +1,12 @@
 package throng.index.prediction;
 
-import throng.index.estimate.TileEstimator;
-import throng.index.estimate.SubtreeWeights;
-import throng.index.estimate.CutRegion;
-import throng.index.estimate.AreaEstimator;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import throng.index.counts.RestShare;
+import throng.index.estimate.AreaEstimator;
+import throng.index.estimate.CutRegion;
+import throng.index.estimate.SubtreeWeights;
+import throng.index.estimate.TileEstimator;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
@@ -43,9 +43,9 @@ public final class HeatMap {
     occupiedTiles = new int[count.length];
     releasingShare = new long[count.length];
     withheld = new long[count.length];
- fromRest = new long[count.length];
- shift = new long[count.length];
- variance = new long[count.length];
+    fromRest = new long[count.length];
+    shift = new long[count.length];
+    variance = new long[count.length];
   }
 
   public Raster raster() {
@@ -76,7 +76,12 @@ public final class HeatMap {
   /** What a cell's numbers say for its estimate, if the objects were not moved. */
   public AreaEstimator.Evidence evidence(int column, int row) {
     int at = at(column, row);
-    return AreaEstimator.Evidence.of(count[at] - fromRest[at], shift[at], variance[at], raster.tileShares(column, row), releasingShare[at]);
+    return AreaEstimator.Evidence.of(
+        count[at] - fromRest[at],
+        shift[at],
+        variance[at],
+        raster.tileShares(column, row),
+        releasingShare[at]);
   }
 
   /** Adds the map of other partitions, on the same raster. */
@@ -87,8 +92,8 @@ public final class HeatMap {
       max[at] += other.max[at];
       occupiedTiles[at] += other.occupiedTiles[at];
       releasingShare[at] += other.releasingShare[at];
- shift[at] += other.shift[at];
- variance[at] += other.variance[at];
+      shift[at] += other.shift[at];
+      variance[at] += other.variance[at];
     }
   }
 
@@ -142,7 +147,9 @@ public final class HeatMap {
     Supplier<SubtreeWeights> weights = Suppliers.memoize(source::get);
     Supplier<TileEstimator> estimator = Suppliers.memoize(() -> new TileEstimator(frame, 1));
     int lastColumn = raster.columnAt(box.east());
-    for (int row = raster.rowAt(box.south()), lastRow = raster.rowAt(box.north()); row <= lastRow; row++) {
+    for (int row = raster.rowAt(box.south()), lastRow = raster.rowAt(box.north());
+        row <= lastRow;
+        row++) {
       for (int column = raster.columnAt(box.west()); column <= lastColumn; column++) {
         long share = cell(column, row).share(box);
         if (share != Share.OUTSIDE && share != Share.WHOLE) {
@@ -164,7 +171,7 @@ public final class HeatMap {
 
   private void add(int at, RestShare rest) {
     count[at] += rest.fixedCount();
- fromRest[at] = rest.fixedCount();
+    fromRest[at] = rest.fixedCount();
     min[at] += rest.min();
     max[at] += rest.max();
     withheld[at] = rest.withheldAtMost();

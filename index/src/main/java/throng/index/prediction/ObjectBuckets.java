@@ -1,9 +1,9 @@
 package throng.index.prediction;
 
-import throng.index.estimate.SubtreeWeights;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import throng.index.estimate.SubtreeWeights;
 import throng.index.geometry.OverlapTimes;
 import throng.index.series.KeyedTable;
 import throng.model.Block;
@@ -185,8 +185,12 @@ public final class ObjectBuckets extends KeyedTable {
     TileCells cells = grid.cellsOf(key(entry));
     int end = starts[firstBuckets[entry] + Long.bitCount(classes[entry])];
     for (int i = starts[firstBuckets[entry]]; i < end; i++) {
-      long corner = grid.nearestCell(cells.columnEdge(squares[i] & SIDE_MASK), cells.rowEdge(squares[i] >> SIDE_BITS & SIDE_MASK));
-      own[(int) (grid.regionOfCell(corner, squares[i] >> (2 * SIDE_BITS)) % own.length)] += weights[i] / k;
+      long corner =
+          grid.nearestCell(
+              cells.columnEdge(squares[i] & SIDE_MASK),
+              cells.rowEdge(squares[i] >> SIDE_BITS & SIDE_MASK));
+      own[(int) (grid.regionOfCell(corner, squares[i] >> (2 * SIDE_BITS)) % own.length)] +=
+          weights[i] / k;
     }
     return SubtreeWeights.of(grid, own);
   }

@@ -1,11 +1,11 @@
 package throng.index.prediction;
 
-import throng.index.geometry.Share;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import throng.index.area.AreaException;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.geometry.Share;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.Grid;
@@ -89,7 +89,9 @@ public final class Raster {
   long tileShares(int column, int row) {
     Rectangle cell = served(column, row, column + 1, row + 1);
     long shares = 0;
-    for (int tileRow = grid.tileRowAt(cell.south()); tileRow <= grid.tileRowAt(cell.north()); tileRow++) {
+    for (int tileRow = grid.tileRowAt(cell.south());
+        tileRow <= grid.tileRowAt(cell.north());
+        tileRow++) {
       int first = grid.tileInRow(tileRow, cell.west());
       int last = grid.tileInRow(tileRow, cell.east());
       shares += share(cell, first) + (last > first ? share(cell, last) : 0);

@@ -1,19 +1,34 @@
 package throng.rivals.accuracy;
 
-/** What {@link PastTrial} samples. Errors are signed percentages of the truth. */
+import throng.gateway.answer.Estimate;
+
+/** What the trials sample. */
 enum AccuracyMeasure {
-  PRESENT,
-  /** {@code max - min} of people present, as a percentage of the truth. */
-  WIDTH,
-  VISITS,
-  /** People present at the end of the window, by straight lines from its start. */
-  STRAIGHT_LINES,
-  DISTINCT,
-  /** 1 or 0. */
-  DISTINCT_OUT_OF_BOUNDS,
-  OBJECTS,
-  /** The percentage of all phones that is refused as sparse. */
-  REFUSED,
-  /** The percentage of all phones whose object has a vector. */
-  WITH_VECTOR
+  /** An estimate's signed error, as a percentage of the truth. */
+  ERROR,
+  /** The same for {@code count}. */
+  COUNT_ERROR,
+  /** 100 if the estimate's range holds the truth, and otherwise 0. */
+  IN_RANGE,
+  /** The two sides of a ratio, which is that of their sums. */
+  PART,
+  WHOLE;
+
+  static void addRange(
+      Samples<AccuracyMeasure> samples, String group, Estimate estimate, int truth) {
+    samples.add(group, IN_RANGE, estimate.low() <= truth && truth <= estimate.high() ? 100 : 0);
+  }
+
+  static void addRatio(Samples<AccuracyMeasure> samples, String group, double part, double whole) {
+    samples.add(group, PART, part);
+    samples.add(group, WHOLE, whole);
+  }
+
+  static double ratio(Samples<AccuracyMeasure> samples, String group) {
+    return samples.sum(group, PART) / samples.sum(group, WHOLE);
+  }
+
+  static double inRange(Samples<AccuracyMeasure> samples, String group) {
+    return samples.sum(group, IN_RANGE) / samples.count(group, IN_RANGE);
+  }
 }

@@ -1,27 +1,26 @@
 package throng.rivals.accuracy;
 
+import static throng.rivals.accuracy.AccuracyMeasure.COUNT_ERROR;
+import static throng.rivals.accuracy.AccuracyMeasure.ERROR;
+import static throng.rivals.accuracy.AccuracyMeasure.IN_RANGE;
+import static throng.rivals.accuracy.AccuracyMeasure.inRange;
+import static throng.rivals.accuracy.AccuracyMeasure.ratio;
 import static throng.rivals.accuracy.MarkdownTable.percent;
 import static throng.rivals.accuracy.MarkdownTable.spread;
 
-import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import throng.rivals.accuracy.FutureTrial.Method;
 import throng.rivals.accuracy.FutureTrial.Scene;
 
 /**
- * Compares Throng's answers with the simulator's uncloaked truth in both cities, and prints
- * Markdown tables. It fails if a {@code distinct} count is ever out of its bounds. For arguments,
- * see {@link Cohort#parse}.
+ * Compares the estimates for areas with where rough phones really were, in both cities, and prints
+ * Markdown tables. For arguments, see {@link Cohort#parse}.
  */
 public final class AccuracyStudy {
-  /** The forecast and the designs were tuned on seeds under this. */
+  /** The cloak and the estimates were tuned on seeds under this. */
   private static final long FIRST_SEED = 101;
 
   private static final int WINDOW_MINUTES = 20;
@@ -33,136 +32,96 @@ public final class AccuracyStudy {
           "Areas",
           "Answers",
           "Error",
-          "Width of [min, max]",
+          "In range",
+          "Error of `count`",
           "Error of visits",
-          "Bias of visits");
-  private final MarkdownTable distinct =
-      new MarkdownTable(
-          "Different people in named places",
-          "City, phones",
-          "Answers",
-          "Out of bounds",
-          "Error, 500+ people");
+          "In range",
+          "Error of their `count`");
+  private final MarkdownTable movers =
+      new MarkdownTable("Movers and bytes", "City, phones", "Measure", "Result");
   private final MarkdownTable future =
       new MarkdownTable(
-          "People present 5 / 15 minutes ahead (all but the first as a ratio to the first)",
+          "People present 5 / 15 minutes ahead (methods as a ratio to the same as now)",
           "City, phones",
           "Areas",
           "Answers",
           "Error of the same as now",
           "Straight lines",
           "Forecast",
+          "In range",
           "After a like day",
           "After an unlike day");
-  private long outOfBounds;
-
-  /** One cohort's samples, and the work that fills them. */
-  private record Results(
-      Cohort cohort, Samples<AccuracyMeasure> stored, Samples<Method> predicted) {
-    Stream<Runnable> trials() {
-      Map<Design, Samples<AccuracyMeasure>> designs = Map.of(Design.SHIPPED, stored);
-      return cohort
-          .populations()
-          .flatMap(
-              each ->
-                  Stream.<Runnable>of(
-                      () -> new FutureTrial(each, predicted).run(),
-                      () -> new PastTrial(each, WINDOW_MINUTES, designs).run()));
-    }
-  }
 
   private AccuracyStudy() {}
 
   public static void main(String[] arguments) {
-    List<Results> all =
-        Cohort.parse(arguments, FIRST_SEED, "400000/2", "4000000/1").stream()
-            .map(cohort -> new Results(cohort, new Samples<>(), new Samples<>()))
-            .toList();
-    List<Runnable> trials = all.stream().flatMap(Results::trials).toList();
-    AtomicInteger done = new AtomicInteger();
-    // The last are the largest, so they start first.
-    Lists.reverse(trials).stream()
-        .map(
-            trial ->
-                ForkJoinPool.commonPool()
-                    .submit(
-                        () -> {
-                          trial.run();
-                          System.err.printf(
-                              "accuracy: %d of %d trials done%n",
-                              done.incrementAndGet(), trials.size());
-                        }))
-        .toList()
-        .forEach(ForkJoinTask::join);
-
     AccuracyStudy study = new AccuracyStudy();
-    for (Results results : all) {
-      study.addPast(results.cohort, results.stored);
-      study.addFuture(results.cohort, results.predicted);
+    for (Cohort cohort : Cohort.parse(arguments, FIRST_SEED, "400000/2", "4000000/1")) {
+      Samples<AccuracyMeasure> samples = new Samples<>();
+      cohort
+          .populations()
+          .forEach(
+              population -> {
+                new PastTrial(population, WINDOW_MINUTES, samples).run();
+                new MoversTrial(population, samples).run();
+                new FutureTrial(population, samples).run();
+              });
+      System.err.println("accuracy: done with " + cohort);
+      study.addPast(cohort, samples);
+      study.addFuture(cohort, samples);
     }
-    List.of(study.past, study.distinct, study.future).forEach(System.out::println);
-    if (study.outOfBounds > 0) {
-      System.exit(1);
-    }
+    List.of(study.past, study.movers, study.future).forEach(System.out::println);
   }
 
   private void addPast(Cohort cohort, Samples<AccuracyMeasure> samples) {
-    for (String group : Group.every()) {
-      if (samples.count(group, AccuracyMeasure.PRESENT) > 0) {
+    for (String group : PastTrial.groups()) {
+      String present = PastTrial.PRESENT + group;
+      String visits = PastTrial.VISITS + group;
+      if (samples.count(present, ERROR) > 0) {
         past.add(
             cohort,
             group,
-            samples.count(group, AccuracyMeasure.PRESENT),
-            spread(samples, group, AccuracyMeasure.PRESENT),
-            percent(samples.median(group, AccuracyMeasure.WIDTH)),
-            spread(samples, group, AccuracyMeasure.VISITS),
-            percent(samples.median(group, AccuracyMeasure.VISITS)));
+            samples.count(present, ERROR),
+            spread(samples, present, ERROR),
+            percent(inRange(samples, present)),
+            spread(samples, present, COUNT_ERROR),
+            spread(samples, visits, ERROR),
+            percent(inRange(samples, visits)),
+            spread(samples, visits, COUNT_ERROR));
       }
     }
-    long wrong = (long) samples.sum(Group.ALL, AccuracyMeasure.DISTINCT_OUT_OF_BOUNDS);
-    outOfBounds += wrong;
-    distinct.add(
-        cohort,
-        samples.count(Group.ALL, AccuracyMeasure.DISTINCT_OUT_OF_BOUNDS),
-        wrong,
-        spread(samples, Group.ALL, AccuracyMeasure.DISTINCT));
+    for (String measure :
+        List.of(
+            MoversTrial.VECTORS, MoversTrial.STADIUM, MoversTrial.MILLING, MoversTrial.MARCHING)) {
+      movers.add(cohort, measure, percent(100 * ratio(samples, measure)));
+    }
+    movers.add(cohort, PastTrial.BYTES, Math.round(ratio(samples, PastTrial.BYTES)));
   }
 
-  private void addFuture(Cohort cohort, Samples<Method> samples) {
+  private void addFuture(Cohort cohort, Samples<AccuracyMeasure> samples) {
     for (Scene scene : Scene.values()) {
-      List<String> groups = FutureTrial.MINUTES_AHEAD.stream().map(scene::group).toList();
-      int answers = samples.count(groups.get(0), Method.TRUTH);
+      int answers =
+          samples.count(scene.group(Method.FORECAST, FutureTrial.MINUTES_AHEAD.get(0)), IN_RANGE);
       if (answers > 0) {
+        UnaryOperator<String> twoPlaces =
+            group -> String.format(Locale.ROOT, "%.2f", ratio(samples, group));
         future.add(
             cohort,
             scene.label,
             answers,
-            both(
-                groups,
-                group ->
-                    percent(
-                        100
-                            * samples.sum(group, Method.SAME_AS_NOW)
-                            / samples.sum(group, Method.TRUTH))),
-            ratios(samples, groups, Method.STRAIGHT_LINES),
-            ratios(samples, groups, Method.FORECAST),
-            ratios(samples, groups, Method.AFTER_A_LIKE_DAY),
-            ratios(samples, groups, Method.AFTER_AN_UNLIKE_DAY));
+            both(scene, Method.SAME_AS_NOW, group -> percent(100 * ratio(samples, group))),
+            both(scene, Method.STRAIGHT_LINES, twoPlaces),
+            both(scene, Method.FORECAST, twoPlaces),
+            both(scene, Method.FORECAST, group -> percent(inRange(samples, group))),
+            both(scene, Method.AFTER_A_LIKE_DAY, twoPlaces),
+            both(scene, Method.AFTER_AN_UNLIKE_DAY, twoPlaces));
       }
     }
   }
 
-  private static String ratios(Samples<Method> samples, List<String> groups, Method method) {
-    return both(
-        groups,
-        group ->
-            String.format(
-                Locale.ROOT,
-                "%.2f",
-                samples.sum(group, method) / samples.sum(group, Method.SAME_AS_NOW)));
-  }
-
-  private static String both(List<String> groups, UnaryOperator<String> figure) {
-    return String.join(" / ", groups.stream().map(figure).toList());
+  private static String both(Scene scene, Method method, UnaryOperator<String> figure) {
+    return FutureTrial.MINUTES_AHEAD.stream()
+        .map(minutes -> figure.apply(scene.group(method, minutes)))
+        .collect(Collectors.joining(" / "));
   }
 }

@@ -2,27 +2,24 @@ package throng.rivals.accuracy;
 
 import static java.util.Objects.requireNonNull;
 
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import throng.city.Landmark;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.EpochEstimator;
+import throng.gateway.answer.Estimate;
 import throng.gateway.answer.Prediction;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
-import throng.index.counts.Counts;
-import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Forecast;
 
 /**
@@ -43,10 +40,8 @@ final class FutureTrial {
   private static final Spell EMPTYING = new Spell("17:15", "17:35");
   private static final int LANDMARKS = 4;
 
-  /** Whose error a sample is, in people. */
+  /** The first's summed error is set against the truth, and the others' against the first's. */
   enum Method {
-    /** Not an error, but the true count that the errors are set against. */
-    TRUTH,
     SAME_AS_NOW,
     STRAIGHT_LINES,
     FORECAST,
@@ -71,8 +66,8 @@ final class FutureTrial {
       this.label = label;
     }
 
-    String group(int minutesAhead) {
-      return label + minutesAhead;
+    String group(Method method, int minutesAhead) {
+      return label + method + minutesAhead;
     }
   }
 
@@ -88,12 +83,12 @@ final class FutureTrial {
   private record Moment(EpochSnapshot snapshot, List<SpanCounts> stored, int[] truth) {}
 
   private final Population population;
-  private final Samples<Method> samples;
+  private final Samples<AccuracyMeasure> samples;
   private final Zones zones;
-  private final ReferenceFrame frame;
+  private final Pipeline pipeline;
   private final List<Area> areas;
 
-  FutureTrial(Population population, Samples<Method> samples) {
+  FutureTrial(Population population, Samples<AccuracyMeasure> samples) {
     this.population = population;
     this.samples = samples;
     Landmark stadium = population.city().stadium();
@@ -105,8 +100,8 @@ final class FutureTrial {
             Zone.circle(stadium.longitude(), stadium.latitude(), 2000));
     Simulation ordinary = population.living(Scenario.RUSH);
     zones = Zones.withRandom(landmarks, ordinary, EMPTYING.first, ZONES_OF_A_WIDTH);
-    frame = new Pipeline(Design.SHIPPED, population.city()).frame;
-    areas = zones.asked(frame);
+    pipeline = new Pipeline(population);
+    areas = zones.asked(pipeline.frame);
   }
 
   void run() {
@@ -137,67 +132,55 @@ final class FutureTrial {
     Simulation simulation = population.living(scenario);
     Map<Long, Moment> moments = new HashMap<>();
     for (long ago : List.of(DAY, 0L)) {
-      Pipeline pipeline = new Pipeline(Design.SHIPPED, population.city());
       long first = spell.first - TREND - ago;
-      Pipeline.warmUp(List.of(pipeline), simulation, first);
       for (long epoch = first; epoch < spell.end + FURTHEST - ago; epoch += EPOCHS_APART) {
-        TrueReports census = new TrueReports(simulation, epoch);
-        EpochSnapshot snapshot = pipeline.release(census).snapshot();
-        List<SpanCounts> stored = areas.stream().map(area -> stored(snapshot, area)).toList();
-        moments.put(epoch, new Moment(snapshot, stored, census.present(zones)));
+        EpochSnapshot snapshot = pipeline.release(pipeline.census(simulation, epoch));
+        List<SpanCounts> stored =
+            areas.stream().map(area -> Pipeline.stored(snapshot, area)).toList();
+        moments.put(epoch, new Moment(snapshot, stored, Entries.present(simulation, zones, epoch)));
       }
     }
     return epoch -> requireNonNull(moments.get(epoch));
   }
 
-  private static SpanCounts stored(EpochSnapshot snapshot, Area area) {
-    Counts counts = new Counts(snapshot.summary().epoch(), 1);
-    snapshot.index().count(area, counts);
-    return new SpanCounts(area, List.of(snapshot.summary()), () -> counts);
-  }
-
   private void score(
       Scene scene, int zone, long now, LongFunction<Moment> like, LongFunction<Moment> unlike) {
-    if (like.apply(now).truth[zone] < Group.FEWEST_PEOPLE) {
+    Moment newest = like.apply(now);
+    if (newest.truth[zone] < PastTrial.FEWEST_PEOPLE) {
       return;
     }
-    Optional<EpochSnapshot> newest = Optional.of(like.apply(now).snapshot);
+    long present = requireNonNull(Pipeline.people(newest.stored.get(zone)).estimate()).value();
     for (int minutes : MINUTES_AHEAD) {
       long then = now + (long) minutes * Population.EPOCHS_A_MINUTE;
-      QuestionPlan plan = Pipeline.plan(areas.get(zone), then, then + 1, now).withForecast(true);
-      AnswerBuilder builder = new AnswerBuilder(plan, EpochEstimator.FROM_CELLS);
-      newest.ifPresent(it -> builder.add(it, Prediction.of(plan, it.index()), Optional.empty()));
-      Answer straight = builder.answer(Optional.empty());
+      QuestionPlan plan = Pipeline.plan(areas.get(zone), then, then + 1, now);
+      Prediction prediction = Prediction.of(plan, newest.snapshot.index());
       SpanCounts trend = like.apply(now - TREND).stored.get(zone);
-      Map<Method, List<SpanCounts>> histories =
-          Map.of(
+      int truth = like.apply(then).truth[zone];
+      double unchanged = (double) Math.abs(present - truth);
+      AccuracyMeasure.addRatio(samples, scene.group(Method.SAME_AS_NOW, minutes), unchanged, truth);
+      Map.of(
               Method.FORECAST, List.of(trend),
               Method.AFTER_A_LIKE_DAY, withYesterday(trend, like, zone, now, then),
-              Method.AFTER_AN_UNLIKE_DAY, withYesterday(trend, unlike, zone, now, then));
-      int truth = like.apply(then).truth[zone];
-      String group = scene.group(minutes);
-      samples.add(group, Method.TRUTH, truth);
-      samples.add(group, Method.SAME_AS_NOW, miss(present(like.apply(now), zone, now), truth));
-      samples.add(group, Method.STRAIGHT_LINES, miss(straight.mean().count(), truth));
-      histories.forEach(
-          (method, history) -> {
-            Answer answer =
-                new AnswerBuilder(plan, EpochEstimator.FROM_CELLS)
-                    .add(
-                        newest.get(),
-                        Prediction.of(plan, newest.get().index()),
-                        Optional.of(history))
-                    .answer(Optional.empty());
-            samples.add(group, method, miss(requireNonNull(answer.forecast()).mean(), truth));
-          });
+              Method.AFTER_AN_UNLIKE_DAY, withYesterday(trend, unlike, zone, now, then))
+          .forEach(
+              (method, history) -> {
+                Answer.Mean mean =
+                    new AnswerBuilder(plan, EpochEstimator.FROM_CELLS)
+                        .add(newest.snapshot, prediction, Optional.of(history))
+                        .answer(Optional.empty())
+                        .mean();
+                Estimate estimate = requireNonNull(mean.estimate());
+                String group = scene.group(method, minutes);
+                AccuracyMeasure.addRatio(
+                    samples, group, (double) Math.abs(estimate.value() - truth), unchanged);
+                AccuracyMeasure.addRange(samples, group, estimate, truth);
+                if (method == Method.FORECAST) {
+                  double straight = Math.abs(requireNonNull(mean.count()).doubleValue() - truth);
+                  AccuracyMeasure.addRatio(
+                      samples, scene.group(Method.STRAIGHT_LINES, minutes), straight, unchanged);
+                }
+              });
     }
-  }
-
-  private @Nullable BigDecimal present(Moment moment, int zone, long now) {
-    QuestionPlan plan = Pipeline.plan(areas.get(zone), now, now + 1, now);
-    AnswerBuilder builder = new AnswerBuilder(plan, EpochEstimator.FROM_CELLS);
-    builder.add(moment.stored.get(zone));
-    return builder.answer(Optional.empty()).people().count();
   }
 
   private static List<SpanCounts> withYesterday(
@@ -205,9 +188,5 @@ final class FutureTrial {
     Stream<SpanCounts> yesterday =
         Stream.of(now - TREND, now, then).map(epoch -> days.apply(epoch - DAY).stored.get(zone));
     return Stream.concat(yesterday, Stream.of(trend)).toList();
-  }
-
-  private static double miss(@Nullable BigDecimal answer, int truth) {
-    return Math.abs(requireNonNull(answer).doubleValue() - truth);
   }
 }

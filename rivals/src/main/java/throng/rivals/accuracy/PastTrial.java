@@ -1,170 +1,149 @@
 package throng.rivals.accuracy;
 
-import java.math.BigDecimal;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import throng.city.City;
+import java.util.TreeMap;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
-import throng.gateway.answer.AnswerBuilder;
-import throng.gateway.answer.EpochEstimator;
-import throng.gateway.answer.Prediction;
-import throng.gateway.question.QuestionPlan;
+import throng.gateway.answer.Estimate;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.history.LiveHistory;
-import throng.model.CloakedObjects;
-import throng.model.Motions;
-import throng.model.Partitions;
+import throng.index.history.Segment;
+import throng.model.Block;
+import throng.model.Digest;
+import throng.model.Placement;
 import throng.protocol.EpochSummary;
 
 /**
- * Stores every epoch of a match day's evening peak from 17:00, under one or more designs, and asks
- * about it. Answers come from storage's index and the gateway's {@link AnswerBuilder}.
+ * Stores every epoch of a match day's evening peak from 17:00, and asks about it. Answers come from
+ * storage's index and the gateway's own classes.
  */
 final class PastTrial {
-  private static final long START = Population.epoch("17:00");
+  static final long START = Population.epoch("17:00");
+
+  /** The targets are for areas with at least this many people. */
+  static final int FEWEST_PEOPLE = 500;
+
+  static final String ALL = "all four widths";
+  static final String QUIET = "1000 m, 100 to 499 people";
+  static final String PRESENT = "Present, ";
+  static final String VISITS = "Visits, ";
+  static final String BYTES = "Bytes a phone-day in segments, all copies";
+
+  private static final int FEWEST_IN_QUIET = 100;
   private static final int ZONES_OF_A_WIDTH = 400;
 
   /** People present are asked for this often. It is prime, so as not to keep step with trains. */
   private static final int EPOCHS_APART = 23;
 
   private final Simulation simulation;
+  private final Pipeline pipeline;
+  private final Samples<AccuracyMeasure> samples;
   private final long end;
   private final Zones zones;
-  private final List<Stored> designs;
+  private final List<EpochSummary> summaries = new ArrayList<>();
+  private final Map<Integer, LiveHistory> partitions = new TreeMap<>();
 
   /** The true people present in each zone, in every epoch that is asked about. */
-  private final List<Map.Entry<Long, int[]>> present = new ArrayList<>();
+  private final Map<Long, int[]> present = new TreeMap<>();
 
-  /** Will add each design's results to its samples. At most an hour fits in one span. */
-  PastTrial(Population population, int minutes, Map<Design, Samples<AccuracyMeasure>> samples) {
+  /** At most an hour fits in one span. */
+  PastTrial(Population population, int minutes, Samples<AccuracyMeasure> samples) {
+    this.samples = samples;
     simulation = population.living(Scenario.STADIUM);
+    pipeline = new Pipeline(population);
     end = START + (long) minutes * Population.EPOCHS_A_MINUTE;
-    City city = population.city();
-    List<Zone> landmarks = List.of(Zone.of(city.station()), Zone.of(city.stadium()));
-    zones = Zones.withRandom(landmarks, population.living(Scenario.RUSH), START, ZONES_OF_A_WIDTH);
-    designs =
-        samples.entrySet().stream()
-            .map(each -> new Stored(new Pipeline(each.getKey(), city), zones, each.getValue()))
-            .toList();
+    zones = Zones.withRandom(List.of(), population.living(Scenario.RUSH), START, ZONES_OF_A_WIDTH);
+  }
+
+  /** The groups of areas, in the order of the tables. */
+  static List<String> groups() {
+    List<String> groups = new ArrayList<>(List.of(ALL));
+    Zones.WIDTHS.forEach(width -> groups.add(width + " m"));
+    groups.add(QUIET);
+    return groups;
   }
 
   void run() {
-    Pipeline.warmUp(designs.stream().map(stored -> stored.pipeline).toList(), simulation, START);
     Entries entries = new Entries(simulation, zones);
     for (long epoch = START; epoch < end; epoch++) {
-      TrueReports census = new TrueReports(simulation, epoch);
-      designs.parallelStream().forEach(stored -> stored.add(census));
+      store(pipeline.release(pipeline.census(simulation, epoch)));
       entries.advanceTo(epoch);
       if ((end - 1 - epoch) % EPOCHS_APART == 0) {
-        present.add(Map.entry(epoch, census.present(zones)));
+        present.put(epoch, Entries.present(simulation, zones, epoch));
       }
     }
-    designs.parallelStream().forEach(stored -> score(stored, entries));
+    score(entries.visits());
   }
 
-  private void score(Stored stored, Entries entries) {
-    stored.places.ifPresent(places -> places.score(stored.samples));
-    List<Area> areas = zones.asked(stored.pipeline.frame);
-    EpochSnapshot opening = stored.releases.get(0).snapshot();
+  private void store(EpochSnapshot release) {
+    summaries.add(release.summary());
+    long span = START / pipeline.frame.epochsPerSpan();
+    for (Block block : release.blocks()) {
+      partitions
+          .computeIfAbsent(
+              block.partition(), partition -> new LiveHistory(pipeline.frame, partition, span))
+          .add(block);
+    }
+  }
+
+  private void score(int[] visits) {
+    List<Area> areas = zones.asked(pipeline.frame);
     for (int zone = 0; zone < areas.size(); zone++) {
-      Area area = areas.get(zone);
-      for (Map.Entry<Long, int[]> moment : present) {
-        int truth = moment.getValue()[zone];
-        for (String group : groups(zone, truth)) {
-          Answer.People people = stored.people(area, moment.getKey(), moment.getKey() + 1);
-          double width = Samples.error(people.max(), truth) - Samples.error(people.min(), truth);
-          stored.samples.add(group, AccuracyMeasure.PRESENT, Samples.error(people.count(), truth));
-          stored.samples.add(group, AccuracyMeasure.WIDTH, width);
+      int people = 0;
+      for (Map.Entry<Long, int[]> moment : present.entrySet()) {
+        people = moment.getValue()[zone];
+        for (String group : groups(zone, people)) {
+          add(
+              PRESENT + group,
+              people(areas.get(zone), moment.getKey(), moment.getKey() + 1),
+              people);
         }
       }
-      int atEnd = present.get(present.size() - 1).getValue()[zone];
-      for (String group : groups(zone, atEnd)) {
-        BigDecimal visits = stored.people(area, START, end).count();
-        QuestionPlan plan = Pipeline.plan(area, end - 1, end, START);
-        Answer ahead =
-            new AnswerBuilder(plan, EpochEstimator.FROM_CELLS)
-                .add(opening, Prediction.of(plan, opening.index()), Optional.empty())
-                .answer(Optional.empty());
-        stored.samples.add(
-            group, AccuracyMeasure.VISITS, Samples.error(visits, entries.visits(zone)));
-        stored.samples.add(
-            group, AccuracyMeasure.STRAIGHT_LINES, Samples.error(ahead.mean().count(), atEnd));
+      for (String group : groups(zone, people)) {
+        add(VISITS + group, people(areas.get(zone), START, end), visits[zone]);
       }
     }
+    Segment.Origin origin = new Segment.Origin(Digest.NONE, Block.FORMAT.current());
+    long bytes = partitions.values().stream().mapToLong(each -> each.compact(origin).length).sum();
+    double days = (double) (end - START) / Population.EPOCHS_A_MINUTE / 60 / 24;
+    AccuracyMeasure.addRatio(
+        samples, BYTES, (double) Placement.COPIES * bytes, simulation.phones() * days);
+  }
+
+  /** A missing estimate counts as nobody, and as out of range. */
+  private void add(String group, Answer.People answer, int truth) {
+    Estimate estimate = requireNonNull(answer.estimate());
+    samples.add(group, AccuracyMeasure.ERROR, 100.0 * (estimate.value() - truth) / truth);
+    samples.add(group, AccuracyMeasure.COUNT_ERROR, Samples.error(answer.count(), truth));
+    AccuracyMeasure.addRange(samples, group, estimate, truth);
   }
 
   /** Where a zone's samples are filed, when it holds so many people. */
   private List<String> groups(int zone, int people) {
     int across = zones.get(zone).across();
-    if (zone < 2) {
-      return List.of(zone == 0 ? Group.STATION : Group.STADIUM);
+    if (people >= FEWEST_PEOPLE) {
+      return List.of(ALL, across + " m");
     }
-    if (people >= Group.FEWEST_PEOPLE) {
-      return List.of(Group.ALL, Group.ofWidth(across));
-    }
-    return people >= Group.FEWEST_IN_QUIET && across == Zones.WIDTHS.get(0)
-        ? List.of(Group.QUIET)
-        : List.of();
+    return people >= FEWEST_IN_QUIET && across == 1000 ? List.of(QUIET) : List.of();
   }
 
-  /** What one design has released. */
-  private static final class Stored {
-    final Pipeline pipeline;
-    final Samples<AccuracyMeasure> samples;
-    final Optional<NamedPlaceTrial> places;
-    final List<Pipeline.Release> releases = new ArrayList<>();
-    private final List<LiveHistory> partitions;
+  private Answer.People people(Area area, long first, long until) {
+    return Pipeline.people(read(area, first, until));
+  }
 
-    Stored(Pipeline pipeline, Zones zones, Samples<AccuracyMeasure> samples) {
-      this.pipeline = pipeline;
-      this.samples = samples;
-      places =
-          Optional.of(pipeline)
-              .filter(each -> each.design.equals(Design.SHIPPED))
-              .map(each -> new NamedPlaceTrial(each, zones));
-      long span = START / pipeline.frame.epochsPerSpan();
-      partitions =
-          IntStream.range(0, Partitions.COUNT)
-              .mapToObj(partition -> new LiveHistory(pipeline.frame, partition, span))
-              .toList();
-    }
-
-    void add(TrueReports census) {
-      Pipeline.Release release = pipeline.release(census);
-      releases.add(release);
-      release.blocks().forEach(block -> partitions.get(block.partition()).add(block));
-      places.ifPresent(named -> named.add(census, release));
-      CloakedObjects objects = release.cloaked().objects();
-      int withVector =
-          IntStream.range(0, objects.size())
-              .filter(i -> objects.motion(i) != Motions.STILL)
-              .map(objects::weight)
-              .sum();
-      samples.add(Group.ALL, AccuracyMeasure.OBJECTS, objects.size());
-      samples.add(Group.ALL, AccuracyMeasure.WITH_VECTOR, 100.0 * withVector / census.phones());
-      samples.add(
-          Group.ALL, AccuracyMeasure.REFUSED, 100.0 * release.cloaked().sparse() / census.phones());
-    }
-
-    Answer.People people(Area area, long first, long end) {
-      Counts counts = new Counts(first, (int) (end - first));
-      area.partitions().forEach(partition -> partitions.get(partition).count(area, counts));
-      List<EpochSummary> summaries =
-          releases.subList((int) (first - START), (int) (end - START)).stream()
-              .map(release -> release.summary(List.of()))
-              .toList();
-      AnswerBuilder builder =
-          new AnswerBuilder(Pipeline.plan(area, first, end, end), EpochEstimator.FROM_CELLS);
-      builder.add(new SpanCounts(area, summaries, () -> counts));
-      return builder.answer(Optional.empty()).people();
-    }
+  private SpanCounts read(Area area, long first, long until) {
+    Counts counts = new Counts(first, (int) (until - first));
+    area.partitions()
+        .forEach(partition -> requireNonNull(partitions.get(partition)).count(area, counts));
+    return new SpanCounts(
+        area, summaries.subList((int) (first - START), (int) (until - START)), () -> counts);
   }
 }

@@ -1,61 +1,44 @@
 package throng.rivals.accuracy;
 
-import java.util.Arrays;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import throng.city.City;
+import java.util.Map;
+import java.util.Optional;
 import throng.city.Simulation;
-import throng.cloak.Cloak;
-import throng.cloak.Cloaked;
-import throng.cloak.Tally;
+import throng.cloak.CellTally;
+import throng.cloak.CloakedPartition;
+import throng.cloak.Holdback;
+import throng.cloak.PartitionCloak;
+import throng.gateway.answer.Answer;
+import throng.gateway.answer.AnswerBuilder;
+import throng.gateway.answer.EpochEstimator;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
+import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
-import throng.model.CloakedObjects;
+import throng.model.ClockSource;
+import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Parameters;
 import throng.model.Partitions;
-import throng.model.PlaceCount;
 import throng.protocol.EpochSummary;
 
-/** Takes epochs, in order, from reports to what storage would hold, through the real cloak. */
+/** Takes epochs from reports to what storage would hold, through the real cloak, and to answers. */
 final class Pipeline {
-  /** The cloak's margin depends on the past, so it is first shown these many earlier slots. */
-  private static final int WARM_UP_SLOTS = 6;
-
-  final Design design;
   final Parameters parameters;
   final ReferenceFrame frame;
-  private @Nullable CloakedObjects previous;
+  private final Holdback holdback;
 
-  /** One epoch, as the trusted side and as storage have it. */
-  record Release(ReferenceFrame frame, long epoch, Cloaked cloaked, List<Block> blocks) {
-    EpochSummary summary(List<PlaceCount> places) {
-      return new EpochSummary(epoch, List.of(0), new EpochTotals.V1(cloaked.rest(), 1, 1, places));
-    }
-
-    EpochSnapshot snapshot() {
-      return new EpochSnapshot(
-          frame, summary(List.of()), blocks, new DualSpaceIndex(frame, epoch, blocks));
-    }
-  }
-
-  Pipeline(Design design, City city) {
-    this.design = design;
-    parameters = design.parameters(city);
-    frame = new ReferenceFrame(parameters);
-  }
-
-  /** Brings some pipelines to the state that they would have just before an epoch. */
-  static void warmUp(List<Pipeline> pipelines, Simulation simulation, long epoch) {
-    LongStream.range(-WARM_UP_SLOTS, 0)
-        .mapToObj(slot -> new TrueReports(simulation, epoch + slot * Population.EPOCHS.perSlot()))
-        .forEachOrdered(census -> pipelines.parallelStream().forEach(each -> each.release(census)));
+  Pipeline(Population population) {
+    parameters = Parameters.defaults(population.city().bounds(), ClockSource.FEED);
+    frame = new ReferenceFrame(parameters, parameters.initialRules());
+    holdback = new Holdback(Longs.toByteArray(population.seed()), parameters.holdback());
   }
 
   /** A question with no series about the epochs {@code [first, end)}. */
@@ -63,14 +46,52 @@ final class Pipeline {
     return QuestionPlan.of(Population.EPOCHS, area, null, new Window(first, end, newest), 0);
   }
 
-  Release release(TrueReports census) {
-    int[] keys = new int[census.phones()];
-    Arrays.setAll(keys, phone -> census.key(frame, phone));
-    design.dropClasses(keys);
-    Tally tally = Tally.of(frame.grid(), keys, keys.length);
-    Cloaked cloaked = Cloak.apply(parameters, List.of(tally), previous);
-    previous = cloaked.objects();
-    List<Block> blocks = Partitions.split(frame.grid(), census.epoch(), cloaked.objects());
-    return new Release(frame, census.epoch(), cloaked, blocks);
+  static SpanCounts stored(EpochSnapshot snapshot, Area area) {
+    Counts counts = new Counts(snapshot.summary().epoch(), 1);
+    snapshot.index().count(area, counts);
+    return new SpanCounts(area, List.of(snapshot.summary()), () -> counts);
+  }
+
+  /** The gateway's answer about some stored epochs. */
+  static Answer.People people(SpanCounts stored) {
+    long first = stored.present().get(0).epoch();
+    long end = first + stored.present().size();
+    AnswerBuilder builder =
+        new AnswerBuilder(plan(stored.area(), first, end, end), EpochEstimator.FROM_CELLS);
+    builder.add(stored);
+    return builder.answer(Optional.empty()).people();
+  }
+
+  Census census(Simulation simulation, long epoch) {
+    return new Census(simulation, parameters, frame, epoch);
+  }
+
+  EpochSnapshot release(Census census) {
+    return release(census.epoch, census.keys, census.nowhere);
+  }
+
+  /** A city's rest is never under k, so no group is taken back. */
+  EpochSnapshot release(long epoch, long[] keys, long nowhere) {
+    Map<Integer, CellTally> tallies = CellTally.byPartition(frame.grid(), keys, keys.length);
+    List<Integer> partitions = Partitions.cells(frame.grid());
+    List<Block> blocks = new ArrayList<>();
+    long rest = keys.length + nowhere;
+    int tiles = 0;
+    for (int partition : partitions) {
+      List<CellTally> its = Optional.ofNullable(tallies.get(partition)).stream().toList();
+      CloakedPartition cloaked =
+          PartitionCloak.apply(
+              parameters, frame.rules(), frame.grid(), holdback, epoch, partition, its);
+      blocks.add(new Block(epoch, partition, cloaked.objects()));
+      rest -= cloaked.weight();
+      tiles += cloaked.releasedTiles();
+    }
+    EpochTotals totals =
+        new EpochTotals.V2(frame.rules(), 0, (int) rest, tiles, EpochCoverage.FULL);
+    return new EpochSnapshot(
+        frame,
+        new EpochSummary(epoch, partitions, totals),
+        blocks,
+        new DualSpaceIndex(frame, epoch, blocks));
   }
 }

@@ -40,7 +40,7 @@ record Zone(int across, Envelope envelope, TruthArea truth, Function<ReferenceFr
         frame -> Area.circle(frame, longitude, latitude, across / 2.0, "area"));
   }
 
-  /** A circle or a turned square, placed at random so that it is about where some phone is. */
+  /** A square, upright or turned, placed at random so that it is about where some phone is. */
   static Zone random(Simulation simulation, long epoch, int across, Random random) {
     Fix fix = new Fix();
     int phone = random.nextInt(simulation.phones());
@@ -49,10 +49,7 @@ record Zone(int across, Envelope envelope, TruthArea truth, Function<ReferenceFr
     double north = across / Wgs84.metresPerDegreeOfLatitude(fix.latitude());
     double x = fix.longitude() + east * random.nextDouble(-0.5, 0.5);
     double y = fix.latitude() + north * random.nextDouble(-0.5, 0.5);
-    if (random.nextBoolean()) {
-      return circle(x, y, across);
-    }
-    double angle = random.nextDouble(Math.PI);
+    double angle = random.nextBoolean() ? 0 : random.nextDouble(Math.PI);
     double cos = StrictMath.cos(angle);
     double sin = StrictMath.sin(angle);
     Coordinate[] ring = new Coordinate[5];
