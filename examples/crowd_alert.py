@@ -51,29 +51,26 @@ def describe(point):
     """One point of a series, in words."""
     if point["count"] is None:
         return "no data"
-    if point["min"] == 0 and point["count"] < point["withheld_at_most"]:
-        return "withheld"
-    text = f"{point['count']:,.0f} ({point['min']:,.0f} to {point['max']:,.0f})"
-    if "forecast" in point:
-        text += f", forecast {point['forecast']:,.0f}"
-    return text
+    estimate = point.get("estimate")
+    if estimate is None:
+        return f"withheld, at most {point['max']:,.0f}"
+    return f"{estimate['value']:,} ({estimate['low']:,} to {estimate['high']:,})"
 
 
 def verdict(answer, threshold):
-    """Goes by the forecast if there is one, and otherwise by everyone going straight on."""
-    peak, when = answer["forecast"]["peak"], answer["forecast"]["peak_time"]
-    if peak is None:
-        peak, when = answer["peak"]["count"], answer["peak"]["time"]
-    if peak is None:
+    """Goes by the estimate of the peak, and calls nothing calm that its range leaves in doubt."""
+    if answer["peak"]["count"] is None:
         return "UNKNOWN: there is no recent data"
-    if peak > threshold:
-        return f"CROWD: about {peak:,.0f} people at {when}"
-    if answer["coverage"] < 1:
+    peak = answer["peak"].get("estimate")
+    if peak and peak["value"] > threshold:
+        return f"CROWD: about {peak['value']:,} people"
+    if answer["coverage"] < 0.99:
         return "UNKNOWN: some reports may have been lost"
     if answer["clipped"]:
         return "UNKNOWN: part of the circle is outside the service area"
-    if peak + answer["withheld_at_most"] > threshold:
-        return f"UNKNOWN: up to {answer['withheld_at_most']:,} people may be withheld"
+    most = peak["high"] if peak else answer["peak"]["max"]
+    if most > threshold:
+        return f"UNKNOWN: up to {most:,} people may be there"
     return f"CALM: no more than {threshold:,} people are expected"
 
 
@@ -93,7 +90,7 @@ def main():
     for point in answer["series"]:
         kind = "predicted" if point["predicted"] else "counted"
         print(f"{point['time']}  {kind:9}  {describe(point)}")
-    print(verdict(count(url, key, {"area": circle, "to": "+15m", "forecast": True}), args.over))
+    print(verdict(count(url, key, {"area": circle, "to": "+15m"}), args.over))
 
 
 if __name__ == "__main__":

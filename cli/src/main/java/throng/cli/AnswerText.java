@@ -6,10 +6,15 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A gateway's answer, for a person to read. */
 final class AnswerText {
   private static final int MAX_GAPS_SHOWN = 5;
+  private static final List<String> WHY_WITHHELD =
+      List.of(
+          "by default a region appears only with about 100 phones in it: 80 are held back, to hide any one",
+          "for a trial with a small crowd, create the cluster with throng up --holdback 0");
 
   private AnswerText() {}
 
@@ -22,9 +27,6 @@ final class AnswerText {
     table.add("people", figure(people) + suffix(", ", people, "method"));
     table.add("peak", figure(peak) + suffix(" at ", peak, "time"));
     table.add("mean", figure(answer.path("mean")));
-    if (answer.has("forecast")) {
-      table.add("forecast", forecast(answer.path("forecast")));
-    }
     JsonNode gaps = answer.path("gaps");
     for (int i = 0; i < Math.min(gaps.size(), MAX_GAPS_SHOWN); i++) {
       table.add("no data", span(gaps.get(i)));
@@ -38,28 +40,21 @@ final class AnswerText {
     if (answer.path("withheld_at_most").asLong() > 0) {
       table.add("withheld", "at most " + text(answer, "withheld_at_most") + ", where too few are");
     }
+    if (people.path("estimate").isNull() && answer.path("withheld_at_most").asLong() > 0) {
+      WHY_WITHHELD.forEach(line -> table.add("", line));
+    }
     if (answer.path("clipped").asBoolean()) {
       table.add("clipped", "part of the area is outside the service area");
     }
     return table + (answer.has("series") ? "\n\n" + series(answer.path("series")) : "");
   }
 
-  private static String forecast(JsonNode forecast) {
-    if (!forecast.path("peak").isNumber()) {
-      return "none: it needs the last 5 minutes of history";
-    }
-    return "peak about %s at %s, mean about %s (an estimate)"
-        .formatted(
-            number(forecast.path("peak")),
-            text(forecast, "peak_time"),
-            number(forecast.path("mean")));
-  }
-
   private static Table series(JsonNode points) {
-    Table table = new Table("TIME", "COUNT", "MIN", "MAX", "PEAK", "");
+    Table table = new Table("TIME", "ESTIMATE", "COUNT", "MIN", "MAX", "PEAK", "");
     for (JsonNode point : points) {
       table.add(
           text(point, "time"),
+          estimate(point.path("estimate")).orElse("-"),
           number(point.path("count")),
           min(point),
           max(point),
@@ -73,9 +68,6 @@ final class AnswerText {
     List<String> remarks = new ArrayList<>();
     if (point.path("predicted").asBoolean()) {
       remarks.add("predicted");
-    }
-    if (point.has("forecast")) {
-      remarks.add("forecast about " + number(point.path("forecast")));
     }
     BigDecimal share = point.path("data_share").decimalValue();
     if (share.signum() > 0 && share.compareTo(BigDecimal.ONE) < 0) {
@@ -97,7 +89,20 @@ final class AnswerText {
       return "no data";
     }
     String bounds = " (%s to %s)".formatted(min(figure), max(figure));
-    return number(figure.path("count")) + (figure.has("min") ? bounds : "");
+    String count = number(figure.path("count")) + (figure.has("min") ? bounds : "");
+    return figure.has("estimate")
+        ? estimate(figure.path("estimate")).map(known -> "about " + known).orElse("no estimate")
+            + "; count "
+            + count
+        : count;
+  }
+
+  private static Optional<String> estimate(JsonNode estimate) {
+    return estimate.isObject()
+        ? Optional.of(
+            "%s (%s to %s)"
+                .formatted(text(estimate, "value"), text(estimate, "low"), text(estimate, "high")))
+        : Optional.empty();
   }
 
   private static String number(JsonNode number) {

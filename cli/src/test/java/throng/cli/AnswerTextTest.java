@@ -19,6 +19,30 @@ class AnswerTextTest {
     assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
         .containsPattern("people +no data")
         .contains("20 (13 to 27)")
-        .containsPattern("T +0 +0 +1 +20 +data in 0.55% of its epochs; coverage 0.5");
+        .containsPattern("T +- +0 +0 +1 +20 +data in 0.55% of its epochs; coverage 0.5");
+  }
+
+  @Test
+  void leadsWithTheEstimate() throws IOException {
+    String answer =
+        """
+        {"people": {"count": 900, "min": 700, "max": 1400, "method": "snapshot",
+                    "estimate": {"value": 950, "low": 910, "high": 990}}}
+        """;
+
+    assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
+        .contains("about 950 (910 to 990); count 900 (700 to 1400), snapshot")
+        .doesNotContain("--holdback");
+  }
+
+  @Test
+  void tellsANewcomerWhyNoRegionAppearsAndWhatToSet() throws IOException {
+    String answer =
+        """
+        {"people": {"count": 0, "min": 0, "max": 50, "estimate": null}, "withheld_at_most": 50}
+        """;
+
+    assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
+        .contains("no estimate; count 0 (0 to 50)", "held back", "throng up --holdback 0");
   }
 }

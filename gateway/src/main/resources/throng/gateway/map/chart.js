@@ -1,6 +1,6 @@
-// People present over time, with their bounds. What is not known is shaded, and has no line.
+// People present over time, with their range. What is not known is shaded, and has no line.
 
-import { bounds, byId, clock, isWithheld, shortClock, whole } from "./format.js";
+import { best, byId, clock, isWithheld, range, shortClock, whole } from "./format.js";
 import uPlot from "./lib/uplot.js";
 
 const HEIGHT = 230;
@@ -22,8 +22,7 @@ function pointsOf(answer) {
 function describe(point) {
   if (point.count === null) return `${clock(point.time)}: no data`;
   if (point.withheld) return `${clock(point.time)}: withheld`;
-  const forecast = point.forecast === undefined ? "" : `, forecast ${whole(point.forecast)}`;
-  return `${clock(point.time)}: ${whole(point.count)} (${bounds(point)})${forecast}${caveat(point)}`;
+  return `${clock(point.time)}: ${whole(best(point))} (${range(point)})${caveat(point)}`;
 }
 
 function caveat({ data_share, coverage }) {
@@ -98,13 +97,13 @@ export class Chart {
     const column = (value) => this.#points.map((point) => (point.withheld ? null : value(point)));
     this.#plot.setData([
       this.#points.map((point) => point.from),
-      column((point) => point.max),
-      column((point) => point.min),
-      column((point) => (point.predicted ? null : point.count)),
+      column((point) => point.estimate?.high ?? point.max),
+      column((point) => point.estimate?.low ?? point.min),
+      column((point) => (point.predicted ? null : best(point))),
       column((point) => (point.predicted ? point.count : null)),
-      column((point) => point.forecast ?? null),
+      column((point) => (point.predicted ? (point.estimate?.value ?? null) : null)),
     ]);
-    byId("forecast-key").hidden = !this.#points.some((point) => point.forecast !== undefined);
+    byId("forecast-key").hidden = !this.#points.some((point) => point.predicted && point.estimate);
     this.#read();
   }
 

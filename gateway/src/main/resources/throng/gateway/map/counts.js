@@ -2,13 +2,14 @@
 
 import { Chart } from "./chart.js";
 import {
-  bounds,
+  best,
   byId,
   clock,
   date,
   element,
   isWithheld,
   partialCoverage,
+  range,
   shortClock,
   whole,
 } from "./format.js";
@@ -19,29 +20,36 @@ const UNITS = {
   snapshot: "present",
   distinct: "different people",
   visits: "visits",
-  predicted: "if all go straight on",
+  predicted: "expected to pass",
 };
 
 function headline({ people, withheld_at_most }) {
   if (people.count === null) return [element("strong", "No data", "missing")];
   if (isWithheld(people, withheld_at_most)) return [element("strong", "Withheld", "missing")];
-  return [element("strong", whole(people.count)), element("span", ` ${UNITS[people.method]}`)];
+  return [element("strong", whole(best(people))), element("span", ` ${UNITS[people.method]}`)];
 }
 
 /** The upper bound on visits lets everyone leave and return each epoch, and so says little. */
-const certainty = (people) =>
-  people.method === "visits" ? `At least ${whole(people.min)}` : `Bounds ${bounds(people)}`;
+function certainty(people) {
+  if (people.estimate) return `Likely ${range(people)}`;
+  return people.method === "visits" ? `At least ${whole(people.min)}` : `Bounds ${range(people)}`;
+}
+
+const WHY_WITHHELD =
+  "By default a region appears only with about 100 phones in it. " +
+  "For a trial with fewer, create the cluster with --holdback 0.";
 
 function details({ people, peak, forecast, series, withheld_at_most, gaps, coverage, clipped }) {
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
   const shown = !isWithheld(people, withheld_at_most);
   return [
     shown && certainty(people),
-    shown && series && `Peak ${whole(peak.count)} at ${shortClock(peak.time)}`,
+    shown && series && `Peak ${whole(best(peak))}`,
     shown &&
       forecast?.peak_time &&
       `Forecast peak ${whole(forecast.peak)} at ${shortClock(forecast.peak_time)}`,
     withheld_at_most > 0 && `Up to ${whole(withheld_at_most)} may be withheld for privacy.`,
+    !shown && WHY_WITHHELD,
     gaps.length > 0 && "Part of this time has no data.",
     coverage < 1 && partialCoverage(coverage),
     clipped && "The part outside the service area is not counted.",

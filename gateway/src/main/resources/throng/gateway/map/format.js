@@ -24,10 +24,20 @@ export const date = (time) => DATE.format(new Date(time));
 export const whole = (number) => WHOLE.format(number);
 
 /** Bounds are rounded outwards, so that they still hold. */
-export const bounds = ({ min, max }) => `${whole(Math.floor(min))} to ${whole(Math.ceil(max))}`;
+const bounds = ({ min, max }) => `${whole(Math.floor(min))} to ${whole(Math.ceil(max))}`;
+
+/** The number to use. Epochs of the first format have no estimate, so there it is the count. */
+export const best = ({ estimate, count }) => estimate?.value ?? count;
+
+/** The estimate's range, or else the count's bounds. */
+export const range = (figure) =>
+  figure.estimate
+    ? `${whole(figure.estimate.low)} to ${whole(figure.estimate.high)}`
+    : bounds(figure);
 
 /** Whether a count would mislead: nobody is surely there, and more may be held back than shown. */
-export const isWithheld = ({ count, min }, withheldAtMost) => min === 0 && count < withheldAtMost;
+export const isWithheld = ({ estimate, count, min }, withheldAtMost) =>
+  !estimate && min === 0 && count < withheldAtMost;
 
 export const partialCoverage = (coverage) =>
   `Coverage fell to ${Math.floor(coverage * 100)}%: some reports may have been lost.`;

@@ -1,6 +1,6 @@
 // The heat map: one shape for each band of density, and hatching where people are withheld.
 
-import { bounds, byId, element, whole } from "./format.js";
+import { best, byId, element, range, whole } from "./format.js";
 import * as L from "./lib/leaflet.js";
 
 /** Where each band starts, in people per km². Fixed, so a colour means the same at any zoom. */
@@ -26,15 +26,20 @@ function cellAt({ longitudes, latitudes, cells }, row, column) {
   const [west, east] = longitudes.slice(column, column + 2);
   const [south, north] = latitudes.slice(row, row + 2);
   const box = { west, south, east, north };
-  const count = cells.count[row][column];
+  const [value, low, high] = ["value", "low", "high"].map(
+    (part) => cells.estimate?.[part][row][column] ?? null,
+  );
+  const estimate = value === null ? null : { value, low, high };
+  const count = best({ estimate, count: cells.count[row][column] });
   const withheld = cells.withheld_at_most[row][column];
   const density = count / squareKilometres(box);
   const band = BANDS.findLastIndex((start) => density >= start);
   // The rest object spreads a trace over blank tiles, which says nothing about who is there.
-  const blank = withheld > 0 && band === 0;
+  const blank = !estimate && withheld > 0 && band === 0;
   return {
     box,
     count,
+    estimate,
     min: cells.min[row][column],
     max: cells.max[row][column],
     withheld,
@@ -81,7 +86,7 @@ export class HeatLayer {
     const column = this.#grid.longitudes.findIndex((edge) => edge > lng) - 1;
     if (row < 0 || column < 0) return "";
     const cell = cellAt(this.#grid, row, column);
-    const people = cell.blank ? "withheld" : `${whole(cell.count)} people (${bounds(cell)})`;
+    const people = cell.blank ? "withheld" : `${whole(cell.count)} people (${range(cell)})`;
     return `${whole(this.#grid.cell)} m cell: ${people}`;
   }
 

@@ -73,7 +73,8 @@ public final class HoldbackBound {
         int spacing = 1 << 2 * scale;
         for (int epoch = 0; epoch < signal.length; epoch++) {
           double along = (double) (epoch % spacing) / spacing;
-          double size = Math.sqrt(spectrum.share(scale) / (along * along + (1 - along) * (1 - along)));
+          double size =
+              Math.sqrt(spectrum.share(scale) / (along * along + (1 - along) * (1 - along)));
           int at = epoch * scales + scale - 1;
           before[at] = first + epoch / spacing;
           // The outermost knots stay as they are, so that no epoch outside the array changes.
@@ -145,7 +146,11 @@ public final class HoldbackBound {
     row("30 minutes at 12 m/s on an empty road", List.of(tiles));
     row(
         "The same, where every region on the way is full of traffic",
-        List.of(tiles, Visits.moving(13, DRIVE / 13 + 1), Visits.moving(7, DRIVE / 7 + 1), Visits.moving(4, DRIVE * 3 / 10)));
+        List.of(
+            tiles,
+            Visits.moving(13, DRIVE / 13 + 1),
+            Visits.moving(7, DRIVE / 7 + 1),
+            Visits.moving(4, DRIVE * 3 / 10)));
   }
 
   private static void row(String claim, List<Visits> counts) {
@@ -156,7 +161,13 @@ public final class HoldbackBound {
       double threshold = -Math.sqrt(2) * InverseErfc.value(2 * sure / ODDS);
       sure = Math.min(1, normal(threshold + Math.sqrt(squared)) + clipped);
     }
-    System.out.printf(Locale.ROOT, "| %s | %.2f | %.3f%% | %.2f%% |%n", claim, squared, 100 * clipped, 100 * sure);
+    System.out.printf(
+        Locale.ROOT,
+        "| %s | %.2f | %.3f%% | %.2f%% |%n",
+        claim,
+        squared,
+        100 * clipped,
+        100 * sure);
   }
 
   private static double normal(double z) {
