@@ -173,7 +173,7 @@ class ForkTest {
     List<Slice> all =
         Slice.covering(
             ours.placement(),
-            Partitions.ALL,
+            Partitions.cells(ours.world.parameters().grid()),
             ours.placement().firstEpoch(first),
             ours.placement().firstEpoch(first + 3));
 

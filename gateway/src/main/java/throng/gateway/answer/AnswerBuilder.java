@@ -19,6 +19,7 @@ import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
 import throng.index.counts.Total;
 import throng.index.counts.Visits;
+import throng.index.estimate.EntryEstimator;
 import throng.index.prediction.Forecast;
 import throng.model.Durations;
 import throng.protocol.EpochSummary;
@@ -35,6 +36,7 @@ public final class AnswerBuilder {
   private final Window window;
 
   private final EpochEstimator estimator;
+  private final EntryEstimator entries = new EntryEstimator();
   private final PartialSum[] steps;
   private final List<Answer.Gap> gaps = new ArrayList<>();
   private long next;
@@ -68,6 +70,7 @@ public final class AnswerBuilder {
     for (EpochSummary summary : spanCounts.present()) {
       EpochEstimate estimate = estimator.estimate(area, counts, summary);
       lastStoredEpoch = addEpoch(summary.epoch(), counts, estimate, area, summary);
+      entries.add(area.frame(), area.outlineCells(), counts, summary.epoch(), summary.totals());
     }
   }
 
@@ -192,15 +195,11 @@ public final class AnswerBuilder {
 
   /** Those at the start and those who enter, and no fewer than were there at once. */
   private @Nullable Estimate visitors(PartialSum whole) {
-    Approximation visits = firstEstimate;
-    if (window.first() <= window.newest()) {
-      visits =
-          visits.plus(Visits.entries(lastStoredEpoch, stored == null ? whole.total() : stored));
-    }
+    Approximation visits = firstEstimate.plus(entries.entries());
     if (passing != null) {
       Total before =
           window.first() <= window.newest() ? lastStoredEpoch : requireNonNull(firstEpoch);
-      visits = visits.plus(Visits.coming(passing.count() - before.count()));
+      visits = visits.plus(EntryEstimator.coming(passing.count() - before.count()));
     }
     Approximation peak = whole.estimates().peak();
     return whole

@@ -85,10 +85,16 @@ public final class TileCover {
         addInflow(table, entry + 1, term.key, term.flux, sum);
       }
     }
-    Term root = terms().get(0);
-    if (root.flux != null && area.frame().mixes(tile)) {
-      addDrift(table, root.key, root.flux.driftRate(), sum);
+    long rate = driftRate();
+    if (rate != 0) {
+      addDrift(table, terms().get(0).key, rate, sum);
     }
+  }
+
+  /** The {@linkplain BoundaryFlux#driftRate rate} of the tile's mixed object. */
+  public long driftRate() {
+    BoundaryFlux flux = terms().get(0).flux;
+    return flux != null && area.frame().mixes(tile) ? flux.driftRate() : 0;
   }
 
   /** The mixed object weighs what the tile does, less its moving classes and its four quarters. */

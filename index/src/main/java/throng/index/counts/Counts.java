@@ -1,6 +1,7 @@
 package throng.index.counts;
 
 import java.util.Objects;
+import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Share;
 import throng.model.Input;
 import throng.model.Output;
@@ -18,6 +19,7 @@ public final class Counts {
   private final long[] drift;
   private final long[] blankTiles;
   private final long[] releasing;
+  private final long[] driftRate;
   private final long[] shift;
   private final long[] variance;
 
@@ -31,6 +33,7 @@ public final class Counts {
     drift = new long[length];
     blankTiles = new long[length];
     releasing = new long[length];
+    driftRate = new long[length];
     shift = new long[length];
     variance = new long[length];
   }
@@ -68,6 +71,11 @@ public final class Counts {
   /** The area's shares of the tiles that hold an object, added up, in units of 2<sup>-32</sup>. */
   public long releasingShare(long epoch) {
     return releasing[at(epoch)];
+  }
+
+  /** The drift of one user in each tile that holds an object, for a stored epoch. */
+  public double driftRate(long epoch) {
+    return (double) driftRate[at(epoch)] / (1 << BoundaryFlux.RATE_BITS);
   }
 
   /** As {@link throng.index.estimate.TileEstimator#shift}, for a stored epoch of version 2. */
@@ -161,6 +169,10 @@ public final class Counts {
     releasing[at(epoch)] += share;
   }
 
+  public void addDriftRate(long epoch, long fixedRate) {
+    driftRate[at(epoch)] += fixedRate;
+  }
+
   public void addShift(long epoch, long itsShift, long itsVariance) {
     shift[at(epoch)] += itsShift;
     variance[at(epoch)] += itsVariance;
@@ -171,6 +183,8 @@ public final class Counts {
   }
 
   private long[][] columns() {
-    return new long[][] {count, min, max, inflow, drift, blankTiles, releasing, shift, variance};
+    return new long[][] {
+      count, min, max, inflow, drift, blankTiles, releasing, driftRate, shift, variance
+    };
   }
 }

@@ -24,19 +24,4 @@ public final class Visits {
     double count = firstEpoch.count() + inflow + Math.min(drift, MAX_DRIFT_PER_INFLOW * inflow);
     return Math.max(0, Math.min((double) window.max(), count));
   }
-
-  /** An estimate of the entries during a past window; the arguments are as in {@link #estimate}. */
-  public static Approximation entries(Total lastEpoch, Total window) {
-    double inflow = window.inflow() - lastEpoch.inflow();
-    double drift = window.drift() - lastEpoch.drift();
-    double entries = inflow + Math.min(drift, MAX_DRIFT_PER_INFLOW * inflow);
-    return new Approximation(entries, entries / 2);
-  }
-
-  /**
-   * An estimate of future entries, from those whom straight lines bring. Many will turn or stop.
-   */
-  public static Approximation coming(double brought) {
-    return new Approximation(1, 0.5).times(Math.max(0, brought));
-  }
 }

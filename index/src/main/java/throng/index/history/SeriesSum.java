@@ -63,6 +63,7 @@ final class SeriesSum {
   private final long[] drift;
   private final long[] blankTiles;
   private final long[] releasing;
+  private final long[] driftRate;
 
   /** Takes the epoch of each of the first {@code held} slots. */
   SeriesSum(long[] epochs, int held, Counts into) {
@@ -84,6 +85,7 @@ final class SeriesSum {
     drift = new long[slots];
     blankTiles = new long[slots];
     releasing = new long[slots];
+    driftRate = new long[slots];
   }
 
   /** Takes a table that has, for each tile, 1 while it holds an object. */
@@ -96,6 +98,12 @@ final class SeriesSum {
             occupancy.reader(entry).addTo(blankTiles, -1);
             occupancy.reader(entry).addTo(releasing, part);
           });
+      for (TileCover tile : tiles.outline()) {
+        int entry = occupancy.find(tile.tile());
+        if (entry >= 0) {
+          occupancy.reader(entry).addTo(driftRate, tile.driftRate());
+        }
+      }
     }
     return this;
   }
@@ -129,6 +137,7 @@ final class SeriesSum {
     long drifting = 0;
     long blank = 0;
     long released = 0;
+    long rate = 0;
     for (int slot = 0; slot < slots; slot++) {
       counted += count[slot];
       bounded += bounds[slot];
@@ -136,6 +145,7 @@ final class SeriesSum {
       drifting += drift[slot];
       blank += blankTiles[slot];
       released += releasing[slot];
+      rate += driftRate[slot];
       long epoch = epochs[slot];
       if (into.covers(epoch)) {
         into.add(epoch, k * counted, k * (bounded >> MIN_SHIFT), (long) k * (int) bounded);
@@ -143,6 +153,7 @@ final class SeriesSum {
         into.addDrift(epoch, k * drifting);
         into.addBlankTiles(epoch, blank);
         into.addReleasingShare(epoch, released);
+        into.addDriftRate(epoch, rate);
         if (estimator != null) {
           into.addShift(
               epoch, estimator.shift(slot - firstSlot), estimator.variance(slot - firstSlot));
