@@ -329,7 +329,7 @@ public final class Feed implements AutoCloseable {
     boolean placed = accurateEnough(accuracy);
     boolean moving = placed && Report.knownMotion(speed, heading);
     Verdict refusal =
-        session.future(epoch) || (!placed && rules().version() == 1)
+        session.future(epoch)
             ? Verdict.FUTURE
             : session.accumulator.add(
                 tag,

@@ -50,9 +50,7 @@ final class FeedSession {
   private final StallDetector stalls;
 
   /** Whether the feed is all of its source, and so tells its progress and its end. */
-  private final boolean wholeSource;
-
-  private boolean reporting;
+  private final boolean reporting;
 
   /** The newest epoch that is known to take no more reports. */
   private volatile long closedThrough = Epochs.NONE;
@@ -77,8 +75,7 @@ final class FeedSession {
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
     progressReporter = new ProgressReporter(feed, loop, proxies);
     lateness = new LatenessReporter(feed, loop, proxies, this::review);
-    this.wholeSource = wholeSource;
-    reporting = feedClock;
+    reporting = wholeSource;
     loop.execute(this::start);
   }
 
@@ -183,10 +180,6 @@ final class FeedSession {
       boolean heldUp = stalls.check() > 0 || !accumulator.hasRoom();
       sentCounts.advance(clockEpoch(), heldUp && !taken.ended());
     }
-    reporting |=
-        wholeSource
-            && proxies.reached().isDone()
-            && (proxies.rules().version() > 1 || !taken.ended() && !parcels.isEmpty());
     sender.send(parcels, closed);
     fetcher.collect(closed);
     review();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.Shedding;
 import throng.ledger.Ledger;
 import throng.ledger.ratis.RatisLedger;
 import throng.model.Catalog;
@@ -26,6 +27,7 @@ import throng.protocol.AdminProtocol;
 import throng.proxy.catalog.CatalogHandler;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
+import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.FeedSilenceDetector;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.holding.ReportHolder;
@@ -43,6 +45,8 @@ import throng.proxy.sealing.HoldbackSecret;
 import throng.proxy.sealing.LeaderCheck;
 import throng.proxy.sealing.ReopenHandler;
 import throng.proxy.sealing.Sealer;
+import throng.proxy.shedding.Capacity;
+import throng.proxy.shedding.LoadShedder;
 import throng.proxy.storage.StorageClient;
 import throng.proxy.verdicts.VerdictHandler;
 import throng.proxy.wire.ProxyProtocol;
@@ -61,12 +65,16 @@ public final class ProxyService implements Service {
   private static final long SKEW_WARNING_MILLIS = 2000;
   private static final long LAG_WARNING_MILLIS = 5000;
 
+  /** The system property that limits the reports of one epoch that this proxy takes. */
+  private static final String MAX_REPORTS = "throng.proxy.maxReports";
+
   private final CallAdmission admission;
   private final NodeContext context;
   private final Loop loop;
   private final Epochs epochs;
   private final SourceTracker sources;
   private final ClusterClock clock;
+  private final LoadShedder shedder;
   private final PeerClient peers;
   private final ReportHolder holder;
   private final LedgerClient ledgerClient;
@@ -85,7 +93,9 @@ public final class ProxyService implements Service {
         new ProxyService(
             context,
             credentials.signingKey(),
-            Runtime.getRuntime().maxMemory() * 2 / 5,
+            new Capacity(
+                Runtime.getRuntime().maxMemory() * 2 / 5,
+                Long.getLong(MAX_REPORTS, Long.MAX_VALUE)),
             replica -> {
               try {
                 return RatisLedger.start(
@@ -106,7 +116,7 @@ public final class ProxyService implements Service {
   ProxyService(
       NodeContext node,
       PrivateKey signingKey,
-      long maxHeldBytes,
+      Capacity capacity,
       Function<Ledger.Replica, Ledger> ledger) {
     admission = new CallAdmission(node);
     context = admission.inside();
@@ -116,11 +126,12 @@ public final class ProxyService implements Service {
     ledgerClient = new LedgerClient(context, ledger, this::onDecided);
     StorageClient storage = new StorageClient(context, ledgerClient);
     clock = ClusterClock.of(context, storage);
-    peers = new PeerClient(context, clock, this::heldMillis, this::onTime);
+    shedder = new LoadShedder(epochs, capacity, clock.hasDeadlines());
+    peers = new PeerClient(context, clock, shedder, this::heldMillis, this::onTime);
     sources = new SourceTracker(epochs, clock);
     RulingStore rulings = new RulingStore(context, metrics);
     GeographyCache geographies = new GeographyCache(context, ledgerClient);
-    holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, maxHeldBytes);
+    holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
     new ReportIntake(context, clock, peers, holder, metrics);
     reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
     leaderCheck = new LeaderCheck(loop, ledgerClient, reconciler);
@@ -132,7 +143,8 @@ public final class ProxyService implements Service {
         new Sealer(
             context, clock, peers, ledgerClient, reconciler, leaderCheck, geographies, secret);
     publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
-    new VerdictHandler(context, clock, peers, ledgerClient, rulings).serve(context.router());
+    new VerdictHandler(context, clock, peers, ledgerClient, rulings, shedder)
+        .serve(context.router());
     new CatalogHandler(context, clock, ledgerClient, reconciler, publisher.catalogs())
         .serve(context.router());
     context
@@ -154,6 +166,12 @@ public final class ProxyService implements Service {
         () ->
             FeedSilenceDetector.millis(context.settings().parameters(), ledgerClient.now()) / 1e3);
     metrics.gauge("throng_coverage", "The newest epoch's coverage", this::coverage);
+    metrics.gauge(
+        "throng_admitted", "The share of phones that the newest epoch took", this::admitted);
+    metrics.gauge(
+        "throng_capacity_reports",
+        "Reports of one epoch that this proxy can take",
+        capacity::reports);
     metrics.gauge("throng_held_reports", "Reports in this proxy's memory", holder::rows);
     metrics.gauge(
         "throng_ledger_leader", "1 on the leader", () -> ledgerClient.ledger().leading() ? 1 : 0);
@@ -202,6 +220,11 @@ public final class ProxyService implements Service {
     }
     Catalog catalog = ledgerClient.catalog();
     boolean leading = ledgerClient.ledger().leading();
+    if (leading && admitted() < 1) {
+      problems.add(
+          "the proxies are overloaded, and take %d%% of the phones"
+              .formatted((int) (100 * admitted())));
+    }
     if (leading) {
       FeedSilenceDetector.problem(context.settings().parameters(), ledgerClient.now())
           .ifPresent(problems::add);
@@ -226,6 +249,9 @@ public final class ProxyService implements Service {
       peers.announce();
     }
     holder.tick();
+    if (clock.nowMillis() != ClusterClock.NO_TIME) {
+      shedder.tick(clock.nowMillis());
+    }
     holder.forgetThrough(Sealer.expired(clock, KEEP_MILLIS));
     if (clock.untilNextClose() < TICK_MILLIS) {
       loop.schedule(clock.untilNextClose(), this::onTime);
@@ -273,6 +299,11 @@ public final class ProxyService implements Service {
 
   private long lag() {
     return clock.lagMillis(ledgerClient.now().published());
+  }
+
+  private double admitted() {
+    return (double) ledgerClient.now().lastDecision().map(Decision::admitted).orElse(Shedding.ALL)
+        / Shedding.ALL;
   }
 
   private double coverage() {

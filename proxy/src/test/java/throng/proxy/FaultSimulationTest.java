@@ -26,7 +26,7 @@ class FaultSimulationTest {
   /** Each step of an epoch, by the call that starts it. */
   private static final List<String> STEPS =
       List.of(
-          "submit",
+          "submit-timed",
           "hold",
           "freeze",
           "tally",
@@ -50,13 +50,35 @@ class FaultSimulationTest {
           load(cluster, feeds, 30_000);
           cluster.finish(feeds);
 
-          StorageAudit.check(cluster);
-          assertThat(cluster.totals().keySet())
-              .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
-          assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000, "P2");
-          assertThat(cluster.archive.manifests())
-              .allMatch(each -> each.gap() || each.coverage() == 1);
+          checkUnharmed(cluster, 15_000);
         });
+  }
+
+  @Test
+  void aSiteOfThreeFailingCostsNoReportAndLittleTime() {
+    forSeeds(
+        500,
+        seed -> {
+          ProxyCluster cluster =
+              ProxyCluster.inRacks(seed, seed % 2 == 0 ? "aabbc" : "abcab", Long.MAX_VALUE);
+          World world = cluster.world;
+          Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          world.schedule(
+              10_000 + world.random().nextInt(10_000),
+              () -> atAStep(world, () -> failSite(cluster)));
+          load(cluster, feeds, 50_000);
+          cluster.finish(feeds);
+
+          checkUnharmed(cluster, 14_000);
+        });
+  }
+
+  private static void checkUnharmed(ProxyCluster cluster, long withinMillis) {
+    StorageAudit.check(cluster);
+    assertThat(cluster.totals().keySet())
+        .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
+    assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= withinMillis, "P2");
+    assertThat(cluster.archive.manifests()).allMatch(each -> each.gap() || each.coverage() == 1);
   }
 
   @Test
@@ -160,14 +182,9 @@ class FaultSimulationTest {
   private static void failOneAtAStep(ProxyCluster cluster) {
     World world = cluster.world;
     RandomGenerator random = world.random();
-    String step = STEPS.get(random.nextInt(STEPS.size()));
-    boolean[] done = {false};
-    world.tap(
-        delivery -> {
-          if (done[0] || !delivery.method().name().equals(step)) {
-            return;
-          }
-          done[0] = true;
+    atAStep(
+        world,
+        () -> {
           SimMachine<?> proxy =
               random.nextBoolean()
                   ? world.machine(cluster.ledger.leader())
@@ -175,6 +192,40 @@ class FaultSimulationTest {
           world.schedule(random.nextInt(3), () -> failOne(cluster, proxy));
           stop(cluster, pick(cluster, cluster.storage));
         });
+  }
+
+  private static void atAStep(World world, Runnable fault) {
+    String step = STEPS.get(world.random().nextInt(STEPS.size()));
+    boolean[] done = {false};
+    world.tap(
+        delivery -> {
+          if (!done[0] && delivery.method().name().equals(step)) {
+            done[0] = true;
+            fault.run();
+          }
+        });
+  }
+
+  /** Kills, pauses or cuts off every server of one rack. A feed can still reach one cut off. */
+  private static void failSite(ProxyCluster cluster) {
+    World world = cluster.world;
+    String rack = pick(cluster, cluster.proxies).node().rack();
+    List<SimMachine<?>> site =
+        world.machines().stream().filter(each -> each.node().rack().equals(rack)).toList();
+    List<String> names = site.stream().map(SimMachine::name).toList();
+    Runnable fault =
+        switch (world.random().nextInt(3)) {
+          case 0 -> () -> site.forEach(SimMachine::crash);
+          case 1 -> () -> site.forEach(SimMachine::pause);
+          default ->
+              () -> {
+                world.isolate(names);
+                names.forEach(name -> world.heal("a", name));
+                names.forEach(name -> world.heal(name, "a"));
+                cluster.ledger.cutOff().addAll(names);
+              };
+        };
+    world.schedule(world.random().nextInt(3), fault);
   }
 
   private static void failOne(ProxyCluster cluster, SimMachine<?> proxy) {

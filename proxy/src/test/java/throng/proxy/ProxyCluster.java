@@ -1,5 +1,7 @@
 package throng.proxy;
 
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,9 @@ import throng.client.VerdictListener;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Place;
@@ -21,6 +26,7 @@ import throng.net.node.NodeContext;
 import throng.net.rpc.Network;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Closed;
+import throng.proxy.shedding.Capacity;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
@@ -75,26 +81,49 @@ public final class ProxyCluster {
 
   public ProxyCluster(
       long seed, int proxyCount, long epochMillis, ClockSource clock, long maxHeldBytes) {
-    this(seed, proxyCount, small(epochMillis, clock).withCarry(0).withHoldback(0), maxHeldBytes);
+    this(
+        seed,
+        " ".repeat(proxyCount),
+        small(epochMillis, clock).withCarry(0).withHoldback(0),
+        maxHeldBytes,
+        Long.MAX_VALUE);
   }
 
   /** With the default carry, and a holdback in proportion to the small k. */
   public static ProxyCluster withDefaults(
       long seed, int proxyCount, long epochMillis, ClockSource clock) {
     return new ProxyCluster(
-        seed, proxyCount, small(epochMillis, clock).withHoldback(0.05), 1 << 24);
+        seed,
+        " ".repeat(proxyCount),
+        small(epochMillis, clock).withHoldback(0.05),
+        1 << 24,
+        Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #withDefaults}, with 10 s epochs.
+   *
+   * @param racks a letter for each proxy's rack, or a space for none; storage is laid out alike
+   * @param maxReports what each proxy takes of an epoch
+   */
+  public static ProxyCluster inRacks(long seed, String racks, long maxReports) {
+    return new ProxyCluster(
+        seed, racks, small(10_000, ClockSource.WALL).withHoldback(0.05), 1 << 26, maxReports);
   }
 
   private static Parameters small(long epochMillis, ClockSource clock) {
     return new Parameters(BOUNDS, K, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock);
   }
 
-  private ProxyCluster(long seed, int proxyCount, Parameters parameters, long maxHeldBytes) {
+  private ProxyCluster(
+      long seed, String racks, Parameters parameters, long maxHeldBytes, long maxReports) {
+    int proxyCount = racks.length();
     this.parameters = parameters;
     List<Node> nodes = new ArrayList<>();
     for (int i = 0; i < proxyCount + STORAGE; i++) {
       Role role = i < proxyCount ? Role.PROXY : Role.STORAGE;
-      nodes.add(new Node(role + "-" + i, role, "host", 1000 + i, "", i < proxyCount, false));
+      String rack = String.valueOf(racks.charAt(i % proxyCount)).strip();
+      nodes.add(new Node(role + "-" + i, role, "host", 1000 + i, rack, i < proxyCount, false));
     }
     world =
         new World(seed, parameters, new Catalog(1, nodes, List.of(SQUARE), List.of(), List.of()));
@@ -110,11 +139,20 @@ public final class ProxyCluster {
                     new ProxyService(
                         context,
                         world.signingKey(),
-                        maxHeldBytes,
+                        new Capacity(maxHeldBytes, maxReports),
                         replica -> ledger.join(node.name(), replica))));
       }
     }
     awaitReady();
+  }
+
+  /** The keyed hash that this cluster's feeds give a phone. */
+  static long phone(String name) {
+    return Hashing.sipHash24(0, 0).hashString(name, StandardCharsets.UTF_8).asLong();
+  }
+
+  static EpochCoverage coverage(Manifest manifest) {
+    return ((EpochTotals.V2) manifest.totals()).coverage();
   }
 
   public void awaitReady() {

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.stream.Stream;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.wire.Shedding;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
 import throng.cloak.Holdback;
@@ -91,6 +92,11 @@ public final class StorageAudit {
         Math.min(epochs.startMillis(epoch), epochs.referenceMillis(epoch) - rules.carryMillis());
     newest.values().removeIf(report -> report.timeMillis() < oldest);
     unknown.removeIf(report -> report.timeMillis() < oldest);
+    int admitted = ProxyCluster.coverage(manifest).admitted();
+    newest.keySet().removeIf(phone -> !Shedding.admits(ProxyCluster.phone(phone), epoch, admitted));
+    assertThat(winners)
+        .as("no shed phone wins")
+        .allMatch(winner -> newest.containsKey(winner.phone()));
 
     int least = mayForget ? winners.size() : newest.size();
     assertThat(cluster.archive.weight(manifest))

@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import throng.client.wire.Shards;
+import throng.client.wire.Shedding;
+import throng.model.EpochTotals;
 import throng.model.Input;
 import throng.model.Manifest;
 import throng.model.Output;
@@ -58,6 +60,13 @@ public record Decision(
             .toList();
     ImmutableIntArray failing = before.failing();
     return new Decision(manifest, shards, 0, failing, failing, ImmutableIntArray.of());
+  }
+
+  /** The share of phones that the epoch took, of {@link Shedding#ALL}. */
+  public int admitted() {
+    return manifest.totals() instanceof EpochTotals.V2 totals && !manifest.gap()
+        ? totals.coverage().admitted()
+        : Shedding.ALL;
   }
 
   public long epoch() {

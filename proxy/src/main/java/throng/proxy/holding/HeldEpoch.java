@@ -40,10 +40,11 @@ final class HeldEpoch {
     this.arena = arena;
   }
 
-  void add(Parcel parcel) {
-    if (shards.get(parcel.shard()).add(parcel, arena)) {
-      bytes += parcel.rows().length + PARCEL_BYTES;
-    }
+  /** Returns whether the parcel is new here. */
+  boolean add(Parcel parcel) {
+    boolean added = shards.get(parcel.shard()).add(parcel, arena);
+    bytes += added ? parcel.rows().length + PARCEL_BYTES : 0;
+    return added;
   }
 
   /** Notes that this proxy could not take some reports. */

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import throng.client.wire.Batch;
+import throng.client.wire.Parcel;
 import throng.client.wire.Receipt;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
@@ -24,9 +25,12 @@ import throng.proxy.decisions.LedgerState;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.RowOutcomes;
+import throng.proxy.shedding.LoadShedder;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Freeze;
 import throng.proxy.wire.ProxyProtocol.Inventory;
+import throng.proxy.wire.ProxyProtocol.Tallied;
+import throng.proxy.wire.ProxyProtocol.TallyTask;
 
 /**
  * Holds reports until their epoch is decided. Then each phone's newest stays in the {@link
@@ -44,7 +48,7 @@ public final class ReportHolder {
   private final ClusterClock clock;
   private final PeerClient peers;
   private final SourceTracker sources;
-  private final long maxBytes;
+  private final LoadShedder shedder;
   private final long startedAt;
   private final BufferPool buffers;
   private final NavigableMap<Long, Tallier> held = new TreeMap<>();
@@ -57,7 +61,7 @@ public final class ReportHolder {
   private long frozenThrough = Epochs.NONE;
   private final StallDetector stalls;
 
-  /** It refuses reports while they and its tables take {@code maxBytes}. */
+  /** It refuses reports while they and its tables fill the memory of the shedder's capacity. */
   public ReportHolder(
       NodeContext context,
       ClusterClock clock,
@@ -65,12 +69,12 @@ public final class ReportHolder {
       SourceTracker sources,
       RulingStore rulings,
       GeographyCache geography,
-      long maxBytes) {
+      LoadShedder shedder) {
     this.clock = clock;
     this.peers = peers;
     this.sources = sources;
     this.rulings = rulings;
-    this.maxBytes = maxBytes;
+    this.shedder = shedder;
     loop = context.loop();
     self = context.self().name();
     this.geography = geography;
@@ -85,7 +89,7 @@ public final class ReportHolder {
     router.answer(
         ProxyProtocol.PULL,
         pull -> new Batch(pull.epoch(), existing(pull.epoch()).reports().parcels(pull)));
-    router.on(ProxyProtocol.TALLY, task -> frozen(task.terms().epoch()).tally(task));
+    router.on(ProxyProtocol.TALLY, this::tally);
     router.on(
         ProxyProtocol.UNITE,
         task ->
@@ -146,8 +150,10 @@ public final class ReportHolder {
       }
       return Receipt.OVERLOADED;
     }
-    if (!batch.parcels().isEmpty()) {
-      batch.parcels().forEach(open(epoch).reports()::add);
+    for (Parcel parcel : batch.parcels()) {
+      if (open(epoch).reports().add(parcel)) {
+        shedder.held(epoch, parcel);
+      }
     }
     return Receipt.HELD;
   }
@@ -184,6 +190,7 @@ public final class ReportHolder {
     held.headMap(epoch, true).values().forEach(Tallier::close);
     held.headMap(epoch, true).clear();
     rulings.forgetOld();
+    shedder.forgetThrough(epoch);
   }
 
   /**
@@ -208,7 +215,7 @@ public final class ReportHolder {
   private boolean hasRoomFor(long epoch) {
     int shares = clock.beyondSlowestFeed(epoch) ? 2 : 1;
     long bytes = Math.max(epochs().mapToLong(HeldEpoch::bytes).sum(), buffers.usedBytes());
-    return bytes < maxBytes / shares
+    return bytes < shedder.capacity().bytes() / shares
         && (held.size() < MAX_EPOCHS / shares || held.containsKey(epoch));
   }
 
@@ -247,8 +254,17 @@ public final class ReportHolder {
         reports == null ? 0 : now - reports.openedAt(),
         now - startedAt,
         reports != null && reports.missed(),
+        shedder.shares(),
         sources.progress(),
         sources.turnedAway());
+  }
+
+  private CompletableFuture<Tallied> tally(TallyTask task) {
+    long epoch = task.terms().epoch();
+    long start = loop.elapsedMillis();
+    return frozen(epoch)
+        .tally(task)
+        .whenComplete((tallied, failure) -> shedder.tallied(epoch, loop.elapsedMillis() - start));
   }
 
   private Tallier existing(long epoch) {

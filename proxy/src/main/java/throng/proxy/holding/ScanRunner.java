@@ -33,7 +33,12 @@ final class ScanRunner {
       long name = base == null ? 0 : base.name;
       for (long part :
           new long[] {
-            shard, digest, terms.epoch(), terms.catalog(), Arrays.hashCode(terms.failing())
+            shard,
+            digest,
+            terms.epoch(),
+            terms.catalog(),
+            terms.admitted(),
+            Arrays.hashCode(terms.failing())
           }) {
         name = HashCommon.murmurHash3(name + part + 1);
       }

@@ -91,7 +91,13 @@ final class Tallier {
         reproduce(shard, decision.shards().get(shard)).ifPresent(jobs::add);
       }
     }
-    Terms terms = new Terms(epoch, rules, decision.catalog(), decision.failedBefore().toArray());
+    Terms terms =
+        new Terms(
+            epoch,
+            rules,
+            decision.catalog(),
+            decision.admitted(),
+            decision.failedBefore().toArray());
     int largest =
         jobs.stream()
             .mapToInt(job -> decision.shards().get(job.shard()).phones())

@@ -70,10 +70,6 @@ public final class JsonIntake implements Admission {
 
   private record Answers(List<Answer> verdicts) {}
 
-  public JsonIntake(NodeContext context, byte[] phoneKey) {
-    this(context, phoneKey, () -> context.settings().catalog().nodes(Role.PROXY), source -> {});
-  }
-
   /** {@code turnedAway} hears the source of each request that gets a 429 or 503. */
   public JsonIntake(
       NodeContext context, byte[] phoneKey, Supplier<List<Node>> proxies, IntConsumer turnedAway) {

@@ -21,17 +21,22 @@ import throng.net.node.NodeContext;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.wire.ProxyProtocol;
 
-/** Copies each parcel to one other proxy: the first in its shard's order that takes it in time. */
+/**
+ * Copies each parcel to a proxy in another site: the first in its shard's order that takes it in
+ * time.
+ */
 final class ParcelReplicator {
   /** A holder that takes longer than this is given a substitute. */
   private static final long HEDGE_MILLIS = 200;
 
+  private final String self;
   private final Loop loop;
   private final PeerClient peers;
   private final long hedgeMillis;
 
   ParcelReplicator(NodeContext context, PeerClient peers) {
     this.peers = peers;
+    self = context.self().name();
     loop = context.loop();
     hedgeMillis = context.settings().parameters().clock().timeoutMillis(HEDGE_MILLIS);
   }
@@ -43,7 +48,11 @@ final class ParcelReplicator {
 
   private CompletableFuture<Boolean> copy(Batch batch, Set<Node> tried) {
     List<Node> candidates = new ArrayList<>(peers.others());
-    candidates.removeIf(node -> tried.contains(node) || !peers.up(node));
+    candidates.removeIf(
+        node ->
+            tried.contains(node)
+                || !peers.up(node)
+                || !peers.shards().sites().apart(self, node.name()));
     Map<Node, List<Parcel>> shares = new LinkedHashMap<>();
     for (Parcel parcel : batch.parcels()) {
       Optional<Node> holder =

@@ -20,6 +20,7 @@ import throng.net.loop.StallDetector;
 import throng.net.node.NodeContext;
 import throng.net.rpc.RpcMethod;
 import throng.proxy.clock.ClusterClock;
+import throng.proxy.shedding.LoadShedder;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
@@ -36,6 +37,7 @@ public final class PeerClient {
   private final NodeContext context;
   private final Loop loop;
   private final ClusterClock clock;
+  private final LoadShedder shedder;
   private final LongSupplier heldMillis;
   private final Runnable onTime;
   private final Map<String, Peer> peers = new HashMap<>();
@@ -64,9 +66,14 @@ public final class PeerClient {
 
   /** {@code onTime} runs whenever the cluster's time may have moved. */
   public PeerClient(
-      NodeContext context, ClusterClock clock, LongSupplier heldMillis, Runnable onTime) {
+      NodeContext context,
+      ClusterClock clock,
+      LoadShedder shedder,
+      LongSupplier heldMillis,
+      Runnable onTime) {
     this.context = context;
     this.clock = clock;
+    this.shedder = shedder;
     this.heldMillis = heldMillis;
     this.onTime = onTime;
     loop = context.loop();
@@ -246,6 +253,7 @@ public final class PeerClient {
       failCallsTo(node -> before != null && node.name().equals(heartbeat.proxy()));
     }
     clock.heard(heartbeat, fresh);
+    shedder.heard(heartbeat.admitted());
     onTime.run();
     return own();
   }
@@ -256,7 +264,12 @@ public final class PeerClient {
 
   private Heartbeat own() {
     return new Heartbeat(
-        context.self().name(), boot, clock.ownMillis(), loop.wallMillis(), heldMillis.getAsLong());
+        context.self().name(),
+        boot,
+        clock.ownMillis(),
+        loop.wallMillis(),
+        heldMillis.getAsLong(),
+        shedder.shares());
   }
 
   private Optional<Node> find(String name) {

@@ -1,16 +1,29 @@
 package throng.proxy.phones;
 
+import throng.client.wire.Shedding;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
 /**
- * The times of the reports that count in an epoch, in milliseconds from its middle.
+ * Which reports count in an epoch. Times are in milliseconds from its middle.
  *
  * @param start of the epoch itself
  * @param oldest the earliest that still stands for its phone
  * @param end of the epoch, exclusive
+ * @param admitted the share of phones that is not shed
  */
-record ScanWindow(int start, int oldest, int end) {
-  static ScanWindow of(long epochMillis, long carryMillis) {
+record ScanWindow(long epoch, int start, int oldest, int end, int admitted) {
+  static ScanWindow of(Terms terms, long epochMillis) {
     int half = (int) (epochMillis / 2);
-    return new ScanWindow(-half, (int) -Math.max(half, carryMillis), half);
+    return new ScanWindow(
+        terms.epoch(),
+        -half,
+        (int) -Math.max(half, terms.rules().carryMillis()),
+        half,
+        terms.admitted());
+  }
+
+  boolean sheds(long rank) {
+    return admitted < Shedding.ALL && !Shedding.admitsMixed(rank, epoch, admitted);
   }
 
   /** Converts a row's time, which is from the epoch's start. */

@@ -65,7 +65,7 @@ final class ShardScan {
     grid = context.geography().grid();
     motions = context.geography().motions();
     long carryMillis = context.terms().rules().carryMillis();
-    window = ScanWindow.of(context.epochs().lengthMillis(), carryMillis);
+    window = ScanWindow.of(context.terms(), context.epochs().lengthMillis());
     failing = context.terms().failing();
     Visits before = base == null ? Visits.NONE : base.visits();
     visits = before.step(context.epoch(), context.geography().places(), carryMillis);
@@ -93,6 +93,11 @@ final class ShardScan {
     int at = 0;
     for (long rank;
         (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
+      if (window.sheds(rank)) {
+        // Its new reports were not sorted, so this is the table's entry. Dropping it frees memory.
+        old.advance();
+        continue;
+      }
       long position = 0;
       long motion = 0;
       int source = 0;

@@ -67,6 +67,8 @@ final class SortedReports {
       long time = window.fromMiddle(parcel.time(row));
       if (Shards.of(phone) != shard || time >= window.end()) {
         outcomes.refuse(first + row, Verdict.INVALID);
+      } else if (window.sheds(rank(phone))) {
+        outcomes.refuse(first + row, Verdict.OVERLOADED);
       } else if (time < window.oldest()) {
         outcomes.refuse(first + row, Verdict.LATE);
       } else {

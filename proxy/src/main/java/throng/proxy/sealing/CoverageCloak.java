@@ -38,7 +38,7 @@ final class CoverageCloak {
     return !shownMissing.isEmpty();
   }
 
-  EpochCoverage apply(long phones, Map<Integer, Integer> present) {
+  EpochCoverage apply(int admitted, long phones, Map<Integer, Integer> present) {
     List<District> districts =
         Sets.union(present.keySet(), shownMissing.keySet()).stream()
             .map(
@@ -57,7 +57,7 @@ final class CoverageCloak {
                 (EpochCoverage.WHOLE
                     * Math.max(0, known - doubted)
                     / Math.max(1, known + unlocated));
-    return new EpochCoverage(EpochCoverage.WHOLE, reached, districts);
+    return new EpochCoverage(admitted, reached, districts);
   }
 
   /** The count less its holdback, with the holdback's mean put back; 0 if that is under k. */

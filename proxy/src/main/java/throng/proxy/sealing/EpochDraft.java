@@ -17,9 +17,11 @@ import throng.proxy.decisions.LedgerState;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /**
- * What is settled about an epoch before anything is tallied: its rules and its place in the chain.
+ * What is settled about an epoch before anything is tallied: its rules, its share of the phones and
+ * its place in the chain.
  */
-record EpochDraft(long epoch, Parameters parameters, Catalog catalog, LedgerState before) {
+record EpochDraft(
+    long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
   /** With each decision the expiry mark moves at most an epoch and this, so it can't jump. */
   private static final long CATCH_UP_MILLIS = 60_000;
 
@@ -35,7 +37,7 @@ record EpochDraft(long epoch, Parameters parameters, Catalog catalog, LedgerStat
   }
 
   Terms terms() {
-    return new Terms(epoch, rules(), catalog.version(), before.failing().toArray());
+    return new Terms(epoch, rules(), catalog.version(), admitted, before.failing().toArray());
   }
 
   Release gap() {

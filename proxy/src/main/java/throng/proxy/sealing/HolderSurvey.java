@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import throng.client.wire.Shards;
+import throng.client.wire.Shedding;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Quorum;
@@ -56,6 +57,13 @@ final class HolderSurvey {
         .orElse(Epochs.NONE);
   }
 
+  /** The least share of an epoch's phones that any proxy may have told a feed to send. */
+  static int admitted(long epoch, Map<String, Inventory> inventories) {
+    return inventories.values().stream()
+        .mapToInt(each -> each.admitted().getOrDefault(epoch, Shedding.ALL))
+        .reduce(Shedding.ALL, Math::min);
+  }
+
   Collection<Inventory> inventories() {
     return inventories.values();
   }
@@ -78,17 +86,17 @@ final class HolderSurvey {
    */
   boolean needsOneOf(Set<String> unheard, long heldMillis) {
     Set<String> restarted = startedWithin(Math.max(ageMillis, heldMillis));
-    return !unheard.isEmpty() && Sets.union(unheard, restarted).size() >= 2;
+    return !unheard.isEmpty() && shards.sites().span(Sets.union(unheard, restarted));
   }
 
   /**
-   * The share of a feed's reports that must have reached the tallies. A receipt means two copies,
-   * so that is all of them unless two proxies are in doubt. Two that seem down may be cut off
-   * together, and still give receipts for the shards that feeds send to them first.
+   * The share of a feed's reports that must have reached the tallies. A receipt means two sites, so
+   * that is all of them unless two are in doubt. Two that seem down may be cut off together, and
+   * still give receipts for the shards that feeds send to them first.
    */
   double reach(Set<String> unheard) {
     Set<String> lost = Sets.union(unheard, doubtful);
-    return lost.size() < 2
+    return !shards.sites().span(lost)
         ? 1
         : IntStream.range(0, Shards.COUNT)
                 .filter(shard -> !lost.contains(shards.preference(shard).get(0).name()))

@@ -106,7 +106,11 @@ final class ReleaseBuilder {
               .thenAccept(again -> blocks.put(heaviest, again.blocks().get(0)));
     }
     return takenBack.thenApply(
-        done -> release(blocks, rest.weight(), coverage.apply(tallied.phones(), districts)));
+        done ->
+            release(
+                blocks,
+                rest.weight(),
+                coverage.apply(draft.admitted(), tallied.phones(), districts)));
   }
 
   private Release release(

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import throng.client.wire.Shedding;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.net.CallException;
@@ -143,7 +144,8 @@ public final class Sealer {
       return skip(ledgerState, through);
     }
     long oldest = HolderSurvey.oldest(inventories);
-    EpochDraft draft = draft(ledgerState, oldest == Epochs.NONE ? through : oldest);
+    long epoch = oldest == Epochs.NONE ? through : oldest;
+    EpochDraft draft = draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories));
     HolderSurvey survey = new HolderSurvey(draft.epoch(), peers.all(), peers.shards(), inventories);
     TallyPlan plan = new TallyPlan(draft, peers.shards(), inventories, current.suspect);
     Set<String> silent = survey.silent();
@@ -164,11 +166,11 @@ public final class Sealer {
 
   /** Makes a gap of every undecided epoch up to one. */
   CompletableFuture<Boolean> skip(LedgerState ledgerState, long epoch) {
-    return decide(ledgerState, draft(ledgerState, epoch).gap());
+    return decide(ledgerState, draft(ledgerState, epoch, Shedding.ALL).gap());
   }
 
-  private EpochDraft draft(LedgerState ledgerState, long epoch) {
-    return new EpochDraft(epoch, parameters, ledgerClient.catalog(), ledgerState);
+  private EpochDraft draft(LedgerState ledgerState, long epoch, int admitted) {
+    return new EpochDraft(epoch, admitted, parameters, ledgerClient.catalog(), ledgerState);
   }
 
   private CompletableFuture<Boolean> seal(

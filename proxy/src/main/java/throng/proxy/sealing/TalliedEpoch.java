@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import throng.client.wire.Shards;
 import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.LedgerState;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.ShardTally;
@@ -55,17 +56,22 @@ record TalliedEpoch(
   }
 
   /**
-   * The phones that the epoch before counted and this one does not, in shards that lost their
-   * table.
+   * The phones that would have been carried, had the tables remembered them: those of shards that
+   * lost their table, or those that the epoch before shed.
    */
   long forgotten(EpochDraft draft) {
-    long forgotten = 0;
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      if (shards.get(shard).base() == Decision.NONE
-          && draft.before().lastEpoch() == draft.epoch() - 1) {
-        forgotten += Math.max(0, draft.before().shard(shard).phones() - shards.get(shard).phones());
-      }
+    LedgerState before = draft.before();
+    if (before.lastEpoch() != draft.epoch() - 1) {
+      return 0;
     }
-    return forgotten;
+    double growth = (double) draft.admitted() / before.lastDecision().orElseThrow().admitted();
+    double inLostTables = 0;
+    double inAll = 0;
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      double fewer = before.shard(shard).phones() * growth - shards.get(shard).phones();
+      inLostTables += shards.get(shard).base() == Decision.NONE ? Math.max(0, fewer) : 0;
+      inAll += fewer;
+    }
+    return (long) Math.max(inLostTables, growth > 1 ? inAll : 0);
   }
 }

@@ -71,6 +71,7 @@ final class TallyPlan {
               .thenComparing(Candidate::fit)
               .thenComparingInt(Candidate::rows)
               .reversed());
+      chooseStandby(ranked);
       candidates.add(ranked);
     }
     epoch = draft.epoch();
@@ -79,6 +80,16 @@ final class TallyPlan {
         Math.max(
             epochs.at(epochs.startMillis(epoch) - PhoneTable.MISSING_MILLIS),
             IntStream.range(0, Shards.COUNT).mapToLong(this::since).min().orElseThrow());
+  }
+
+  /** Moves the best candidate of another site than the tallier's into second place. */
+  private void chooseStandby(List<Candidate> ranked) {
+    for (int i = 1; i < ranked.size(); i++) {
+      if (shards.sites().apart(ranked.get(0).proxy, ranked.get(i).proxy)) {
+        ranked.add(1, ranked.remove(i));
+        return;
+      }
+    }
   }
 
   boolean hasReports() {

@@ -13,7 +13,7 @@ public final class Capacity {
    * A phone's entry in its table is 32 bytes and its row 24. The first epoch of a twofold overload
    * brings nearly two rows for each phone that is kept.
    */
-  public static final int BYTES_PER_REPORT = 80;
+  private static final int BYTES_PER_REPORT = 80;
 
   /** Of the 4 s between an epoch's close and the 15 s promise, the tally may take this. */
   private static final long TALLY_MILLIS = 2000;
@@ -24,13 +24,20 @@ public final class Capacity {
   /** A tally of so few is not slow because of its size, and shedding would not speed it up. */
   private static final long FEW_REPORTS = 1_000_000;
 
+  private final long maxBytes;
   private final long maxReports;
   private final Queue<Long> inTime = EvictingQueue.create(SLOW_EPOCHS);
 
   /** {@code maxReports} is the operator's limit, as for a network that is slower than the rest. */
   public Capacity(long maxBytes, long maxReports) {
+    this.maxBytes = maxBytes;
     this.maxReports = Math.max(1, Math.min(maxReports, maxBytes / BYTES_PER_REPORT));
     inTime.add(Long.MAX_VALUE);
+  }
+
+  /** The memory for rows and tables. Past it a proxy refuses reports, whatever is shed. */
+  public long bytes() {
+    return maxBytes;
   }
 
   public long reports() {

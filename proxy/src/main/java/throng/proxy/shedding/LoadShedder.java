@@ -56,6 +56,10 @@ public final class LoadShedder {
     this.enabled = enabled;
   }
 
+  public Capacity capacity() {
+    return capacity;
+  }
+
   /** An undecided epoch's share, of {@link Shedding#ALL}. */
   public int admitted(long epoch) {
     Load load = loads.get(epoch);

@@ -21,6 +21,7 @@ import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.holding.RulingStore;
 import throng.proxy.peers.PeerClient;
+import throng.proxy.shedding.LoadShedder;
 import throng.proxy.wire.ProxyProtocol;
 
 /**
@@ -39,18 +40,21 @@ public final class VerdictHandler {
   private final PeerClient peers;
   private final LedgerClient ledgerClient;
   private final RulingStore rulings;
+  private final LoadShedder shedder;
 
   public VerdictHandler(
       NodeContext context,
       ClusterClock clock,
       PeerClient peers,
       LedgerClient ledgerClient,
-      RulingStore rulings) {
+      RulingStore rulings,
+      LoadShedder shedder) {
     this.context = context;
     this.clock = clock;
     this.peers = peers;
     this.ledgerClient = ledgerClient;
     this.rulings = rulings;
+    this.shedder = shedder;
   }
 
   public void serve(Router router) {
@@ -76,7 +80,7 @@ public final class VerdictHandler {
                         .rulesAt(
                             context.settings().parameters(),
                             Math.max(clock.current(), now.published())),
-                    Map.of()));
+                    shedder.shares()));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

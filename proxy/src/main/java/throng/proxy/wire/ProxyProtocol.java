@@ -34,9 +34,15 @@ public final class ProxyProtocol {
    *     throng.proxy.clock.ClusterClock#NO_TIME}
    * @param machineMillis what its machine's clock says
    * @param heldMillis the time since it got the first parcel of its oldest epoch, or 0
+   * @param admitted the share of phones that each epoch takes, where that is not all
    */
   public record Heartbeat(
-      String proxy, long boot, long clockMillis, long machineMillis, long heldMillis) {}
+      String proxy,
+      long boot,
+      long clockMillis,
+      long machineMillis,
+      long heldMillis,
+      Map<Long, Integer> admitted) {}
 
   public static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       cbor(110, "pulse", Heartbeat.class, Heartbeat.class).asControl();
@@ -60,6 +66,7 @@ public final class ProxyProtocol {
    * @param absent the proxies that it has not heard from since it got the first
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
+   * @param admitted as in its {@link Heartbeat}
    * @param feeds what each feed last told it
    * @param turnedAway the sources some of whose reports it refused unread
    */
@@ -73,6 +80,7 @@ public final class ProxyProtocol {
       long ageMillis,
       long uptimeMillis,
       boolean missed,
+      Map<Long, Integer> admitted,
       List<Progress> feeds,
       List<Integer> turnedAway) {}
 
@@ -83,9 +91,10 @@ public final class ProxyProtocol {
    * Which epoch is scanned, and under what.
    *
    * @param catalog the version whose places are counted
+   * @param admitted the share of phones that is not shed
    * @param failing the sources that were silent or turned away in the epoch before, rising
    */
-  public record Terms(long epoch, Rules rules, long catalog, int[] failing) {}
+  public record Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing) {}
 
   /**
    * A shard to scan.

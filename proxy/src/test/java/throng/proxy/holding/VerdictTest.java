@@ -39,7 +39,6 @@ import throng.net.tls.Identity;
 import throng.proxy.ProxyCluster;
 import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.StorageAudit;
-import throng.proxy.intake.JsonIntake;
 
 class VerdictTest {
   private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
@@ -270,7 +269,12 @@ class VerdictTest {
             body.getBytes(UTF_8),
             new Identity("x", role));
     return cluster.world.await(
-        new JsonIntake(cluster.proxies.get(0).context(), new byte[16]).handle(request));
+        cluster
+            .proxies
+            .get(0)
+            .service()
+            .jsonIntake(cluster.proxies.get(0).context(), new byte[16])
+            .handle(request));
   }
 
   private static Report at(long timeMillis) {

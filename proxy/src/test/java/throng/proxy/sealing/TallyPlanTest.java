@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.client.wire.Shards;
+import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
@@ -47,10 +48,12 @@ class TallyPlanTest {
     Arrays.fill(rows, rowsAShard);
     long[] none = new long[Shards.COUNT];
     Inventory held =
-        new Inventory(EPOCH, none, rows, none, 1, List.of(), 0, 0, false, List.of(), List.of());
+        new Inventory(
+            EPOCH, none, rows, none, 1, List.of(), 0, 0, false, Map.of(), List.of(), List.of());
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.WALL);
     Catalog catalog = new Catalog(1, PROXIES, List.of(), List.of(), List.of());
-    EpochDraft draft = new EpochDraft(EPOCH, parameters, catalog, LedgerState.NOTHING);
+    EpochDraft draft =
+        new EpochDraft(EPOCH, Shedding.ALL, parameters, catalog, LedgerState.NOTHING);
     Map<String, Inventory> inventories = Maps.toMap(List.of(answering), name -> held);
     return new TallyPlan(draft, new Shards(PROXIES), inventories, null).tallies();
   }

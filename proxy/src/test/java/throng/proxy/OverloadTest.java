@@ -1,0 +1,114 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.client.wire.Shedding;
+import throng.model.Manifest;
+import throng.proxy.ProxyCluster.Sent;
+import throng.testkit.World;
+
+/** More phones than the proxies can take are shed evenly, and the epoch says by how much. */
+class OverloadTest {
+  /** Each of five proxies takes this many, and each report is on two. */
+  private static final int CAPACITY = 4000;
+
+  private static final int PEAK = CAPACITY * 5 / 2;
+  private static final int USUAL = PEAK * 8 / 10;
+  private static final long START = World.START_MILLIS + 10_000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void twiceThePeakLetsNineTenthsOfItThroughInTimeAndIsOverAnEpochLater(long seed) {
+    ProxyCluster cluster = ProxyCluster.inRacks(seed, "     ", CAPACITY);
+    Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+    int[] phones = {USUAL, USUAL, 2 * PEAK, 2 * PEAK, 2 * PEAK, 2 * PEAK, USUAL, USUAL, USUAL};
+    run(cluster, feeds, phones, false);
+
+    StorageAudit.check(cluster);
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED, Verdict.OVERLOADED);
+    assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000, "P2");
+    for (int epoch : List.of(0, 1, 7, 8)) {
+      assertThat(verdicts(cluster, epoch, Verdict.COUNTED)).hasSize(USUAL);
+    }
+    for (int epoch = 2; epoch < 6; epoch++) {
+      Manifest manifest = manifest(cluster, epoch);
+      int through = verdicts(cluster, epoch, Verdict.COUNTED).size();
+      assertThat(through).isBetween(PEAK * 9 / 10, PEAK * 21 / 20);
+      assertThat(manifest.coverage()).isCloseTo(through / (2.0 * PEAK), within(0.02));
+      int admitted = ProxyCluster.coverage(manifest).admitted();
+      assertThat(verdicts(cluster, epoch, Verdict.OVERLOADED))
+          .as("only the shed are refused")
+          .noneMatch(
+              each ->
+                  Shedding.admits(ProxyCluster.phone(each.report.phone()), each.epoch, admitted));
+    }
+    assertThat(verdicts(cluster, 5, Verdict.OVERLOADED))
+        .as("those that the feeds refused themselves")
+        .filteredOn(each -> each.answeredAt == each.sentAt)
+        .hasSizeGreaterThan(PEAK * 9 / 10);
+  }
+
+  @Test
+  void coverageIsTrueForRoughPhonesThroughAnOverloadAndAKill() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "     ", CAPACITY);
+    Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+    cluster.world.schedule(64_000, () -> cluster.world.machine(cluster.ledger.leader()).crash());
+    cluster.world.schedule(
+        84_000,
+        () -> cluster.proxies.stream().filter(each -> !each.isUp()).forEach(each -> each.start()));
+    int[] phones = IntStream.range(0, 12).map(epoch -> 2 * PEAK).toArray();
+    run(cluster, feeds, phones, true);
+
+    StorageAudit.check(cluster);
+    assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000, "P2");
+    for (int epoch = 3; epoch < phones.length; epoch++) {
+      Manifest manifest = manifest(cluster, epoch);
+      assertThat(manifest.coverage())
+          .as("epoch %d", epoch)
+          .isBetween(0.35, 0.6)
+          .isCloseTo(cluster.archive.weight(manifest) / (2.0 * PEAK), within(0.02));
+    }
+  }
+
+  /** Each phone reports once an epoch; a {@code rough} one is 1 to 7 s late, and loses some. */
+  private static void run(ProxyCluster cluster, Feed[] feeds, int[] phones, boolean rough) {
+    World world = cluster.world;
+    Random random = new Random(1);
+    for (int epoch = 0; epoch < phones.length; epoch++) {
+      for (int phone = 0; phone < phones[epoch]; phone++) {
+        long time = START + epoch * 10_000L + phone * 7919L % 10_000;
+        Report report = new Report("p" + phone, time, 45.0005, 10.0005, 0, 0);
+        Feed feed = feeds[phone % feeds.length];
+        long delay = rough ? random.nextInt(1000, 7000) : 0;
+        if (!rough || random.nextInt(8) > 0) {
+          world.schedule(time + delay - world.nowMillis(), () -> cluster.send(feed, report));
+        }
+      }
+    }
+    world.runFor(START + (phones.length + 1) * 10_000L - world.nowMillis());
+    cluster.finish(feeds);
+  }
+
+  private static List<Sent> verdicts(ProxyCluster cluster, int epoch, Verdict verdict) {
+    return cluster.sent.stream()
+        .filter(each -> each.epoch == START / 10_000 + epoch && each.verdict == verdict)
+        .toList();
+  }
+
+  private static Manifest manifest(ProxyCluster cluster, int epoch) {
+    return cluster.archive.manifests().stream()
+        .filter(each -> each.epoch() == START / 10_000 + epoch)
+        .findFirst()
+        .orElseThrow();
+  }
+}
