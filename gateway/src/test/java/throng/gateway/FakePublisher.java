@@ -2,7 +2,9 @@ package throng.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -13,11 +15,14 @@ import throng.model.Catalog;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Digest;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Gap;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.Motions;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -27,11 +32,13 @@ import throng.model.PlaceCount;
 import throng.model.Placement;
 import throng.model.Rest;
 import throng.model.Role;
+import throng.model.Rules;
 import throng.model.Signed;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.PublishProtocol;
+import throng.testkit.VersionOne;
 import throng.testkit.World;
 
 /**
@@ -49,7 +56,8 @@ public final class FakePublisher {
 
   private final World world;
   private final Parameters parameters;
-  private final Grid grid;
+  private Rules rules;
+  private Grid grid;
   private final Network network;
   private final NavigableMap<Long, Release> releases = new TreeMap<>();
   private Catalog catalog;
@@ -59,6 +67,7 @@ public final class FakePublisher {
   /** These go into each manifest from when they are set. */
   public int wholeShards = SHARDS;
 
+  public List<EpochCoverage.District> districts = List.of();
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
 
@@ -71,13 +80,20 @@ public final class FakePublisher {
   FakePublisher(World world) {
     this.world = world;
     parameters = world.parameters();
-    grid = parameters.grid();
+    rules = parameters.versionOneRules();
+    grid = parameters.grid(rules);
     catalog = world.catalog();
     network = world.client("proxy", Role.PROXY).network();
   }
 
   public NavigableMap<Long, Release> releases() {
     return releases;
+  }
+
+  /** Makes the coming epochs under other rules than version 1's. */
+  public void follow(Rules next) {
+    rules = next;
+    grid = parameters.grid(next);
   }
 
   public long newest() {
@@ -113,17 +129,26 @@ public final class FakePublisher {
 
   void publish(long epoch, CloakedObjects objects, Supplier<Rest> rest) {
     Placement placement = new Placement(catalog, parameters.epochs());
-    List<Digest> digests = new ArrayList<>();
+    SortedMap<Integer, Digest> digests = new TreeMap<>();
     for (Block block : Partitions.split(grid, epoch, objects)) {
-      byte[] bytes = block.encode(parameters.k());
-      digests.add(Digest.of(bytes));
+      byte[] bytes = block.encode(rules.k());
+      digests.put(block.partition(), Digest.of(bytes));
       deliver(
           placement.rank(block.partition(), placement.span(epoch)),
           PublishProtocol.BLOCKS,
           new PublishProtocol.Blocks(List.of(bytes)),
           Placement.COPIES);
     }
-    Manifest manifest = manifest(epoch, digests, rest.get());
+    Manifest manifest =
+        manifest(
+            epoch,
+            digests,
+            rest.get(),
+            (int)
+                objects.keys().stream()
+                    .mapToInt(key -> grid.tile(key >> Motions.BITS))
+                    .distinct()
+                    .count());
     releases.put(epoch, new Release(objects, manifest));
     announce(manifest);
   }
@@ -137,7 +162,7 @@ public final class FakePublisher {
 
   /** Publishes that no report reached an epoch. */
   public void publishGap(long epoch) {
-    announce(manifest(epoch, List.of(), null));
+    announce(manifest(epoch, Map.of(), null, 0));
   }
 
   /** Publishes the next catalog. */
@@ -186,9 +211,23 @@ public final class FakePublisher {
     world.runFor(100);
   }
 
-  private Manifest manifest(long epoch, List<Digest> blocks, Rest rest) {
-    return new Manifest(
-        epoch, newest, newestDigest, blocks, rest, wholeShards, SHARDS, expiredBefore, places);
+  private Manifest manifest(
+      long epoch, Map<Integer, Digest> blocks, Rest rest, int releasingTiles) {
+    if (rules.version() == 1) {
+      EpochTotals.V1 totals = new EpochTotals.V1(rest, wholeShards, SHARDS, places);
+      return VersionOne.manifest(
+          epoch, head(), List.copyOf(blocks.values()), totals, expiredBefore);
+    }
+    EpochCoverage coverage =
+        new EpochCoverage(
+            EpochCoverage.WHOLE, EpochCoverage.WHOLE * wholeShards / SHARDS, districts);
+    int weight = rest == null ? 0 : rest.weight();
+    return Manifest.of(
+        epoch,
+        head(),
+        blocks,
+        new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage),
+        expiredBefore);
   }
 
   private void announce(Manifest manifest) {
@@ -251,7 +290,8 @@ public final class FakePublisher {
 
   private Rest randomRest() {
     Box box = grid.tileBox(0).union(grid.tileBox(grid.tiles() - 1 - world.random().nextInt(20)));
-    return new Rest(box, parameters.k() + world.random().nextInt(500));
+    return new Rest(
+        box, rules.k() + world.random().nextInt(500 * rules.version() * rules.version()));
   }
 
   /** Objects of every size and motion class, which leave some tiles blank. */
@@ -261,12 +301,12 @@ public final class FakePublisher {
     int classes = parameters.motions().size();
     for (int i = 0; i < OBJECTS; i++) {
       long region =
-          grid.regionAt(
-              random.nextInt(grid.topLevel() + 1),
-              random.nextInt(grid.columns()),
-              random.nextInt(grid.rows()));
+          grid.regionOfCell(
+              grid.nearestCell(
+                  random.nextInt(grid.extent().east()), random.nextInt(grid.extent().north())),
+              random.nextInt(grid.topLevel() + 1));
       int motion = random.nextBoolean() ? 0 : random.nextInt(classes);
-      weights.put(CloakedObjects.key(region, motion), parameters.k() * (1 + random.nextInt(5)));
+      weights.put(CloakedObjects.key(region, motion), rules.k() * (1 + random.nextInt(5)));
     }
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     weights.forEach(objects::add);

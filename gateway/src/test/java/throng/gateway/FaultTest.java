@@ -16,8 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Digest;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Placement;
 import throng.model.Role;
@@ -280,7 +282,12 @@ class FaultTest {
   void aNewServerIsFollowedButNotBelievedWithoutTheProxiesSignature() {
     GatewayCluster cluster = published(ClockSource.FEED);
     Manifest invented =
-        new Manifest(START + 99, START - 1, Digest.NONE, List.of(), null, 1, 1, 0, List.of());
+        Manifest.of(
+            START + 99,
+            new ManifestId(START - 1, Digest.NONE),
+            Map.of(),
+            EpochTotals.V2.ofGap(cluster.world.parameters().initialRules()),
+            0);
     Signed forged =
         new Signed(
             invented.encode(), Signed.sign(new byte[1], cluster.world.signingKey()).signature());

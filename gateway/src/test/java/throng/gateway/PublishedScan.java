@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -17,10 +19,14 @@ import java.util.stream.LongStream;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.Manifest;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rest;
+import throng.model.Rules;
 
 /** Counts a box by looking at every published object, with none of the indexes' code. */
 final class PublishedScan {
@@ -31,7 +37,7 @@ final class PublishedScan {
   record Row(long epoch, double count, double min, double max, int withheld, double coverage) {}
 
   private final Parameters parameters;
-  private final Grid grid;
+
   private final Motions motions;
   private final FakePublisher publisher;
   private final Bounds area;
@@ -39,7 +45,7 @@ final class PublishedScan {
   PublishedScan(GatewayCluster cluster, Bounds area) {
     this.area = area;
     parameters = cluster.world.parameters();
-    grid = parameters.grid();
+
     motions = parameters.motions();
     publisher = cluster.publisher;
   }
@@ -55,6 +61,10 @@ final class PublishedScan {
   List<Row> rows(long first, long end, long newest) {
     return LongStream.range(first, end)
         .filter(epoch -> publisher.releases().containsKey(Math.min(epoch, newest)))
+        .filter(
+            epoch ->
+                share(gridOf(Math.min(epoch, newest)), gridOf(Math.min(epoch, newest)).extent())
+                    > 0)
         .mapToObj(epoch -> row(epoch, Math.min(epoch, newest)))
         .toList();
   }
@@ -132,45 +142,99 @@ final class PublishedScan {
     return Instant.parse(time.textValue()).toEpochMilli() / Parameters.DEFAULT_EPOCH_MILLIS;
   }
 
+  private Grid gridOf(long epoch) {
+    return parameters.grid(publisher.releases().get(epoch).manifest().rules(parameters));
+  }
+
   private Row row(long epoch, long source) {
     FakePublisher.Release release = publisher.releases().get(source);
+    Grid grid = gridOf(source);
     CloakedObjects objects = release.objects();
     double seconds = (epoch - source) * parameters.epochMillis() / 1000.0;
-    Set<Integer> blank = new HashSet<>();
-    IntStream.range(0, grid.tiles())
-        .filter(tile -> share(grid.tileBox(tile), 0, 0) > 0)
-        .forEach(blank::add);
-    int most = (parameters.k() - 1 + parameters.margin()) * blank.size();
+    Set<Integer> releasing = new HashSet<>();
     double count = 0;
     double min = 0;
     double max = 0;
     for (int i = 0; i < objects.size(); i++) {
+      int tile = grid.tile(objects.region(i));
       double share =
           share(
-              grid.box(objects.region(i)),
-              motions.east(objects.motion(i)) * seconds,
-              motions.north(objects.motion(i)) * seconds);
+              grid,
+              grid.servedBox(objects.region(i)),
+              motions.east(objects.motion(i)) * seconds * grid.unitsPerMetreEast(tile),
+              motions.north(objects.motion(i)) * seconds * grid.unitsPerMetreNorth(tile));
       count += objects.weight(i) * share;
       min += share == 1 ? objects.weight(i) : 0;
       max += share > 0 ? objects.weight(i) : 0;
-      blank.remove(grid.tile(objects.region(i)));
+      releasing.add(tile);
     }
-    Rest rest = release.manifest().rest();
-    double share = share(rest.box(), 0, 0);
-    count += rest.weight() * share;
-    min += share == 1 ? rest.weight() : 0;
-    if (share > 0) {
-      max += rest.weight() < 2 * parameters.k() ? rest.weight() : Math.min(rest.weight(), most);
-    }
+    Row rest = rest(release.manifest(), grid, releasing);
     return new Row(
-        epoch, count, min, max, (parameters.k() - 1) * blank.size(), release.manifest().coverage());
+        epoch, count + rest.count, min + rest.min, max + rest.max, rest.withheld, rest.coverage);
   }
 
-  private double share(Box box, double metresEast, double metresNorth) {
-    double dx = metresEast * grid.unitsPerMetreEast(0);
-    double dy = metresNorth * grid.unitsPerMetreNorth(0);
-    return part(box.west() + dx, box.east() + dx, grid.x(area.west()), grid.x(area.east()))
-        * part(box.south() + dy, box.north() + dy, grid.y(area.south()), grid.y(area.north()));
+  private Row rest(Manifest manifest, Grid grid, Set<Integer> releasing) {
+    List<Integer> overlapped =
+        IntStream.range(0, grid.tiles())
+            .filter(tile -> share(grid, grid.servedTileBox(tile)) > 0)
+            .boxed()
+            .toList();
+    int blank = (int) overlapped.stream().filter(tile -> !releasing.contains(tile)).count();
+    Rules rules = manifest.rules(parameters);
+    int k = rules.k();
+    int spare =
+        rules.version() == 1 ? parameters.margin() : (int) Math.round(160 * rules.holdback());
+    Rest rest = manifest.totals().restOn(grid);
+    int weight = rest.weight();
+    IntUnaryOperator left =
+        tiles -> weight < 2 * k ? weight : Math.min(weight, (k - 1 + spare) * tiles);
+    double share = share(grid, rest.box());
+    int most = share > 0 ? left.applyAsInt(overlapped.size()) : 0;
+    if (!(manifest.totals() instanceof EpochTotals.V2 totals)) {
+      return new Row(
+          0, weight * share, share == 1 ? weight : 0, most, (k - 1) * blank, manifest.coverage());
+    }
+    most = share == 1 ? weight : most;
+    double ofReleasing =
+        releasing.stream()
+            .mapToDouble(tile -> share(grid, grid.servedTileBox(tile)))
+            .average()
+            .orElse(share);
+    return new Row(
+        0,
+        Math.min(most, weight * ofReleasing),
+        0,
+        most,
+        blank == 0 ? 0 : left.applyAsInt(blank),
+        coverage(totals.coverage(), grid, overlapped));
+  }
+
+  private static double coverage(EpochCoverage coverage, Grid grid, List<Integer> overlapped) {
+    double present = 0;
+    double all = 0;
+    for (EpochCoverage.District district : coverage.districts()) {
+      IntPredicate inIt = tile -> grid.district(tile) == district.district();
+      double weight =
+          (double) overlapped.stream().filter(inIt::test).count()
+              / IntStream.range(0, grid.tiles()).filter(inIt).count();
+      present += weight * district.present();
+      all += weight * (district.present() + district.missing());
+    }
+    return coverage.admitted() / 1e4 * coverage.reached() / 1e4 * (all == 0 ? 1 : present / all);
+  }
+
+  private double share(Grid grid, Box box) {
+    return share(grid, box, 0, 0);
+  }
+
+  /** Of a box that has moved. What has left the service area is in no area. */
+  private double share(Grid grid, Box box, double dx, double dy) {
+    double west = Math.max(0, grid.x(area.west()));
+    double south = Math.max(0, grid.y(area.south()));
+    double east = Math.min(grid.extent().east(), grid.x(area.east()));
+    double north = Math.min(grid.extent().north(), grid.y(area.north()));
+    return part(box.west() + dx, box.east() + dx, west, east)
+        * part(box.south() + dy, box.north() + dy, south, north);
   }
 
   private static double part(double from, double to, double areaFrom, double areaTo) {

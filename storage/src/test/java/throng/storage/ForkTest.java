@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import throng.model.Partitions;
 import throng.net.rpc.Empty;
 import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
@@ -173,7 +172,7 @@ class ForkTest {
     List<Slice> all =
         Slice.covering(
             ours.placement(),
-            Partitions.cells(ours.world.parameters().grid()),
+            StorageCluster.PARTITIONS,
             ours.placement().firstEpoch(first),
             ours.placement().firstEpoch(first + 3));
 
@@ -192,8 +191,8 @@ class ForkTest {
 
   @Test
   void segmentsOfVersion1AreServedAndUpgradedOnlyIfTheyMatchTheirManifests() throws IOException {
-    StorageCluster cluster = compacted(1);
-    StorageCluster other = compacted(2);
+    StorageCluster cluster = compacted(ofVersion1(1));
+    StorageCluster other = compacted(ofVersion1(2));
     List<Path> files = StorageCluster.files(cluster.server(1), ".segment");
     List<ByteBuffer> current = contents(files);
     cluster.servers().forEach(SimMachine::crash);
@@ -239,8 +238,17 @@ class ForkTest {
     return old;
   }
 
-  private static StorageCluster compacted(int seed) {
+  private static StorageCluster ofVersion1(int seed) {
     StorageCluster cluster = new StorageCluster(seed, 4);
+    cluster.releases.changeRules(Long.MIN_VALUE, StorageCluster.PARAMETERS.versionOneRules());
+    return cluster;
+  }
+
+  private static StorageCluster compacted(int seed) {
+    return compacted(new StorageCluster(seed, 4));
+  }
+
+  private static StorageCluster compacted(StorageCluster cluster) {
     cluster.publish(3 * StorageCluster.SPAN + 2);
     cluster.world.runFor(10_000);
     return cluster;

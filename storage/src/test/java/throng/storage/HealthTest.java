@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Node;
-import throng.model.Partitions;
 import throng.model.Placement;
 import throng.testkit.SimMachine;
 
@@ -70,7 +69,8 @@ class HealthTest {
   @Test
   void aServerThatMissedBlocksKnowsItAsSoonAsItHasTheirManifest() {
     publish(1);
-    SimMachine<StorageService> late = cluster.machine(cluster.rank(0, cluster.nextEpoch()).get(0));
+    SimMachine<StorageService> late =
+        cluster.machine(cluster.rank(StorageCluster.PARTITIONS.get(0), cluster.nextEpoch()).get(0));
     cluster.world.cut("proxy", late.name());
     long epoch = cluster.nextEpoch();
     cluster.publish(cluster.releases.decide(epoch, false));
@@ -108,7 +108,7 @@ class HealthTest {
     List<SimMachine<StorageService>> servers = cluster.servers();
     servers.forEach(one -> servers.forEach(other -> cluster.world.cut(one.name(), other.name())));
     for (long epoch : cluster.releases.all().descendingKeySet().stream().limit(2).toList()) {
-      for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      for (int partition : StorageCluster.PARTITIONS) {
         assertThat(cluster.holders(partition, cluster.placement().span(epoch)))
             .hasSizeGreaterThanOrEqualTo(Placement.COPIES);
       }

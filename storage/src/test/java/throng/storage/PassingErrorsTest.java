@@ -75,6 +75,8 @@ class PassingErrorsTest {
 
     assertThat(StorageCluster.files(server, "")).containsAll(before);
     cluster.checkReads();
+    // A log that was refilled goes in the round after its segments are written.
+    cluster.world.runFor(5000);
     server.restart();
     assertThat(server.service().status().catalog()).isEqualTo(2);
     assertThat(server.service().status().newest()).isEqualTo(cluster.releases.all().lastKey());

@@ -163,6 +163,7 @@ class PublishingTest {
 
   @Test
   void badInputIsRefusedWithItsCause() {
+    cluster.releases.changeRules(FIRST, StorageCluster.PARAMETERS.versionOneRules());
     Release release = cluster.releases.decide(FIRST, false);
     Block full = release.blocks().stream().filter(at -> at.objects().size() > 0).findAny().get();
     Block astray = new Block(FIRST, (full.partition() + 1) % Partitions.COUNT, full.objects());

@@ -14,7 +14,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import throng.model.Bounds;
 import throng.model.Node;
+import throng.model.Rules;
 import throng.testkit.SimDisk;
 import throng.testkit.SimMachine;
 
@@ -38,6 +40,9 @@ class RandomFaultsTest {
   void everyReadIsExactAndEveryBlockReturnsToThreeCopies(long seed) {
     StorageCluster cluster = new StorageCluster(seed, 4 + (int) (seed % 4));
     RandomGenerator random = cluster.world.random();
+    if (seed % 2 == 1) {
+      upgradeAndWiden(cluster.releases);
+    }
     cluster.publish(2);
     for (int round = 0; round < ROUNDS; round++) {
       SimMachine<StorageService> victim = cluster.server(random.nextInt(cluster.servers().size()));
@@ -58,6 +63,14 @@ class RandomFaultsTest {
     cluster.checkNoProblems();
     cluster.checkCopies();
     cluster.checkReads();
+  }
+
+  /** The first span holds both versions, and the next has another grid, k and set of partitions. */
+  private static void upgradeAndWiden(Releases releases) {
+    releases.changeRules(Long.MIN_VALUE, StorageCluster.PARAMETERS.versionOneRules());
+    releases.changeRules(StorageCluster.FIRST + 3, StorageCluster.PARAMETERS.initialRules());
+    releases.changeRules(
+        StorageCluster.FIRST + SPAN, new Rules(2, new Bounds(9, 44, 11, 46), 30, 1, 0));
   }
 
   /** Returns whether the server lost data. */

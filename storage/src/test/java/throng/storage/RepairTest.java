@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Node;
-import throng.model.Partitions;
 import throng.protocol.ReadProtocol;
 import throng.testkit.SimMachine;
 
@@ -99,7 +98,7 @@ class RepairTest {
   @Test
   void aSubstituteKeepsItsCopyUntilThreeHomesHaveIt() {
     long epoch = cluster.nextEpoch();
-    List<Node> rank = cluster.rank(0, epoch);
+    List<Node> rank = cluster.rank(StorageCluster.PARTITIONS.get(0), epoch);
     SimMachine<StorageService> home = cluster.machine(rank.get(0));
     cluster.device(home).set(FaultyDevice.Fault.FULL);
     cluster.publish(SPAN);
@@ -124,7 +123,7 @@ class RepairTest {
 
     cluster.world.runFor(HEALING_MILLIS);
 
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+    for (int partition : StorageCluster.PARTITIONS) {
       assertThat(cluster.holders(partition, cluster.placement().span(FIRST))).hasSize(3);
     }
   }
@@ -157,7 +156,7 @@ class RepairTest {
 
     cluster.world.runUntil(() -> leaving.service().status().drained(), HEALING_MILLIS);
     leaving.crash();
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+    for (int partition : StorageCluster.PARTITIONS) {
       assertThat(cluster.holders(partition, cluster.placement().span(FIRST))).hasSize(3);
       assertThat(cluster.holders(partition, cluster.placement().span(FIRST) + 1)).hasSize(3);
     }
@@ -168,7 +167,10 @@ class RepairTest {
 
   @Test
   void aReadFailsRatherThanLeaveOutBlocksThatNoLiveServerHolds() {
-    cluster.rank(5, FIRST).subList(0, 3).forEach(home -> cluster.machine(home).crash());
+    cluster
+        .rank(StorageCluster.PARTITIONS.get(5), FIRST)
+        .subList(0, 3)
+        .forEach(home -> cluster.machine(home).crash());
 
     assertThatThrownBy(cluster::checkReads).hasMessageContaining("no storage server that answers");
   }

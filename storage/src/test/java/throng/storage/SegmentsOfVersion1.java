@@ -29,7 +29,8 @@ final class SegmentsOfVersion1 {
 
   private static boolean reads(byte[] segment) {
     try {
-      Segment.of(StorageCluster.FRAME, segment).verify();
+      Segment.of(StorageCluster.FRAMES.of(StorageCluster.PARAMETERS.versionOneRules()), segment)
+          .verify();
       return true;
     } catch (FormatException e) {
       return false;

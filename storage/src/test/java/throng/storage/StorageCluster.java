@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
-import throng.model.Block;
+import throng.index.geometry.ReferenceFrames;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
@@ -48,7 +48,8 @@ public final class StorageCluster {
   /** Five-minute epochs make a span twelve epochs long. */
   public static final Parameters PARAMETERS = parameters(ClockSource.FEED);
 
-  static final ReferenceFrame FRAME = new ReferenceFrame(PARAMETERS);
+  static final ReferenceFrames FRAMES = new ReferenceFrames(PARAMETERS);
+  private static final ReferenceFrame FRAME = FRAMES.of(PARAMETERS.initialRules());
   public static final List<Integer> PARTITIONS = Partitions.cells(FRAME.grid());
   public static final int SPAN = FRAME.epochsPerSpan();
   public static final long FIRST = FRAME.epochs().at(World.START_MILLIS);
@@ -73,7 +74,7 @@ public final class StorageCluster {
     List<Node> nodes = IntStream.range(0, count).mapToObj(i -> node("storage-" + i)).toList();
     catalog = new Catalog(1, nodes, List.of(), List.of(), List.of());
     world = new World(seed, parameters(clock), catalog);
-    releases = new Releases(FRAME, world.random(), world.signingKey());
+    releases = new Releases(FRAMES, world.random(), world.signingKey());
     proxy = world.client("proxy", Role.PROXY);
     gateway = world.client("gateway", Role.GATEWAY);
     nodes.forEach(this::start);
@@ -157,10 +158,15 @@ public final class StorageCluster {
   /** Puts each block on the first three servers that take it, then the manifest on a majority. */
   public void publish(Release release) {
     List<CompletableFuture<Integer>> copies = new ArrayList<>();
-    for (Block block : release.blocks()) {
-      PublishProtocol.Blocks call = new PublishProtocol.Blocks(List.of(releases.encode(block)));
-      copies.add(place(call, rank(block.partition(), block.epoch()), 0));
-    }
+    release
+        .encoded()
+        .forEach(
+            (partition, bytes) ->
+                copies.add(
+                    place(
+                        new PublishProtocol.Blocks(List.of(bytes)),
+                        rank(partition, release.epoch()),
+                        0)));
     copies.forEach(placed -> assertThat(world.await(placed)).isGreaterThanOrEqualTo(2));
     assertThat(2 * broadcast(PublishProtocol.MANIFEST, releases.sign(release.manifest().encode())))
         .isGreaterThan(catalog.nodes().size());
@@ -198,10 +204,26 @@ public final class StorageCluster {
     assertThat(world.await(new BlockReader(gateway.network(), replicas, anchor).read(from, to)))
         .containsExactlyElementsOf(
             releases.all().subMap(from, to).values().stream()
-                .map(at -> new BlockReader.StoredEpoch(EpochSummary.of(at.manifest()), at.blocks()))
+                .map(
+                    at ->
+                        new BlockReader.StoredEpoch(
+                            EpochSummary.of(at.manifest()), at.blocks(), at.placeBlocks()))
                 .toList());
-    Area area = Area.circle(FRAME, 9.79, 44.85, world.random().nextInt(500, 9000), "area");
-    List<Slice> slices = Slice.covering(placement(), PARTITIONS, from, to);
+    int radius = world.random().nextInt(500, 9000);
+    long start = from;
+    for (long end = from + 1; end <= to; end++) {
+      if (end == to || !releases.frameAt(end).equals(releases.frameAt(start))) {
+        Area area = Area.circle(releases.frameAt(start), 9.79, 44.85, radius, "area");
+        checkCounts(replicas, anchor, area, start, end);
+        start = end;
+      }
+    }
+  }
+
+  private void checkCounts(
+      ReplicaReader replicas, ManifestId anchor, Area area, long from, long to) {
+    List<Slice> slices =
+        Slice.covering(placement(), Partitions.cells(area.frame().grid()), from, to);
     Counts counts = new Counts(from, (int) (to - from));
     world.await(
         replicas.gather(
@@ -245,7 +267,12 @@ public final class StorageCluster {
   }
 
   private void checkCopies(long span, boolean finished) {
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+    List<Integer> partitions =
+        releases.all().subMap(span * SPAN, (span + 1) * SPAN).values().stream()
+            .flatMap(release -> release.encoded().keySet().stream())
+            .distinct()
+            .toList();
+    for (int partition : partitions) {
       List<String> keepers =
           placement().rank(partition, span).stream()
               .filter(node -> machine(node).isUp())

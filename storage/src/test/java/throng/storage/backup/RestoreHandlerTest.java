@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.storage.StorageCluster.FIRST;
 import static throng.storage.StorageCluster.SPAN;
 
-import com.google.common.collect.Lists;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.model.Role;
@@ -59,7 +58,7 @@ class RestoreHandlerTest {
   }
 
   private PublishProtocol.Blocks blocks(Release release) {
-    return new PublishProtocol.Blocks(Lists.transform(release.blocks(), cluster.releases::encode));
+    return new PublishProtocol.Blocks(List.copyOf(release.encoded().values()));
   }
 
   private <Q, R> R call(RpcMethod<Q, R> method, Q request) {

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import throng.model.Format;
-import throng.model.Partitions;
 import throng.model.Signed;
 import throng.protocol.AnchoredRead;
 import throng.protocol.PublishProtocol;
@@ -106,7 +105,7 @@ class DamageTest {
         .containsPattern("No space left|Input/output error");
     assertThat(cluster.world.await(cluster.ask(server.node(), ReadProtocol.BLOCKS, old)))
         .filteredOn(held -> !held.value().isEmpty())
-        .hasSizeGreaterThan(Partitions.COUNT);
+        .hasSizeGreaterThan(StorageCluster.PARTITIONS.size());
 
     cluster.device(server).set(FaultyDevice.Fault.NONE);
     cluster.world.runFor(30_000);
@@ -137,7 +136,7 @@ class DamageTest {
   void aDamagedFileIsKeptWhileThereIsNoBetterCopy() throws IOException {
     List<Path> segments =
         cluster.servers().stream()
-            .flatMap(each -> StorageCluster.files(each, ".5.segment").stream())
+            .flatMap(each -> StorageCluster.files(each, ".21.segment").stream())
             .toList();
     byte[] unreadable = {1, 2, 3};
     for (Path segment : segments) {
