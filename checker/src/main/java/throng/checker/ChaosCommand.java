@@ -118,11 +118,20 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--proxies", paramLabel = "N", description = "Default: 3.")
   private @Nullable Integer proxies;
 
-  @Option(names = "--storage", paramLabel = "N", description = "Default: 4.")
+  @Option(
+      names = "--storage",
+      paramLabel = "N",
+      description = "Default: 6 with the fault site, or else 4.")
   private @Nullable Integer storage;
 
   @Option(names = "--epoch", paramLabel = "T", description = "Default: 2s.")
   private @Nullable Duration epoch;
+
+  @Option(names = "--carry", paramLabel = "T", description = "Default: 3 epochs, and at least 12s.")
+  private @Nullable Duration carry;
+
+  @Option(names = "--holdback", paramLabel = "X", description = "Default: ${DEFAULT-VALUE}.")
+  private double holdback = Parameters.DEFAULT_HOLDBACK;
 
   @Option(
       names = "--fresh-within",
@@ -165,28 +174,35 @@ public final class ChaosCommand implements Callable<Integer> {
     if (safetyOnly) {
       throw new IllegalArgumentException("--safety-only goes with --dir");
     }
+    Set<FaultKind> kinds = Objects.requireNonNullElse(faults, size.faults);
+    int servers =
+        kinds.contains(FaultKind.SITE)
+            ? Math.max(size.storage, ChaosRun.FEWEST_SERVERS_IN_SITES)
+            : size.storage;
+    long epochMillis = Objects.requireNonNullElse(epoch, size.epoch).toMillis();
     Parameters usual = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
     Parameters parameters =
         new Parameters(
-            usual.bounds(),
-            usual.k(),
-            usual.minCell(),
-            usual.maxCell(),
-            usual.speeds(),
-            Objects.requireNonNullElse(epoch, size.epoch).toMillis(),
-            usual.graceMillis(),
-            RETENTION.toMillis(),
-            usual.clock());
+                usual.bounds(),
+                usual.k(),
+                usual.minCell(),
+                usual.maxCell(),
+                usual.speeds(),
+                epochMillis,
+                usual.graceMillis(),
+                RETENTION.toMillis(),
+                usual.clock())
+            .withHoldback(holdback)
+            .withCarry(carry == null ? ChaosRun.usualCarryMillis(epochMillis) : carry.toMillis());
     ClusterSpec spec =
         ClusterSpec.of(parameters)
             .withNodes(
                 Objects.requireNonNullElse(proxies, size.proxies),
-                Objects.requireNonNullElse(storage, size.storage),
+                Objects.requireNonNullElse(storage, servers),
                 GATEWAYS)
             .withBasePort(basePort);
     Severity severity =
         fullSize ? Severity.WORST_MOMENT : withinBudget ? Severity.WITHIN_BUDGET : Severity.ANY;
-    Set<FaultKind> kinds = Objects.requireNonNullElse(faults, size.faults);
     if (onceEach && (withinBudget || duration != null)) {
       throw new IllegalArgumentException(
           "--once-each goes with neither --within-budget nor --duration");
@@ -208,6 +224,8 @@ public final class ChaosCommand implements Callable<Integer> {
             "--proxies",
             "--storage",
             "--epoch",
+            "--carry",
+            "--holdback",
             "--base-port")) {
       if (command.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new IllegalArgumentException(option + " is for a new cluster, not with --dir");

@@ -8,15 +8,15 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.Log;
 import throng.checker.evidence.Message;
 import throng.checker.evidence.OldHours;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.Stalls;
-import throng.checker.evidence.TimeInterval;
+import throng.checker.fault.FaultKind;
 import throng.checker.fault.Histories;
 import throng.checker.fault.Nemesis;
 import throng.checker.fault.Schedule;
@@ -42,8 +42,19 @@ public final class ChaosRun {
   /** Likewise, what each old hour adds to that. */
   private static final Duration PER_OLD_HOUR = Duration.ofMillis(600);
 
+  /** Two in each, so that most are left when a site is lost. */
+  public static final int FEWEST_SERVERS_IN_SITES = 2 * TestBed.SITES;
+
   private static final Duration LATEST_HOUR = Duration.ofSeconds(40);
   private static final long NOTABLE_STALL_MILLIS = 2_000;
+  private static final long SHORTEST_CARRY_MILLIS = 12_000;
+  private static final int CARRIED_EPOCHS = 3;
+
+  /** In a run with overload, the proxies have room for two copies of so many times its phones. */
+  private static final int ROOM = 3;
+
+  /** And a surge brings that to twice their room. */
+  private static final int SURGE = 2 * ROOM - 1;
 
   private final LoadPlan plan;
   private final Path folder;
@@ -67,32 +78,58 @@ public final class ChaosRun {
     clock = RunClock.strikingIn(startUp.plus(half.compareTo(LATEST_HOUR) < 0 ? half : LATEST_HOUR));
   }
 
+  /** Long enough for rough phones, and short enough that a dead feed soon shows. */
+  public static long usualCarryMillis(long epochMillis) {
+    return Math.max(SHORTEST_CARRY_MILLIS, CARRIED_EPOCHS * epochMillis);
+  }
+
   /** Throws only if the cluster can't be started. */
   public SeedOutcome run(ClusterSpec spec) throws IOException {
     // An hour lies between, so that no relative window reaches them.
     long end = Math.floorDiv(clock.now(), Placement.SPAN_MILLIS) - 1;
     OldHours old = new OldHours(spec.parameters(), end - schedule.oldHours(), end, plan.seed());
+    int sites = schedule.uses(FaultKind.SITE) ? TestBed.SITES : 0;
+    if (sites > 0 && (spec.storage() < FEWEST_SERVERS_IN_SITES)) {
+      throw new IllegalArgumentException(
+          "the fault site needs " + FEWEST_SERVERS_IN_SITES + " storage servers");
+    }
     Map<String, String> places =
         City.HALVERN.places().stream().collect(toMap(Place::name, Place::shape));
     try (Log<Message> traffic = new Log<>(folder.resolve("storage.jsonl"), Message.class);
         Log<String> faults = new Log<>(folder.resolve("faults.jsonl"), String.class);
         TestBed testBed =
-            new TestBed(folder, spec.withPlaces(places), clock, old, schedule, traffic::add)) {
+            new TestBed(
+                folder,
+                spec.withPlaces(places).withSites(sites),
+                clock,
+                old,
+                schedule,
+                traffic::add)) {
       Consumer<String> notes =
           note -> {
             progress.accept(note);
             faults.add(clock.onMachine(clock.now()) + " (" + clock.now() + ") " + note);
           };
+      boolean overloads = schedule.uses(FaultKind.OVERLOAD);
+      if (overloads) {
+        testBed.limitReports(2L * ROOM * plan.phones() / spec.proxies());
+      }
       new Histories(testBed).write(schedule);
       testBed.cluster().start(waiting -> {});
       TrafficCheck received =
           new TrafficCheck(
               spec.parameters(), testBed.cluster().nodes(Role.STORAGE).size(), findings);
       try (CheckedWorkload workload =
-          new CheckedWorkload(plan, access(testBed), old, folder, clock, findings)) {
-        Nemesis nemesis = new Nemesis(testBed, schedule, findings, notes);
-        List<TimeInterval> excused = strain(workload, nemesis, notes);
-        check(workload, testBed, traffic, received, excused, nemesis);
+          new CheckedWorkload(
+              plan,
+              overloads ? SURGE * plan.phones() : 0,
+              access(testBed),
+              old,
+              folder,
+              clock,
+              findings)) {
+        Nemesis nemesis = new Nemesis(testBed, workload, schedule, findings, notes);
+        check(workload, testBed, traffic, received, strain(workload, nemesis, notes));
       } catch (IOException | UncheckedIOException e) {
         findings.add(Promise.AVAILABLE, "the run could not go on: %s", e);
         traffic.replay(received);
@@ -105,24 +142,19 @@ public final class ChaosRun {
     LocalCluster cluster = testBed.cluster();
     String key = cluster.partnerKey();
     return new CheckedWorkload.Access(
-        cluster.admin(),
-        cluster.feedFolder(),
-        testBed.unrulyFeedFolder(),
-        url -> new GatewayClient(url, key));
+        cluster.admin(), testBed::feedFolder, url -> new GatewayClient(url, key));
   }
 
-  /** Runs the load and the faults, and returns the spells when those were beyond the budget. */
+  /** Runs the load and the faults, and returns when those struck. */
   @SuppressWarnings("try") // the watch needs only to be open
-  private List<TimeInterval> strain(
-      CheckedWorkload workload, Nemesis nemesis, Consumer<String> notes) throws IOException {
+  private FaultTimes strain(CheckedWorkload workload, Nemesis nemesis, Consumer<String> notes)
+      throws IOException {
     long firstEpoch = workload.start();
     try (Stalls watch =
         new Stalls(folder.resolve("stalls"), (what, millis) -> noteStall(what, millis, notes))) {
-      List<TimeInterval> excused =
-          nemesis.run(
-              firstEpoch, workload::newestAnswered, clock.now() + plan.duration().toMillis());
+      FaultTimes times = nemesis.run(firstEpoch, clock.now() + plan.duration().toMillis());
       workload.stop();
-      return excused;
+      return times;
     }
   }
 
@@ -138,8 +170,7 @@ public final class ChaosRun {
       TestBed testBed,
       Log<Message> traffic,
       TrafficCheck received,
-      List<TimeInterval> excused,
-      Nemesis nemesis)
+      FaultTimes times)
       throws IOException {
     LeakCheck leaks = workload.newLeakCheck();
     for (NodeProcess node : testBed.cluster().nodes()) {
@@ -151,14 +182,14 @@ public final class ChaosRun {
     }
     testBed.killAll();
     leaks.searchFiles(testBed.cluster().folder().path());
-    Map<Long, Long> acknowledged = workload.check(excused, nemesis.cutOff(), nemesis.inTurn());
+    Map<Long, Long> acknowledged = workload.check(times, false);
 
     traffic.replay(
         message -> {
           received.accept(message);
           leaks.search("a message between " + message.caller() + " and storage", message.frame());
         });
-    received.finish(workload.stored(), acknowledged, nemesis.ledgerLost());
+    received.finish(workload.stored(), acknowledged, times.ledgerLost());
   }
 
   private static byte[] metrics(NodeProcess process) throws IOException {

@@ -1,31 +1,37 @@
 package throng.checker;
 
-import com.google.common.math.IntMath;
 import java.io.Closeable;
 import java.io.IOException;
-import java.math.RoundingMode;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.Exchange;
+import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.Log;
 import throng.checker.evidence.OldHours;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.TimeInterval;
+import throng.checker.fault.LoadControl;
+import throng.checker.fault.TestBed;
 import throng.checker.load.FeedReportSender;
 import throng.checker.load.JsonReportSender;
 import throng.checker.load.PartnerLoad;
 import throng.checker.load.PhoneLoad;
+import throng.checker.load.Population;
 import throng.checker.load.Questions;
 import throng.checker.load.ReportSender;
+import throng.checker.load.Traffic;
+import throng.checker.promise.CarryModel;
 import throng.checker.promise.CountCheck;
 import throng.checker.promise.CoverageCheck;
 import throng.checker.promise.Findings;
@@ -35,13 +41,14 @@ import throng.checker.promise.ReportCheck;
 import throng.checker.promise.RouteCheck;
 import throng.checker.promise.ServiceCheck;
 import throng.checker.scan.StoredObjects;
-import throng.city.City;
-import throng.city.Simulation;
+import throng.client.wire.Shedding;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.export.StoredEpochs;
 import throng.cluster.folder.Addresses;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -52,15 +59,7 @@ import throng.protocol.BlockReader.StoredEpoch;
  * Uses a running cluster as phones and a partner do, writes down all that they see, and checks it
  * against what storage holds. It neither knows nor causes the faults.
  */
-final class CheckedWorkload implements Closeable {
-  private static final int PHONES_PER_FEED = 1_000_000;
-
-  /** The unruly feed carries this share of the others' phones again, and as many of its own. */
-  private static final int UNRULY_ONE_IN = 100;
-
-  /** As many again, from the other end and up to this number, are sent a second time as JSON. */
-  private static final int MAX_JSON_PHONES = 1_000;
-
+final class CheckedWorkload implements Closeable, LoadControl {
   /** Epochs that are sent before anything is demanded, while the JVMs warm up. */
   private static final int WARM_UP_EPOCHS = 2;
 
@@ -77,8 +76,10 @@ final class CheckedWorkload implements Closeable {
   private final Reports reports;
   private final Log<Exchange> exchanges;
   private final List<PhoneLoad> feeds = new ArrayList<>();
-  private final List<long[]> hashes = new ArrayList<>();
+  private final long[] hashes;
   private final Catalog catalog;
+  private final Questions questions;
+  private final Population population;
   private final PartnerLoad partnerLoad;
   private final NavigableMap<Long, StoredEpoch> stored = new TreeMap<>();
   private long firstEpoch;
@@ -86,10 +87,11 @@ final class CheckedWorkload implements Closeable {
 
   /** Where a cluster's users find it. */
   record Access(
-      AdminClient admin, Path feed, Path unrulyFeed, Function<URI, GatewayClient> partners) {}
+      AdminClient admin, Function<String, Path> feeds, Function<URI, GatewayClient> partners) {}
 
   CheckedWorkload(
       LoadPlan plan,
+      int surgePhones,
       Access access,
       OldHours oldHours,
       Path folder,
@@ -106,50 +108,41 @@ final class CheckedWorkload implements Closeable {
     catalog = admin.catalog();
     reports = new Reports(folder.resolve("reports"), epochs);
     exchanges = new Log<>(folder.resolve("answers.jsonl"), Exchange.class);
-    Simulation city = simulation(plan.seed(), plan.phones());
-    for (int i = 0; i < IntMath.divide(plan.phones(), PHONES_PER_FEED, RoundingMode.UP); i++) {
-      int first = i * PHONES_PER_FEED;
-      int phones = Math.min(PHONES_PER_FEED, plan.phones() - first);
-      FeedSpec lane = new FeedSpec("feed-" + (i + 1), first, phones, false);
-      carry(lane, listener -> new FeedReportSender(access.feed(), lane, hashes, listener), city);
+    population =
+        new Population(
+            parameters, plan.scenario(), plan.seed(), plan.phones(), surgePhones, clock.now());
+    hashes = new long[population.unrulyFeed().getKey().endPhone()];
+    for (Map.Entry<FeedSpec, Traffic> feed : population.mainFeeds().entrySet()) {
+      connect(feed, access.feeds().apply(TestBed.FEED));
     }
-    int twice = IntMath.divide(plan.phones(), UNRULY_ONE_IN, RoundingMode.UP);
-    FeedSpec unruly = new FeedSpec("unruly-feed", plan.phones() - twice, 2 * twice, true);
-    Simulation elsewhere = simulation(~plan.seed(), unruly.endPhone());
+    connect(population.westernFeed(), access.feeds().apply(TestBed.WESTERN_FEED));
+    connect(population.unrulyFeed(), access.feeds().apply(TestBed.UNRULY_FEED));
+    Path json = access.feeds().apply(TestBed.FEED);
     carry(
-        unruly,
-        listener -> new FeedReportSender(access.unrulyFeed(), unruly, hashes, listener),
-        elsewhere);
-    FeedSpec json =
-        new FeedSpec("json", 0, Math.min(MAX_JSON_PHONES, plan.phones() / UNRULY_ONE_IN), true);
-    List<Node> proxies = catalog.nodes(Role.PROXY);
-    if (json.phones() > 0) {
-      carry(
-          json,
-          listener -> new JsonReportSender(access.feed(), proxies, epochs, listener),
-          elsewhere);
-    }
+        population.jsonFeed(),
+        listener -> new JsonReportSender(json, catalog.nodes(Role.PROXY), epochs, listener));
     Map<String, GatewayClient> gateways = new LinkedHashMap<>();
     for (Node gateway : catalog.nodes(Role.GATEWAY)) {
       gateways.put(gateway.name(), access.partners().apply(Addresses.url(gateway)));
     }
-    Questions questions =
-        new Questions(plan.seed(), parameters, catalog.places(), city, clock.now());
+    questions = new Questions(plan.seed(), parameters, catalog.places(), population, clock.now());
     partnerLoad = new PartnerLoad(plan.seed(), gateways, questions, epochs, clock, exchanges);
   }
 
-  private void carry(FeedSpec lane, ReportSender.Opener opener, Simulation city)
-      throws IOException {
-    feeds.add(new PhoneLoad(lane, opener, city, epochs, reports, clock, findings));
+  private void connect(Map.Entry<FeedSpec, Traffic> feed, Path folder) throws IOException {
+    carry(feed, listener -> new FeedReportSender(folder, feed.getKey(), hashes, listener));
   }
 
-  private Simulation simulation(long seed, int phones) {
-    return new Simulation(City.HALVERN, plan.scenario(), seed, phones, clock.now());
+  private void carry(Map.Entry<FeedSpec, Traffic> feed, ReportSender.Opener opener)
+      throws IOException {
+    feeds.add(
+        new PhoneLoad(feed.getKey(), opener, feed.getValue(), epochs, reports, clock, findings));
   }
 
   /** Starts the load, and returns its first epoch once the cluster is warm and counting. */
   long start() throws IOException {
     firstEpoch = epochs.at(clock.now()) + 1;
+    population.start(firstEpoch);
     feeds.forEach(feed -> feed.start(firstEpoch, partnerLoad::acknowledged));
     long deadline = epochs.endMillis(firstEpoch + WARM_UP_EPOCHS) + TIME_TO_START_MILLIS;
     while (admin.status().newest() < firstEpoch + WARM_UP_EPOCHS - 1) {
@@ -163,8 +156,18 @@ final class CheckedWorkload implements Closeable {
     return firstEpoch;
   }
 
-  /** The newest epoch in which the first feed had a report counted, or refused as sparse. */
-  long newestAnswered() {
+  @Override
+  public void setSurging(boolean surging) {
+    population.setSurging(surging);
+  }
+
+  @Override
+  public void setTakenOver(boolean takenOver) {
+    population.setTakenOver(takenOver);
+  }
+
+  @Override
+  public long newestAnswered() {
     return feeds.get(0).newestAnswered();
   }
 
@@ -195,33 +198,56 @@ final class CheckedWorkload implements Closeable {
   }
 
   /**
-   * Checks the record.
+   * Checks the record, and returns when each epoch's first report was acknowledged.
    *
-   * @param excused when the faults were beyond the budget
-   * @param cutOff when they may have kept the feeds from the proxies
-   * @param lossless when not one report may be lost
-   * @return when each epoch's first report was acknowledged
+   * @param usedBefore whether the cluster may have had phones before the run
    */
-  Map<Long, Long> check(
-      List<TimeInterval> excused, List<TimeInterval> cutOff, List<TimeInterval> lossless)
-      throws IOException {
+  Map<Long, Long> check(FaultTimes times, boolean usedBefore) throws IOException {
     List<Exchange> asked = new ArrayList<>();
     exchanges.replay(asked::add);
     StoredObjects history = new StoredObjects(parameters);
     oldHours.epochs().forEach(history::add);
     stored.values().forEach(history::add);
-    new ReportCheck(parameters, reports, findings).check(stored);
-    new CountCheck(history, catalog.places(), reports, findings).check(asked);
+    NavigableMap<Long, EpochPhones> phones =
+        new CarryModel(parameters, reports, times.carryAtRisk(), shed(), findings)
+            .phones(stored.isEmpty() ? firstEpoch : stored.lastKey());
+    new ReportCheck(parameters, findings).check(reports, phones, stored);
+    CountCheck counts = new CountCheck(history, catalog.places(), phones, findings);
+    counts.check(asked);
+    counts.checkPlaces(usedBefore);
     new RouteCheck(history, findings).check(asked);
-    new CoverageCheck(parameters, reports, excused, cutOff, findings).check(stored.values());
-    List<TimeInterval> unpromised = new ArrayList<>(excused);
+    CoverageCheck coverage = new CoverageCheck(history, phones, times, findings);
+    coverage.check(questions.areas());
+    coverage.checkCounted(population);
+    List<TimeInterval> unpromised = new ArrayList<>(times.beyondBudget());
     unpromised.add(
         new TimeInterval(Long.MIN_VALUE, epochs.startMillis(firstEpoch + WARM_UP_EPOCHS) - 1));
     ServiceCheck service =
-        new ServiceCheck(epochs, plan.freshWithin(), unpromised, lossless, findings);
-    Map<Long, Long> acknowledged = service.checkVerdicts(reports, plan.phones(), stored);
+        new ServiceCheck(epochs, plan.freshWithin(), unpromised, times.lossless(), findings);
+    Map<Long, Long> acknowledged =
+        service.checkVerdicts(reports, epoch -> !history.isStored(epoch));
     service.checkAnswers(asked, askingSinceMillis);
     return acknowledged;
+  }
+
+  private CarryModel.Shed shed() {
+    NavigableMap<Long, Integer> admitted = new TreeMap<>(Comparator.reverseOrder());
+    stored.forEach(
+        (epoch, release) -> {
+          if (release.summary().totals() instanceof EpochTotals.V2 totals
+              && totals.coverage().admitted() < EpochCoverage.WHOLE) {
+            admitted.put(epoch, totals.coverage().admitted());
+          }
+        });
+    return (phone, epoch) -> {
+      for (Map.Entry<Long, Integer> then : admitted.entrySet()) {
+        if (then.getKey() <= epoch
+            && !Shedding.admits(hashes[phone], then.getKey(), then.getValue())) {
+          return then.getKey();
+        }
+      }
+      return Epochs.NONE;
+    };
   }
 
   NavigableMap<Long, StoredEpoch> stored() {
@@ -229,7 +255,7 @@ final class CheckedWorkload implements Closeable {
   }
 
   LeakCheck newLeakCheck() {
-    return new LeakCheck(hashes, reports, findings);
+    return new LeakCheck(List.of(hashes), reports, findings);
   }
 
   @Override

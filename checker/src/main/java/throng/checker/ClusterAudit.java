@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.OldHours;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.TimeInterval;
@@ -58,9 +59,10 @@ final class ClusterAudit implements Closeable {
     SSLContext tls = Credentials.load(FolderResolver.operator(dir)).sslContext();
     Path feed = FolderResolver.feed(dir);
     CheckedWorkload.Access access =
-        new CheckedWorkload.Access(admin, feed, feed, url -> new GatewayClient(url, key, tls));
+        new CheckedWorkload.Access(admin, name -> feed, url -> new GatewayClient(url, key, tls));
     try (CheckedWorkload workload =
-        new CheckedWorkload(plan, access, OldHours.none(parameters()), folder, clock, findings)) {
+        new CheckedWorkload(
+            plan, 0, access, OldHours.none(parameters()), folder, clock, findings)) {
       long firstEpoch = workload.start();
       progress.accept("under load; faults may begin");
       clock.sleep(plan.duration().toMillis());
@@ -68,8 +70,11 @@ final class ClusterAudit implements Closeable {
       progress.accept("faults must be over");
       awaitCopies(firstEpoch, parameters().epochs().at(healed) + 1);
       workload.stop();
-      List<TimeInterval> excused = safetyOnly ? List.of(TimeInterval.ALWAYS) : List.of();
-      workload.check(excused, excused, List.of());
+      FaultTimes times = new FaultTimes();
+      if (safetyOnly) {
+        times.addBeyondBudget(TimeInterval.ALWAYS);
+      }
+      workload.check(times, true);
     }
     return SeedOutcome.of(plan, folder, findings);
   }

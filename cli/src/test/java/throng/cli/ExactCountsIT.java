@@ -1,11 +1,12 @@
 package throng.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -14,12 +15,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.locationtech.jts.geom.Location;
 import throng.checker.scan.AnswerCheck;
 import throng.checker.scan.StoredObjects;
 import throng.city.City;
@@ -44,35 +47,41 @@ class ExactCountsIT {
   private static final long FIRST = EPOCHS.at(START.toEpochMilli());
   private static final long AFTER_LAST = EPOCHS.at(END.toEpochMilli());
   private static final int PHONES = 60_000;
+  private static final String CLUSTER = "cluster";
 
   private record Row(long epoch, double longitude, double latitude) {}
 
   private static final StoredObjects HISTORY = new StoredObjects(PARAMETERS);
-  private static final List<Row> COUNTED = new ArrayList<>();
+  private static final List<Row> REPORTS = new ArrayList<>();
+
+  private static String dump = "";
 
   @TempDir static Path folder;
 
   @BeforeAll
   static void feedARushHour() throws Exception {
-    Path reports = folder.resolve("reports.csv");
+
     Path verdicts = folder.resolve("verdicts.csv");
-    List<Row> rows = writeReports(reports);
-    throng("up", "--clock", "feed");
-    throng("feed", reports.toString(), "--verdicts", verdicts.toString());
-    for (String line : Files.readAllLines(verdicts).subList(1, rows.size() + 1)) {
-      List<String> fields = Splitter.on(',').splitToList(line);
-      if (fields.get(3).equals("counted")) {
-        COUNTED.add(rows.get(Integer.parseInt(fields.get(0)) - 1));
-      } else {
-        assertThat(fields.get(4)).isEqualTo("sparse");
-      }
-    }
-    HISTORY.readDump(new StringReader(throng("dump", "--from", "" + START, "--to", "" + END)));
+    REPORTS.addAll(writeReports(folder.resolve("reports.csv")));
+    dump = feedAndDump(CLUSTER, "--verdicts=" + verdicts);
+    assertThat(Files.readAllLines(verdicts).stream().skip(1))
+        .hasSize(REPORTS.size())
+        .allMatch(line -> line.contains(",counted,") || line.contains(",sparse"));
+    HISTORY.readDump(new StringReader(dump), PARAMETERS.initialRules());
+  }
+
+  private static String feedAndDump(String cluster, String... feedOptions) throws Exception {
+    throng(cluster, "up", "--clock", "feed");
+    throng(
+        cluster,
+        ObjectArrays.concat(
+            new String[] {"feed", "" + folder.resolve("reports.csv")}, feedOptions, String.class));
+    return throng(cluster, "dump", "--from", "" + START, "--to", "" + END);
   }
 
   @AfterAll
   static void stop() throws Exception {
-    throng("down");
+    throng(CLUSTER, "down");
   }
 
   static List<JsonNode> areas() {
@@ -87,12 +96,21 @@ class ExactCountsIT {
   }
 
   @Test
-  void theStoredWeightsAreTheCountedReports() {
+  void theStoredWeightsAreAllThePhones() {
     for (long epoch = FIRST; epoch < AFTER_LAST; epoch++) {
-      long each = epoch;
-      assertThat(HISTORY.weight(epoch))
-          .isGreaterThan(PHONES / 2)
-          .isEqualTo(COUNTED.stream().filter(row -> row.epoch == each).count());
+      assertThat(HISTORY.weight(epoch)).isEqualTo(PHONES);
+    }
+  }
+
+  /** So the holdback is no function of the reports, or of anything else that storage can know. */
+  @Test
+  void anotherClusterCloaksTheSameReportsOtherwise() throws Exception {
+    String other = "other";
+    try {
+      Set<String> again = feedAndDump(other).lines().collect(toSet());
+      assertThat(dump.lines().filter(again::contains).count()).isLessThan(again.size() * 3L / 4);
+    } finally {
+      throng(other, "down");
     }
   }
 
@@ -117,8 +135,8 @@ class ExactCountsIT {
     ObjectNode question = question(area, "" + START, "" + END);
     AnswerCheck shape = new AnswerCheck(HISTORY, List.of(), question);
     long[] truth = new long[(int) (AFTER_LAST - FIRST)];
-    COUNTED.stream()
-        .filter(row -> shape.perhapsHolds(row.longitude, row.latitude))
+    REPORTS.stream()
+        .filter(row -> shape.locate(row.longitude, row.latitude, 0) != Location.EXTERIOR)
         .forEach(row -> truth[(int) (row.epoch - FIRST)]++);
 
     JsonNode series = ask(question).path("series");
@@ -163,6 +181,7 @@ class ExactCountsIT {
     Path area = Files.write(folder.resolve("area.json"), Json.write(question.path("area")));
     return Json.MAPPER.readTree(
         throng(
+            CLUSTER,
             "count",
             "--area=" + area,
             "--from=" + question.path("from").asText(),
@@ -171,10 +190,10 @@ class ExactCountsIT {
             "--json"));
   }
 
-  /** Runs a command on the cluster in a process of its own, and returns its output. */
-  private static String throng(String... words) throws Exception {
+  /** Runs a command on a cluster in a process of its own, and returns its output. */
+  private static String throng(String cluster, String... words) throws Exception {
     List<String> arguments = new ArrayList<>(List.of(words));
-    arguments.add("--dir=" + folder.resolve("cluster"));
+    arguments.add("--dir=" + folder.resolve(cluster));
     Path errors = folder.resolve("errors");
     Process process =
         JvmLauncher.command(List.of(), Throng.class, arguments)

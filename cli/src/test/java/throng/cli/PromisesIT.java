@@ -31,7 +31,7 @@ import throng.model.Parameters;
  */
 class PromisesIT {
   private static final long SEED = 1;
-  private static final int PHONES = 20_000;
+  private static final int PHONES = 30_000;
   private static final long EPOCH_MILLIS = 2_000;
   private static final Duration PROMISED = Duration.ofSeconds(15);
 
@@ -43,7 +43,7 @@ class PromisesIT {
   @ValueSource(ints = {Parameters.DEFAULT_MAX_CELL, Parameters.DEFAULT_MIN_CELL})
   void atNightSparseReportsWaitAndAreThenRefused(int maxCell) throws IOException {
     // It takes more phones to fill any 100 m cell.
-    int phones = maxCell == Parameters.DEFAULT_MIN_CELL ? 10 * PHONES : PHONES;
+    int phones = maxCell == Parameters.DEFAULT_MIN_CELL ? 5 * PHONES : PHONES;
     LoadPlan plan = new LoadPlan(SEED, Scenario.NIGHT, phones, Duration.ZERO, PROMISED);
 
     Map<String, Long> figures = run(plan, maxCell, Set.of(FaultKind.KILL), Severity.ANY);
@@ -73,7 +73,17 @@ class PromisesIT {
             EnumSet.range(FaultKind.KILL, FaultKind.REPLACE),
             Severity.ANY);
 
-    assertThat(figures).containsKeys("slowest_recovery_ms", "closed_answers_repeated");
+    assertThat(figures)
+        .containsKeys(
+            "slowest_recovery_ms",
+            "closed_answers_repeated",
+            "holdbacks_sampled",
+            "objects_still",
+            "objects_moving",
+            "phones_nowhere",
+            "verdict_late",
+            "verdict_duplicate",
+            "verdict_outside");
   }
 
   @Test
@@ -94,6 +104,18 @@ class PromisesIT {
     assertThat(faults).allSatisfy(kind -> assertThat(figures).containsKey("fault_" + kind));
   }
 
+  @Test
+  void carryAndCoverageHoldThroughSlowNodesALostSiteAndADeadFeed() throws IOException {
+    Set<FaultKind> faults = EnumSet.of(FaultKind.SLOW, FaultKind.SITE, FaultKind.TAKEOVER);
+    LoadPlan plan = new LoadPlan(SEED, Scenario.RUSH, PHONES, Duration.ZERO, PROMISED);
+
+    Map<String, Long> figures =
+        run(plan, Parameters.DEFAULT_MAX_CELL, Schedule.onceEach(SEED, faults));
+
+    assertThat(figures.get("coverages_checked_under_1")).isPositive();
+    assertThat(figures.get("phones_counted_within_budget")).isPositive();
+  }
+
   private Map<String, Long> run(
       LoadPlan plan, int maxCell, Set<FaultKind> faults, Severity severity) throws IOException {
     return run(plan, maxCell, new Schedule(plan.seed(), faults, severity));
@@ -102,17 +124,23 @@ class PromisesIT {
   private Map<String, Long> run(LoadPlan plan, int maxCell, Schedule schedule) throws IOException {
     Parameters parameters =
         new Parameters(
-            ClusterSpec.HALVERN,
-            Parameters.DEFAULT_K,
-            Parameters.DEFAULT_MIN_CELL,
-            maxCell,
-            Parameters.DEFAULT_SPEEDS,
-            EPOCH_MILLIS,
-            Parameters.DEFAULT_GRACE_MILLIS,
-            Parameters.DEFAULT_RETENTION_MILLIS,
-            ClockSource.WALL);
+                ClusterSpec.HALVERN,
+                Parameters.DEFAULT_K,
+                Parameters.DEFAULT_MIN_CELL,
+                maxCell,
+                Parameters.DEFAULT_SPEEDS,
+                EPOCH_MILLIS,
+                Parameters.DEFAULT_GRACE_MILLIS,
+                Parameters.DEFAULT_RETENTION_MILLIS,
+                ClockSource.WALL)
+            .withCarry(ChaosRun.usualCarryMillis(EPOCH_MILLIS));
+    ClusterSpec spec = ClusterSpec.of(parameters);
     SeedOutcome outcome =
-        new ChaosRun(plan, schedule, folder, System.err::println).run(ClusterSpec.of(parameters));
+        new ChaosRun(plan, schedule, folder, System.err::println)
+            .run(
+                schedule.uses(FaultKind.SITE)
+                    ? spec.withNodes(spec.proxies(), ChaosRun.FEWEST_SERVERS_IN_SITES, 1)
+                    : spec);
     assertThat(outcome.examples()).as("broken promises; the record is in %s", folder).isEmpty();
     return outcome.figures();
   }

@@ -41,7 +41,11 @@ class AnswerAuditTest {
 
   @BeforeEach
   void storeFortyPeople() {
-    history.add(0, new ObjectShape(new Bounds(10, 45, 10.001, 45.001), 0, 0, false), 40);
+    history.add(
+        0,
+        history.parameters().versionOneRules(),
+        new ObjectShape(new Bounds(10, 45, 10.001, 45.001), 0, 0, false),
+        40);
   }
 
   @AfterEach

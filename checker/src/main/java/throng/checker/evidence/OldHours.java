@@ -8,17 +8,22 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import throng.model.CloakedObjects;
+import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Placement;
+import throng.model.Rules;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.EpochSummary;
 
 /**
  * A made-up history from before a run, and so the truth about those hours whatever storage says.
- * Each hour has two epochs of random objects, which gives a server all the files of an hour.
+ * Each hour has two epochs of random objects, which gives a server all the files of an hour. The
+ * first hours are in version 1: by the seed, up to the middle of those that are asked about, or
+ * only the very first.
  */
 public final class OldHours {
   /** The oldest hours. A fork shares them, and the partner never asks about them. */
@@ -32,18 +37,32 @@ public final class OldHours {
   private final Parameters parameters;
   private final long firstHour;
   private final long endHour;
+  private final long upgradeHour;
   private final long seed;
   private final NavigableMap<Long, StoredEpoch> epochs = new ConcurrentSkipListMap<>();
 
   /** The hours {@code [firstHour, endHour)}, counted from 1970. */
   public OldHours(Parameters parameters, long firstHour, long endHour, long seed) {
-    this(parameters, firstHour, endHour, seed, 0);
+    this(
+        parameters,
+        firstHour,
+        seed % 2 == 0 ? firstHour + 1 : (firstHour + SET_ASIDE + endHour) / 2,
+        endHour,
+        seed,
+        0);
   }
 
-  private OldHours(Parameters parameters, long firstHour, long endHour, long seed, int branch) {
+  private OldHours(
+      Parameters parameters,
+      long firstHour,
+      long upgradeHour,
+      long endHour,
+      long seed,
+      int branch) {
     this.parameters = parameters;
     this.firstHour = firstHour;
     this.endHour = endHour;
+    this.upgradeHour = upgradeHour;
     this.seed = seed;
     for (long hour = firstHour; hour < endHour; hour++) {
       int variant = hour < firstAsked() ? 0 : branch;
@@ -63,16 +82,18 @@ public final class OldHours {
 
   /** A history that starts as this one does and then differs, as one that a restore gave up. */
   public OldHours fork() {
-    return new OldHours(parameters, firstHour, endHour, seed, 1);
+    return new OldHours(parameters, firstHour, upgradeHour, endHour, seed, 1);
   }
 
   /** Other objects in the same epochs, and in some more hours. */
   public OldHours unrelated(int moreHours) {
-    return new OldHours(parameters, firstHour, endHour + moreHours, seed + 1);
+    return new OldHours(parameters, firstHour, upgradeHour, endHour + moreHours, seed + 1, 0);
   }
 
   private StoredEpoch draw(long epoch, SplittableRandom random) {
-    Grid grid = parameters.grid();
+    long upgrade = firstEpoch(upgradeHour);
+    Rules rules = epoch < upgrade ? parameters.versionOneRules() : parameters.initialRules();
+    Grid grid = parameters.grid(rules);
     int motions = parameters.motions().size();
     NavigableMap<Long, Integer> weights = new TreeMap<>();
     for (int i = 0; i < OBJECTS; i++) {
@@ -83,8 +104,15 @@ public final class OldHours {
     }
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     weights.forEach(objects::add);
+    int tiles =
+        (int)
+            weights.keySet().stream().map(key -> grid.tile(key >> Motions.BITS)).distinct().count();
+    EpochTotals totals =
+        epoch < upgrade
+            ? new EpochTotals.V1(null, 1, 1, List.of())
+            : new EpochTotals.V2(rules, 0, 0, tiles, EpochCoverage.FULL);
     return new StoredEpoch(
-        new EpochSummary(epoch, List.of(0), new EpochTotals.V1(null, 1, 1, List.of())),
+        new EpochSummary(epoch, Partitions.cells(grid), totals),
         Partitions.split(grid, epoch, objects.build()));
   }
 

@@ -4,21 +4,21 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
-import throng.model.Grid;
 
 /**
- * What one feed sent in one epoch, and what it was told: a row for each of a range of phones. It is
+ * What one feed sent of one tick, and what it was told: a row for each of a range of phones. It is
  * a mapped file, so five minutes of four million phones need no heap.
  *
  * <pre>
- * 0 longitude, 4 latitude (1e-7 degree) | 8 speed, 9 heading (steps) | 10 state | 11 spare |
- * 12 sent, 16 answered (milliseconds from the epoch's start)
+ * 0 longitude, 4 latitude (1e-7 degree) | 8 speed, 9 heading (steps) | 10 state | 11 poor |
+ * 12 sent, 16 answered, 20 taken (milliseconds from the tick's start) | 24 the verdict's epoch
  * </pre>
  *
  * <p>A speed or heading is the middle of its step, which is never halfway between two vectors of
@@ -32,9 +32,15 @@ public final class ReportSheet {
   private static final int SPEED = 8;
   private static final int HEADING = 9;
   private static final int STATE = 10;
+  private static final int POOR = 11;
   private static final int SENT = 12;
   private static final int ANSWERED = 16;
-  private static final int ROW_BYTES = 20;
+  private static final int TAKEN = 20;
+  private static final int EPOCH = 24;
+  private static final int ROW_BYTES = 28;
+
+  /** In metres. */
+  private static final double POOR_ACCURACY = 10_000;
 
   private static final int STEPS = 256;
   private static final double SPEED_STEP = 0.25;
@@ -46,10 +52,12 @@ public final class ReportSheet {
   private static final Verdict[] VERDICTS = Verdict.values();
 
   private final FeedSpec lane;
+  private final long tick;
   private final long startMillis;
   private final ByteBuffer rows;
 
-  ReportSheet(Path file, FeedSpec lane, long startMillis) throws IOException {
+  ReportSheet(Path file, FeedSpec lane, long tick, long startMillis) throws IOException {
+    this.tick = tick;
     this.lane = lane;
     this.startMillis = startMillis;
     try (FileChannel channel = FileChannel.open(file, CREATE_NEW, READ, WRITE)) {
@@ -57,23 +65,31 @@ public final class ReportSheet {
     }
   }
 
+  public static int units(double degrees) {
+    return (int) Math.round(degrees * UNITS_PER_DEGREE);
+  }
+
   public FeedSpec lane() {
     return lane;
   }
 
   /** Notes a report. Send what the getters then return, which is this rounded to the steps. */
-  public void send(int phone, double lon, double lat, double speed, double heading, long now) {
+  public void send(int phone, Reading reading, long now) {
     int row = row(phone);
-    rows.putInt(row + LONGITUDE, (int) Math.round(lon * UNITS_PER_DEGREE));
-    rows.putInt(row + LATITUDE, (int) Math.round(lat * UNITS_PER_DEGREE));
-    rows.put(row + SPEED, (byte) Math.min(STEPS - 1, Math.max(0, (int) (speed / SPEED_STEP))));
-    rows.put(row + HEADING, (byte) (int) Math.floor(heading / HEADING_STEP));
+    rows.putInt(row + LONGITUDE, units(reading.longitude()));
+    rows.putInt(row + LATITUDE, units(reading.latitude()));
+    rows.put(
+        row + SPEED, (byte) Math.min(STEPS - 1, Math.max(0, (int) (reading.speed() / SPEED_STEP))));
+    rows.put(row + HEADING, (byte) (int) Math.floor(reading.heading() / HEADING_STEP));
+    rows.put(row + POOR, (byte) (reading.poor() ? 1 : 0));
+    rows.putInt(row + TAKEN, (int) (reading.timeMillis() - startMillis));
     rows.putInt(row + SENT, (int) (now - startMillis));
     rows.put(row + STATE, UNANSWERED);
   }
 
   @SuppressWarnings("EnumOrdinal") // the file is read only by the process that wrote it
-  public void answer(int phone, Verdict verdict, long now) {
+  public void answer(int phone, Verdict verdict, long epoch, long now) {
+    rows.putInt(row(phone) + EPOCH, Ints.saturatedCast(epoch - tick));
     rows.putInt(row(phone) + ANSWERED, (int) (now - startMillis));
     rows.put(row(phone) + STATE, (byte) (FIRST_VERDICT + verdict.ordinal()));
   }
@@ -104,14 +120,36 @@ public final class ReportSheet {
     return latitudeE7(phone) / UNITS_PER_DEGREE;
   }
 
-  /** The smallest region that holds a report, or -1 if it is outside the service area. */
-  public int finestRegion(Grid grid, int phone) {
-    double x = grid.x(longitude(phone));
-    double y = grid.y(latitude(phone));
-    if (x < 0 || y < 0 || x > grid.extent().east() || y > grid.extent().north()) {
-      return -1;
-    }
-    return (int) grid.regionOfCell(grid.nearestCell((int) x, (int) y), 0);
+  public boolean poor(int phone) {
+    return rows.get(row(phone) + POOR) != 0;
+  }
+
+  /** What the report claims, in metres. */
+  public double accuracy(int phone) {
+    return poor(phone) ? POOR_ACCURACY : 1;
+  }
+
+  /** When the report was taken. */
+  public long timeMillis(int phone) {
+    return startMillis + rows.getInt(row(phone) + TAKEN);
+  }
+
+  /** The epoch that its verdict names. */
+  public long epoch(int phone) {
+    return tick + rows.getInt(row(phone) + EPOCH);
+  }
+
+  /** A row, for a finding. */
+  public String describe(int phone) {
+    return "%s of %d by %s, sent at %d: %s in %d at %d"
+        .formatted(
+            poor(phone) ? "a poor fix" : "a fix",
+            timeMillis(phone),
+            lane.name(),
+            sentMillis(phone),
+            verdict(phone),
+            epoch(phone),
+            answeredMillis(phone));
   }
 
   /** Metres a second. */

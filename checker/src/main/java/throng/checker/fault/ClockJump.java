@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
-import throng.cluster.LaunchOptions;
 import throng.model.Node;
 import throng.model.Role;
 
@@ -33,26 +32,19 @@ record ClockJump(TestBed testBed, List<Node> proxies) implements Fault {
     for (String name : testBed.names(Role.PROXY)) {
       set(testBed, name, RIGHT);
     }
-    testBed
-        .cluster()
-        .launch(
-            node ->
-                node.role() == Role.PROXY ? under(library, testBed, node) : LaunchOptions.USUAL);
+    testBed.setProxyEnvironment(proxy -> under(library, testBed, proxy));
     return true;
   }
 
-  private static LaunchOptions under(String library, TestBed testBed, Node proxy) {
-    return new LaunchOptions(
-        List.of(),
-        List.of(),
-        Map.of(
-            "LD_PRELOAD", library,
-            "FAKETIME_TIMESTAMP_FILE", file(testBed, proxy.name()).toString(),
-            "FAKETIME_CACHE_DURATION", "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC", "1",
-            // With that fix, a JVM's timed waits return at once.
-            "FAKETIME_FORCE_MONOTONIC_FIX", "0",
-            "NO_FAKE_STAT", "1"));
+  private static Map<String, String> under(String library, TestBed testBed, Node proxy) {
+    return Map.of(
+        "LD_PRELOAD", library,
+        "FAKETIME_TIMESTAMP_FILE", file(testBed, proxy.name()).toString(),
+        "FAKETIME_CACHE_DURATION", "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+        // With that fix, a JVM's timed waits return at once.
+        "FAKETIME_FORCE_MONOTONIC_FIX", "0",
+        "NO_FAKE_STAT", "1");
   }
 
   private static Path file(TestBed testBed, String name) {

@@ -2,7 +2,6 @@ package throng.checker.fault;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -10,15 +9,19 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import throng.checker.evidence.OldHours;
 import throng.cluster.admin.AdminClient;
-import throng.model.Block;
+import throng.model.BlockId;
+import throng.model.Digest;
 import throng.model.Epochs;
 import throng.model.ManifestId;
 import throng.model.Node;
+import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
@@ -38,7 +41,7 @@ public final class CopyCounter {
   private final Multiset<Part> copies = HashMultiset.create();
 
   /** What the servers gave for each; nothing if one took it for a gap. */
-  private final SetMultimap<Part, Optional<Block>> versions = HashMultimap.create();
+  private final SetMultimap<Part, Optional<Digest>> versions = HashMultimap.create();
 
   private CopyCounter(AdminClient admin) {
     this.admin = admin;
@@ -48,7 +51,11 @@ public final class CopyCounter {
   /** Those of the epochs {@code [from, to)}. */
   public static CopyCounter of(AdminClient admin, long from, long to) {
     CopyCounter copyCounter = new CopyCounter(admin);
-    copyCounter.want(from, to);
+    Parameters parameters = admin.parameters();
+    Set<Integer> partitions =
+        new TreeSet<>(Partitions.cells(parameters.grid(parameters.initialRules())));
+    admin.knownCatalog().places().forEach(place -> partitions.add(Partitions.ofPlace(place.id())));
+    copyCounter.want(partitions, from, to);
     return copyCounter.read();
   }
 
@@ -56,8 +63,9 @@ public final class CopyCounter {
   static CopyCounter of(AdminClient admin, OldHours hours) {
     CopyCounter copyCounter = new CopyCounter(admin);
     for (StoredEpoch stored : hours.epochs()) {
-      copyCounter.want(stored.summary().epoch(), stored.summary().epoch() + 1);
-      stored.blocks().forEach(copyCounter::note);
+      copyCounter.want(
+          stored.summary().partitions(), stored.summary().epoch(), stored.summary().epoch() + 1);
+      stored.blocks().forEach(block -> copyCounter.note(block.encode(admin.parameters().k())));
     }
     return copyCounter.read();
   }
@@ -78,13 +86,13 @@ public final class CopyCounter {
     return lacking > 0 ? Optional.of(lacking + " blocks are short of copies") : Optional.empty();
   }
 
-  private void want(long from, long to) {
-    slices.addAll(
-        Slice.covering(placement, ContiguousSet.closedOpen(0, Partitions.COUNT), from, to));
+  private void want(Collection<Integer> partitions, long from, long to) {
+    slices.addAll(Slice.covering(placement, partitions, from, to));
   }
 
-  private void note(Block block) {
-    versions.put(new Part(block.epoch(), block.partition()), Optional.of(block));
+  private void note(byte[] block) {
+    BlockId id = BlockId.of(block);
+    versions.put(new Part(id.epoch(), id.partition()), Optional.of(Digest.of(block)));
   }
 
   private CopyCounter read() {
@@ -121,9 +129,9 @@ public final class CopyCounter {
     for (int i = 0; i < wanted.size(); i++) {
       Slice held = answers.get(i).slice();
       long first = placement.firstEpoch(held.span());
-      List<Block> blocks = answers.get(i).value().stream().map(Block::decode).toList();
+      List<byte[]> blocks = answers.get(i).value();
       blocks.forEach(this::note);
-      Set<Long> given = blocks.stream().map(Block::epoch).collect(toSet());
+      Set<Long> given = blocks.stream().map(block -> BlockId.of(block).epoch()).collect(toSet());
       for (int at : held.epochs().stream().toArray()) {
         Part part = new Part(first + at, held.partition());
         copies.add(part);

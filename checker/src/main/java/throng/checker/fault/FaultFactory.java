@@ -1,14 +1,18 @@
 package throng.checker.fault;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import throng.checker.fault.LinkFaults.Cut;
 import throng.checker.fault.Round.Blow;
 import throng.cluster.NodeProcess;
@@ -16,6 +20,7 @@ import throng.cluster.admin.ClusterStatus;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Node;
+import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
@@ -25,7 +30,13 @@ final class FaultFactory {
   private static final List<Duration> SKEWS =
       List.of(Duration.ofSeconds(5), Duration.ofHours(1), Duration.ofDays(40));
 
+  private static final List<FaultKind> OUTAGES =
+      List.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE);
+  private static final int SHORT_FAULTS = 4;
+  private static final long SHORT_HOLD_MILLIS = 1_500;
+
   private final TestBed testBed;
+  private final LoadControl load;
   private final SplittableRandom random;
   private final Consumer<String> plan;
   private final Consumer<String> notes;
@@ -40,9 +51,14 @@ final class FaultFactory {
    * @param notes is told what the faults do later
    */
   FaultFactory(
-      TestBed testBed, SplittableRandom random, Consumer<String> plan, Consumer<String> notes)
+      TestBed testBed,
+      LoadControl load,
+      SplittableRandom random,
+      Consumer<String> plan,
+      Consumer<String> notes)
       throws IOException {
     this.testBed = testBed;
+    this.load = load;
     this.random = random;
     this.plan = plan;
     this.notes = notes;
@@ -53,8 +69,14 @@ final class FaultFactory {
     Epochs epochs = testBed.cluster().parameters().epochs();
     Placement placement = new Placement(catalog, epochs);
     long span = placement.span(epochs.at(testBed.clock().now()));
-    homes = placement.rank(random.nextInt(Partitions.COUNT), span);
+    homes = placement.rank(anyPartition(), span);
     gateways = catalog.nodes(Role.GATEWAY);
+  }
+
+  private int anyPartition() {
+    Parameters parameters = testBed.cluster().parameters();
+    List<Integer> partitions = Partitions.cells(parameters.grid(parameters.initialRules()));
+    return partitions.get(random.nextInt(partitions.size()));
   }
 
   static Path backup(TestBed testBed, NodeProcess node) {
@@ -80,7 +102,24 @@ final class FaultFactory {
     }
     if (blow.kind().inTurn()) {
       plan.accept(blow.kind().toString());
-      return blow.kind() == FaultKind.KILLS_IN_TURN ? killsInTurn() : removalsInTurn();
+      return switch (blow.kind()) {
+        case KILLS_IN_TURN -> killsInTurn();
+        case REMOVALS_IN_TURN -> removalsInTurn();
+        case ROLLING_RESTART -> List.of(new FaultsInTurn.Series(testBed, restarts(), 0, notes));
+        default ->
+            List.of(new FaultsInTurn.Series(testBed, shortFaults(), SHORT_HOLD_MILLIS, notes));
+      };
+    }
+    if (blow.victim() == Victim.INTAKE) {
+      plan.accept(blow.kind().toString());
+      return List.of(new FeedFaults.Surge(testBed, load));
+    }
+    if (blow.victim() == Victim.SITE) {
+      return ofSite();
+    }
+    if (blow.victim() == Victim.WESTERN_FEED) {
+      plan.accept(blow.kind().toString());
+      return List.of(new FeedFaults.Outage(testBed, load, blow.kind() == FaultKind.TAKEOVER));
     }
     if (blow.victim() == Victim.TWO_PROXIES) {
       return ofTwoProxies(blow.kind());
@@ -97,6 +136,8 @@ final class FaultFactory {
       case KILL -> List.of(new ProcessFaults.Kill(List.of(node)));
       case PAUSE -> List.of(new ProcessFaults.Pause(List.of(node)));
       case RESTART -> List.of(new ProcessFaults.Restart(node));
+      case SLOW -> List.of(new ProcessFaults.Slow(node, testBed.clock()));
+      case SLOW_LINK -> List.of(new LinkFaults.Delay(testBed.links(), node.name()));
       case CLOCK -> List.of(wrongClock(node));
       case EMPTY_DISK, OLD_DISK, FLIPPED_BIT, TORN_WRITE -> List.of(damage(node, blow.kind()));
       case FULL_DISK ->
@@ -147,7 +188,7 @@ final class FaultFactory {
       return List.of(new ProcessFaults.Kill(two.stream().map(testBed.cluster()::node).toList()));
     }
     List<Fault> cuts = new ArrayList<>(List.of(new Cut(testBed.links(), two, rest, true)));
-    for (String feed : List.of(TestBed.FEED, TestBed.UNRULY_FEED)) {
+    for (String feed : TestBed.FEEDS) {
       if (random.nextBoolean()) {
         List<String> lost = random.nextBoolean() ? two : rest;
         plan.accept(feed + " loses " + lost);
@@ -198,13 +239,57 @@ final class FaultFactory {
     return List.of(new FaultsInTurn.Kills(testBed, first, second, random.nextBoolean(), notes));
   }
 
+  private Map<String, Fault> restarts() {
+    Map<String, Fault> restarts = new LinkedHashMap<>();
+    for (Node node : Iterables.concat(proxies, homes)) {
+      restarts.put(
+          "restart " + node.name(), new ProcessFaults.Restart(testBed.cluster().node(node.name())));
+    }
+    return restarts;
+  }
+
+  private Map<String, Fault> shortFaults() {
+    Map<String, Fault> faults = new LinkedHashMap<>();
+    int first = random.nextInt(proxies.size());
+    for (int i = 0; i < SHORT_FAULTS; i++) {
+      FaultKind kind = OUTAGES.get(random.nextInt(OUTAGES.size()));
+      List<String> two =
+          List.of(proxies.get((first + i) % proxies.size()).name(), homes.get(i).name());
+      faults.put(kind + " " + two, outage(kind, two));
+    }
+    return faults;
+  }
+
+  private List<Fault> ofSite() {
+    String site = proxies.get(random.nextBoolean() ? 0 : random.nextInt(proxies.size())).rack();
+    List<String> lost =
+        Stream.concat(proxies.stream(), homes.stream())
+            .filter(node -> node.rack().equals(site))
+            .map(Node::name)
+            .toList();
+    FaultKind kind = OUTAGES.get(random.nextInt(OUTAGES.size()));
+    plan.accept(kind + " the site " + lost);
+    return List.of(outage(kind, lost));
+  }
+
+  /** Nodes that are cut off still reach each other. */
+  private Fault outage(FaultKind kind, List<String> names) {
+    List<NodeProcess> nodes = names.stream().map(testBed.cluster()::node).toList();
+    List<String> others =
+        testBed.everyone().stream().filter(name -> !names.contains(name)).toList();
+    return switch (kind) {
+      case KILL -> new ProcessFaults.Kill(nodes);
+      case PAUSE -> new ProcessFaults.Pause(nodes);
+      default -> new Cut(testBed.links(), names, others, true);
+    };
+  }
+
   private List<Fault> removalsInTurn() {
     List<Node> reserves = List.copyOf(testBed.reserves());
     testBed.reserves().clear();
     return reserves.isEmpty()
         ? skip("it has struck already")
-        : List.of(
-            new FaultsInTurn.Removals(testBed, reserves, random.nextInt(Partitions.COUNT), notes));
+        : List.of(new FaultsInTurn.Removals(testBed, reserves, anyPartition(), notes));
   }
 
   private List<Fault> otherHistory(NodeProcess server, FaultKind kind) {
@@ -252,7 +337,8 @@ final class FaultFactory {
     for (Node spare : testBed.spares()) {
       if (spare.role() == leaving.node().role()) {
         testBed.spares().remove(spare);
-        return List.of(new Replacement(testBed, spare, leaving));
+        return List.of(
+            new Replacement(testBed, TestBed.inSite(spare, leaving.node().rack()), leaving));
       }
     }
     return skip("one of its role has been replaced already");

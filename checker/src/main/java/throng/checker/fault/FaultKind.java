@@ -49,7 +49,23 @@ public enum FaultKind {
   /** A proxy is killed and restarted, and as soon as all is well another is killed. */
   KILLS_IN_TURN,
   /** Three storage servers are killed and removed, each as soon as all is well. */
-  REMOVALS_IN_TURN;
+  REMOVALS_IN_TURN,
+  /** Runs for only a sixth of the time. */
+  SLOW,
+  /** All that it sends and receives is delayed. */
+  SLOW_LINK,
+  /** The proxies and storage servers of one site of three are killed, paused or cut off. */
+  SITE,
+  /** Each proxy and storage server is stopped and started, as soon as all is well. */
+  ROLLING_RESTART,
+  /** Short faults of a proxy and a storage server, each as soon as all is well. */
+  QUICK_SUCCESSION,
+  /** A district's feed is cut off for longer than its phones are carried. */
+  DEAD_FEED,
+  /** The same, but another feed then takes its phones. */
+  TAKEOVER,
+  /** Twice as many phones report as the proxies can take. */
+  OVERLOAD;
 
   /** Whether a run with it starts with some old hours in storage. */
   public boolean needsOldHours() {
@@ -60,17 +76,14 @@ public enum FaultKind {
 
   /** Whether it is several faults in a row, which have their round to themselves. */
   boolean inTurn() {
-    return this == KILLS_IN_TURN || this == REMOVALS_IN_TURN;
+    return Set.of(KILLS_IN_TURN, REMOVALS_IN_TURN, ROLLING_RESTART, QUICK_SUCCESSION)
+        .contains(this);
   }
 
   /** Whether it destroys what a node had stored. */
   boolean losesData() {
     return EnumSet.range(EMPTY_DISK, TORN_WRITE).contains(this)
         || Set.of(FOREIGN_FILES, FORKED_DISK, DELETED_FOLDER).contains(this);
-  }
-
-  boolean cutsLinks() {
-    return EnumSet.range(ISOLATE, SPLIT).contains(this);
   }
 
   /** The name that users type. */

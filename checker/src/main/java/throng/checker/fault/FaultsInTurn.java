@@ -3,6 +3,7 @@ package throng.checker.fault;
 import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -17,6 +18,28 @@ import throng.model.Placement;
 /** Faults that follow each other as soon as the cluster says that it is healthy. */
 final class FaultsInTurn {
   private FaultsInTurn() {}
+
+  /** Strikes, holds and heals each of some faults, which are named. */
+  record Series(TestBed testBed, Map<String, Fault> faults, long holdMillis, Consumer<String> notes)
+      implements Fault {
+    @Override
+    public void strike() {}
+
+    @Override
+    public void follow() throws IOException {
+      for (Map.Entry<String, Fault> next : faults.entrySet()) {
+        Await.healthy(testBed.cluster());
+        next.getValue().strike();
+        notes.accept("all is well, so " + next.getKey());
+        next.getValue().follow();
+        testBed.clock().sleep(holdMillis);
+        next.getValue().heal();
+      }
+    }
+
+    @Override
+    public void heal() {}
+  }
 
   /** Adds three storage servers. Then the three homes of some blocks die, and are removed. */
   record Removals(TestBed testBed, List<Node> spares, int partition, Consumer<String> notes)

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import throng.checker.evidence.OldHours;
@@ -16,9 +17,12 @@ import throng.cluster.NodeProcess;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.Block;
 import throng.model.Digest;
-import throng.model.Epochs;
+import throng.model.EpochTotals;
+import throng.model.Format;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Node;
+import throng.model.Output;
 import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.Role;
@@ -34,6 +38,9 @@ import throng.protocol.PublishProtocol;
  */
 public final class Histories {
   private static final long CALL_MILLIS = 60_000;
+
+  /** As release 0.3.0 wrote them. */
+  private static final Format FIRST_MANIFESTS = new Format("manifest", "THMA", 1);
 
   /** The other cluster reaches the hour that starts in mid-run, and still has that one in logs. */
   private static final int FOREIGN_HOURS_MORE = 3;
@@ -164,11 +171,11 @@ public final class Histories {
     Parameters parameters = proxy.settings().parameters();
     Placement placement = new Placement(proxy.settings().catalog(), parameters.epochs());
     long epoch = stored.summary().epoch();
-    List<Digest> digests = new ArrayList<>();
+    Map<Integer, Digest> digests = new TreeMap<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (Block block : stored.blocks()) {
       byte[] bytes = block.encode(parameters.k());
-      digests.add(Digest.of(bytes));
+      digests.put(block.partition(), Digest.of(bytes));
       PublishProtocol.Blocks one = new PublishProtocol.Blocks(List.of(bytes));
       List<Node> ranked = placement.rank(block.partition(), placement.span(epoch));
       for (Node home : ranked.subList(0, Placement.COPIES)) {
@@ -176,16 +183,18 @@ public final class Histories {
       }
     }
     calls.forEach(CompletableFuture::join);
-    return new Manifest(
-        epoch,
-        last.map(Manifest::epoch).orElse(Epochs.NONE),
-        last.map(manifest -> Digest.of(manifest.encode())).orElse(Digest.NONE),
-        digests,
-        null,
-        1,
-        1,
-        epoch + 1 - parameters.retentionMillis() / parameters.epochMillis(),
-        List.of());
+    ManifestId parent = last.map(Manifest::id).orElse(ManifestId.NONE);
+    long expiredBefore = epoch + 1 - parameters.retentionMillis() / parameters.epochMillis();
+    if (stored.summary().totals() instanceof EpochTotals.V2 totals) {
+      return Manifest.of(epoch, parent, digests, totals, expiredBefore);
+    }
+    Output out = new Output().signed(epoch);
+    parent.write(out);
+    out.unsigned(digests.size());
+    digests.values().forEach(digest -> digest.write(out));
+    // No rest object, one whole shard of one, and no places.
+    out.unsigned(0).unsigned(1).unsigned(1).signed(expiredBefore).unsigned(0);
+    return Manifest.decode(FIRST_MANIFESTS.wrap(out.toByteArray()));
   }
 
   private static Optional<String> uncompacted(List<NodeProcess> servers, OldHours history) {

@@ -29,6 +29,21 @@ final class LinkFaults {
     }
   }
 
+  /** Delays all that a node sends and receives, which also narrows its links. */
+  record Delay(Links links, String name) implements Fault {
+    private static final long MILLIS = 100;
+
+    @Override
+    public void strike() {
+      links.delay(name, MILLIS);
+    }
+
+    @Override
+    public void heal() {
+      links.mend();
+    }
+  }
+
   /** Breaks all of a node's or feed's connections, twice a second. */
   static final class Flap implements Fault {
     private static final long PERIOD_MILLIS = 500;

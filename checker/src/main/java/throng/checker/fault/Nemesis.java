@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.TimeInterval;
 import throng.checker.promise.Findings;
@@ -33,15 +33,19 @@ public final class Nemesis {
   private final Schedule schedule;
   private final Findings findings;
   private final Consumer<String> notes;
-  private final List<TimeInterval> beyondBudget = new ArrayList<>();
-  private final List<TimeInterval> ledgerLost = new ArrayList<>();
-  private final List<TimeInterval> cutOff = new ArrayList<>();
-  private final List<TimeInterval> inTurn = new ArrayList<>();
+  private final LoadControl load;
+  private final FaultTimes times = new FaultTimes();
   private final HourlyCounts oldCounts;
 
-  public Nemesis(TestBed testBed, Schedule schedule, Findings findings, Consumer<String> notes)
+  public Nemesis(
+      TestBed testBed,
+      LoadControl load,
+      Schedule schedule,
+      Findings findings,
+      Consumer<String> notes)
       throws IOException {
     this.testBed = testBed;
+    this.load = load;
     this.schedule = schedule;
     this.findings = findings;
     this.notes = notes;
@@ -55,11 +59,8 @@ public final class Nemesis {
    * Runs rounds until a time, or until the cluster fails to recover.
    *
    * @param firstEpoch the first whose copies are counted
-   * @param answered gives the newest epoch in which the main feed had a report counted or sparse
-   * @return the spells in which the faults were beyond the budget
    */
-  public List<TimeInterval> run(long firstEpoch, LongSupplier answered, long untilMillis)
-      throws IOException {
+  public FaultTimes run(long firstEpoch, long untilMillis) throws IOException {
     if (schedule.uses(FaultKind.OLD_DISK)) {
       backUp();
     }
@@ -72,40 +73,26 @@ public final class Nemesis {
       }
       long started = clock.now();
       try {
-        awaitRecovery(inflict(round, untilMillis), firstEpoch, answered);
+        awaitRecovery(inflict(round, untilMillis), firstEpoch);
       } catch (IOException e) {
         Promise promise =
             e instanceof BrokenPromiseException broken ? broken.promise() : Promise.AVAILABLE;
         findings.add(promise, "%s", ErrorMessages.describe(e));
         recovered = false;
       }
-      if (round.inTurn()) {
-        inTurn.add(new TimeInterval(started, clock.now()));
-      }
-      if (round.mayCutOffFeeds()) {
-        cutOff.add(new TimeInterval(started, clock.now()));
+      if (round.lossless()) {
+        times.lossless().add(new TimeInterval(started, clock.now()));
       }
       if (!round.withinBudget()) {
-        beyondBudget.add(new TimeInterval(started, clock.now() + epochs.lengthMillis()));
+        TimeInterval excused = new TimeInterval(started, clock.now() + epochs.lengthMillis());
+        times.beyondBudget().add(excused);
+        if (round.risksCarry()) {
+          times.carryAtRisk().add(excused);
+        }
         clock.sleep(epochs.lengthMillis());
       }
     }
-    return beyondBudget;
-  }
-
-  /** The rounds so far whose faults followed each other as soon as all was well. */
-  public List<TimeInterval> inTurn() {
-    return List.copyOf(inTurn);
-  }
-
-  /** The times so far when every proxy was dead, and lost its disk. */
-  public List<TimeInterval> ledgerLost() {
-    return List.copyOf(ledgerLost);
-  }
-
-  /** The rounds so far that may have kept a well-behaved feed from the proxies. */
-  public List<TimeInterval> cutOff() {
-    return List.copyOf(cutOff);
+    return times;
   }
 
   /** Keeps each disk as it is now. That pauses every node in turn, which is beyond the budget. */
@@ -118,14 +105,14 @@ public final class Nemesis {
         Shell.signal("CONT", List.of(node));
       }
     }
-    beyondBudget.add(new TimeInterval(started, clock.now()));
+    times.addBeyondBudget(new TimeInterval(started, clock.now()));
     clock.sleep(epochs.lengthMillis());
   }
 
   private List<Fault> inflict(Round round, long untilMillis) throws IOException {
     SplittableRandom random = new SplittableRandom(round.seed());
     List<String> plan = new ArrayList<>();
-    FaultFactory maker = new FaultFactory(testBed, random, plan::add, notes);
+    FaultFactory maker = new FaultFactory(testBed, load, random, plan::add, notes);
     List<Fault> faults = new ArrayList<>();
     for (Round.Blow blow : round.blows()) {
       List<Fault> parts = maker.of(blow);
@@ -148,19 +135,18 @@ public final class Nemesis {
     each(faults, Fault::follow);
     clock.sleep(hold);
     if (round.losesLedger()) {
-      ledgerLost.add(new TimeInterval(struck, clock.now()));
+      times.ledgerLost().add(new TimeInterval(struck, clock.now()));
     }
     each(faults, Fault::heal);
     return faults;
   }
 
-  private void awaitRecovery(List<Fault> faults, long firstEpoch, LongSupplier answered)
-      throws IOException {
+  private void awaitRecovery(List<Fault> faults, long firstEpoch) throws IOException {
     long healed = clock.now();
     Await.clear(
         () -> {
           nurse(faults);
-          return obstacle(faults, firstEpoch, epochs.at(healed), answered.getAsLong())
+          return obstacle(faults, firstEpoch, epochs.at(healed), load.newestAnswered())
               .map(what -> "the cluster has not recovered: " + what);
         });
     findings.highest("slowest_recovery_ms", clock.now() - healed);

@@ -1,7 +1,10 @@
 package throng.checker.fault;
 
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import throng.checker.evidence.RunClock;
 import throng.cluster.NodeProcess;
 
 /** Faults of a node's process. */
@@ -46,6 +49,42 @@ final class ProcessFaults {
     @Override
     public void heal() throws IOException {
       Shell.signal("CONT", nodes);
+    }
+  }
+
+  /** Lets a node run only in short bursts, as on a machine that is starved or swaps. */
+  static final class Slow implements Fault {
+    private static final long STOPPED_MILLIS = 150;
+    private static final long RUNNING_MILLIS = 30;
+
+    private final FutureTask<Void> throttle;
+    private volatile boolean healed;
+
+    Slow(NodeProcess node, RunClock clock) {
+      throttle =
+          new FutureTask<>(
+              () -> {
+                while (!healed) {
+                  Shell.signal("STOP", List.of(node));
+                  clock.sleep(STOPPED_MILLIS);
+                  Shell.signal("CONT", List.of(node));
+                  clock.sleep(RUNNING_MILLIS);
+                }
+                return null;
+              });
+    }
+
+    @Override
+    public void strike() {
+      Thread thread = new Thread(throttle, "throttle");
+      thread.setDaemon(true);
+      thread.start();
+    }
+
+    @Override
+    public void heal() throws IOException {
+      healed = true;
+      Futures.getChecked(throttle, IOException.class);
     }
   }
 

@@ -11,26 +11,29 @@ record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
   /** One fault of a round. */
   record Blow(FaultKind kind, Victim victim) {}
 
-  /** Whether it harms no more than one proxy and one storage server, so that all is promised. */
+  /**
+   * Whether it harms no more than one proxy and one storage server, or one site, so that all is
+   * promised.
+   */
   boolean withinBudget() {
-    return count(Victim.LEADER, Victim.FOLLOWER) <= 1
-        && count(Victim.STORAGE, Victim.OTHER_STORAGE) <= 1
-        && count(Victim.GATEWAY, Victim.MAIN_FEED, Victim.MOST_PROXIES, Victim.SERVERS) == 0
-        && count(Victim.TWO_PROXIES, Victim.PROXIES, Victim.EVERYONE) == 0;
+    return !risksCarry() && count(Victim.MAIN_FEED, Victim.WESTERN_FEED, Victim.INTAKE) == 0;
   }
 
-  boolean inTurn() {
-    return blows.stream().anyMatch(blow -> blow.kind.inTurn());
+  /** Whether it goes beyond the budget with its faults of servers. */
+  boolean risksCarry() {
+    return count(Victim.LEADER, Victim.FOLLOWER) > 1
+        || count(Victim.STORAGE, Victim.OTHER_STORAGE) > 1
+        || count(Victim.GATEWAY, Victim.MOST_PROXIES, Victim.SERVERS) > 0
+        || count(Victim.TWO_PROXIES, Victim.PROXIES, Victim.EVERYONE) > 0;
+  }
+
+  /** Whether not one report may be lost. */
+  boolean lossless() {
+    return blows.stream().anyMatch(blow -> blow.kind.inTurn() || blow.kind == FaultKind.SITE);
   }
 
   boolean losesLedger() {
     return count(Victim.PROXIES) > 0;
-  }
-
-  boolean mayCutOffFeeds() {
-    return (count(Victim.EVERYONE, Victim.MAIN_FEED, Victim.TWO_PROXIES) > 0
-            || count(Victim.LEADER, Victim.FOLLOWER) > 1)
-        && blows.stream().anyMatch(blow -> blow.kind.cutsLinks());
   }
 
   private long count(Victim... victims) {

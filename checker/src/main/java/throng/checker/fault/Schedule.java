@@ -25,7 +25,7 @@ public final class Schedule {
   public enum Severity {
     /** Always the leader and a storage server together, as an epoch closes. */
     WORST_MOMENT,
-    /** At most one proxy and one storage server. */
+    /** At most one proxy and one storage server, or one site. */
     WITHIN_BUDGET,
     /** Also gateways, majorities and the whole cluster. */
     ANY
@@ -57,7 +57,13 @@ public final class Schedule {
           new Blow(FaultKind.CLOCK_JUMP, Victim.MOST_PROXIES),
           new Blow(FaultKind.LOST_HOUR, Victim.SERVERS),
           new Blow(FaultKind.KILLS_IN_TURN, Victim.FOLLOWER),
-          new Blow(FaultKind.REMOVALS_IN_TURN, Victim.STORAGE));
+          new Blow(FaultKind.REMOVALS_IN_TURN, Victim.STORAGE),
+          new Blow(FaultKind.SITE, Victim.SITE),
+          new Blow(FaultKind.ROLLING_RESTART, Victim.FOLLOWER),
+          new Blow(FaultKind.QUICK_SUCCESSION, Victim.FOLLOWER),
+          new Blow(FaultKind.DEAD_FEED, Victim.WESTERN_FEED),
+          new Blow(FaultKind.TAKEOVER, Victim.WESTERN_FEED),
+          new Blow(FaultKind.OVERLOAD, Victim.INTAKE));
 
   private final SplittableRandom random;
 
@@ -118,7 +124,9 @@ public final class Schedule {
   }
 
   private boolean fitsSeverity(Blow blow) {
-    return severity == Severity.ANY || (severity == Severity.WITHIN_BUDGET && blow.kind().inTurn());
+    return severity == Severity.ANY
+        || (severity == Severity.WITHIN_BUDGET
+            && new Round(EpochStep.TAKE, 0, List.of(blow), 0).withinBudget());
   }
 
   /** Sets how many hours storage holds at the start, if the faults need any. */
@@ -141,15 +149,22 @@ public final class Schedule {
     return remaining == null ? timeLeft : !remaining.isEmpty();
   }
 
-  boolean uses(FaultKind kind) {
+  public boolean uses(FaultKind kind) {
     return kinds.contains(kind);
   }
 
   /** The next round. It has no blows if those that it drew are not allowed. */
   Round next() {
     if (remaining != null) {
-      return new Round(
-          EpochStep.TAKE, ONCE_HOLD_MILLIS, List.of(remaining.remove()), lone.nextLong());
+      Blow blow = remaining.remove();
+      boolean slows = blow.kind() == FaultKind.SLOW || blow.kind() == FaultKind.SLOW_LINK;
+      return slows
+          ? new Round(
+              EpochStep.TAKE,
+              USUAL_HOLD_MILLIS,
+              List.of(blow, new Blow(blow.kind(), Victim.LEADER)),
+              lone.nextLong())
+          : new Round(EpochStep.TAKE, ONCE_HOLD_MILLIS, List.of(blow), lone.nextLong());
     }
     if (!loneBlows.isEmpty() && lone.nextInt(LONE_ROUND_ONE_IN) == 0) {
       Blow blow = loneBlows.get(lone.nextInt(loneBlows.size()));

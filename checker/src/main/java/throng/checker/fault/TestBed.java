@@ -1,22 +1,22 @@
 package throng.checker.fault;
 
-import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import throng.checker.evidence.Message;
 import throng.checker.evidence.OldHours;
 import throng.checker.evidence.RunClock;
 import throng.checker.link.Links;
 import throng.checker.link.Tap;
+import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
 import throng.cluster.NodeProcess;
@@ -32,8 +32,13 @@ import throng.net.Settings;
  * nodes are the shipped ones: only their settings' {@code routes} and clocks differ.
  */
 public final class TestBed implements Closeable {
-  static final String FEED = "feed";
-  static final String UNRULY_FEED = "unruly-feed";
+  public static final String FEED = "feed";
+  public static final String WESTERN_FEED = "western-feed";
+  public static final String UNRULY_FEED = "unruly-feed";
+  static final List<String> FEEDS = List.of(FEED, WESTERN_FEED, UNRULY_FEED);
+
+  /** A run that loses a site has so many. */
+  public static final int SITES = 3;
 
   private final Path folder;
   private final RunClock clock;
@@ -45,6 +50,8 @@ public final class TestBed implements Closeable {
   private final List<Node> spares = new ArrayList<>();
   private final List<Node> reserves = new ArrayList<>();
   private final List<Node> everyNode = new ArrayList<>();
+  private final List<String> proxyOptions = new ArrayList<>();
+  private Function<Node, Map<String, String>> proxyEnvironment = proxy -> Map.of();
   private final Map<String, String> taps = new HashMap<>();
 
   /** A paused node can't notice that this process has gone, and a mount would stay for ever. */
@@ -68,13 +75,18 @@ public final class TestBed implements Closeable {
     this.oldHours = oldHours;
     cluster = LocalCluster.create(folder.resolve("cluster"), spec);
     cluster.tether();
+    cluster.launch(
+        node ->
+            node.role() == Role.PROXY
+                ? new LaunchOptions(proxyOptions, List.of(), proxyEnvironment.apply(node))
+                : LaunchOptions.USUAL);
     timer = new FaultTimer(spec.parameters(), clock);
     cluster.nodes().forEach(process -> everyNode.add(process.node()));
     // Routes are read at start, so those to nodes that may be added later are laid now.
     spares.add(spare(Role.PROXY, "new"));
     spares.add(spare(Role.STORAGE, "new"));
     for (int i = 1; schedule.uses(FaultKind.REMOVALS_IN_TURN) && i <= Placement.COPIES; i++) {
-      reserves.add(spare(Role.STORAGE, "reserve-" + i));
+      reserves.add(inSite(spare(Role.STORAGE, "reserve-" + i), spec.site(i)));
     }
     clocksCanJump = schedule.uses(FaultKind.CLOCK_JUMP) && ClockJump.install(this);
     Tap tap =
@@ -96,12 +108,10 @@ public final class TestBed implements Closeable {
     for (NodeProcess process : cluster.nodes()) {
       wire(process);
     }
-    Files.createDirectories(unrulyFeedFolder());
-    for (Path file : MoreFiles.listFiles(cluster.feedFolder())) {
-      Files.copy(file, unrulyFeedFolder().resolve(file.getFileName()));
+    for (String feed : FEEDS) {
+      DiskDamage.copy(cluster.feedFolder(), feedFolder(feed));
+      wire(feedFolder(feed), feed, true);
     }
-    wire(cluster.feedFolder(), FEED, true);
-    wire(unrulyFeedFolder(), UNRULY_FEED, true);
     Runtime.getRuntime().addShutdownHook(onInterrupt);
   }
 
@@ -113,13 +123,27 @@ public final class TestBed implements Closeable {
     return spare;
   }
 
+  static Node inSite(Node node, String site) {
+    return new Node(
+        node.name(), node.role(), node.host(), node.port(), site, node.voter(), node.draining());
+  }
+
   public LocalCluster cluster() {
     return cluster;
   }
 
-  /** A second feed's folder, whose links can be cut without touching the first's. */
-  public Path unrulyFeedFolder() {
-    return folder.resolve(UNRULY_FEED);
+  /** Each feed has a folder, so that its links can be cut without touching the others'. */
+  public Path feedFolder(String feed) {
+    return folder.resolve(feed);
+  }
+
+  /** Sets how many reports of an epoch each proxy takes, from its next start. */
+  public void limitReports(long reports) {
+    proxyOptions.add("-Dthrong.proxy.maxReports=" + reports);
+  }
+
+  void setProxyEnvironment(Function<Node, Map<String, String>> environment) {
+    proxyEnvironment = environment;
   }
 
   /** Kills every node, paused or not. */
@@ -181,7 +205,8 @@ public final class TestBed implements Closeable {
     new NodeAdmin(cluster.admin())
         .add(
             cluster.folder(),
-            new NodeAdmin.Newcomer(spare.role(), spare.name(), spare.host(), spare.port(), "", ""));
+            new NodeAdmin.Newcomer(
+                spare.role(), spare.name(), spare.host(), spare.port(), spare.rack(), ""));
     wire(cluster.node(spare.name()));
     cluster.startNode(spare.name(), progress -> {});
   }
@@ -197,7 +222,7 @@ public final class TestBed implements Closeable {
   /** The names of all nodes and feeds. */
   List<String> everyone() {
     List<String> names = new ArrayList<>(names(Role.values()));
-    names.addAll(List.of(FEED, UNRULY_FEED));
+    names.addAll(FEEDS);
     return names;
   }
 

@@ -29,8 +29,14 @@ enum Victim {
   GATEWAY,
   /** The unruly feed. Mute, it stalls and resends through every proxy; deaf, it never reads. */
   FEED,
-  /** The well-behaved feed, which carries nearly every phone. */
+  /** The well-behaved feed, which carries most phones. */
   MAIN_FEED,
+  /** The well-behaved feed of one district. */
+  WESTERN_FEED,
+  /** The proxies and storage servers of one site. */
+  SITE,
+  /** The proxies' room for reports. */
+  INTAKE,
   /** Any two proxies. Split from the others, they can still give a feed its receipts. */
   TWO_PROXIES,
   /** All the proxies, and so the whole ledger. */
@@ -62,6 +68,9 @@ enum Victim {
       case SERVERS -> EnumSet.of(NO_DESCRIPTORS, FaultKind.LOST_HOUR);
       case FEED, MAIN_FEED -> EnumSet.of(MUTE, DEAFEN, FLAP, ISOLATE);
       case TWO_PROXIES -> EnumSet.of(KILL, SPLIT);
+      case WESTERN_FEED -> EnumSet.of(FaultKind.DEAD_FEED, FaultKind.TAKEOVER);
+      case SITE -> EnumSet.of(FaultKind.SITE);
+      case INTAKE -> EnumSet.of(FaultKind.OVERLOAD);
       case PROXIES -> EnumSet.of(FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
       case EVERYONE -> EnumSet.of(KILL, PAUSE, SPLIT, CUT_FROM_PROXIES);
     };
@@ -70,7 +79,7 @@ enum Victim {
   private static Set<FaultKind> ofAnyNode(Set<FaultKind> more, Set<FaultKind> fewer) {
     Set<FaultKind> kinds = EnumSet.range(KILL, CLOCK);
     kinds.remove(SPLIT);
-    kinds.addAll(Set.of(NO_DESCRIPTORS, DELETED_FOLDER));
+    kinds.addAll(Set.of(NO_DESCRIPTORS, DELETED_FOLDER, FaultKind.SLOW, FaultKind.SLOW_LINK));
     kinds.addAll(more);
     kinds.removeAll(fewer);
     return kinds;

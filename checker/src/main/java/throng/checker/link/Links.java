@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,8 @@ public final class Links implements AutoCloseable {
   private final Set<Pipe> pipes = ConcurrentHashMap.newKeySet();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
 
+  private final Map<String, Long> delayMillis = new ConcurrentHashMap<>();
+
   /** Opens a relay by which one caller reaches one port of a node, and returns its address. */
   public String relay(String caller, String node, InetSocketAddress target) {
     return listen(
@@ -54,9 +57,15 @@ public final class Links implements AutoCloseable {
     cuts.addAll(Sets.cartesianProduct(Set.copyOf(from), Set.copyOf(to)));
   }
 
-  /** Mends every cut. */
+  /** Holds all that a node sends or receives for some time. */
+  public void delay(String name, long millis) {
+    delayMillis.put(name, millis);
+  }
+
+  /** Mends every cut, and ends every delay. */
   public void mend() {
     cuts.clear();
+    delayMillis.clear();
     pipes.forEach(Pipe::wake);
   }
 
@@ -72,6 +81,10 @@ public final class Links implements AutoCloseable {
 
   boolean isCut(String from, String to) {
     return !cuts.isEmpty() && cuts.contains(List.of(from, to));
+  }
+
+  long delayMillis(String from, String to) {
+    return Math.max(delayMillis.getOrDefault(from, 0L), delayMillis.getOrDefault(to, 0L));
   }
 
   Set<Pipe> pipes() {

@@ -8,11 +8,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * One direction of a relayed connection. It stops reading while it is cut or its reader is slow, so
- * it holds at most what one read brought.
+ * One direction of a relayed connection. It stops reading while it is cut or delayed or its reader
+ * is slow, so it holds at most what one read brought.
  */
 final class Pipe extends ChannelInboundHandlerAdapter {
   private final Links links;
@@ -22,6 +23,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   private final String to;
   private final Consumer<ByteBuf> onPassing;
   private final Queue<ByteBuf> held = new ArrayDeque<>();
+  private boolean delaying;
 
   private Pipe(
       Links links, Channel in, Channel out, String from, String to, Consumer<ByteBuf> onPassing) {
@@ -58,6 +60,11 @@ final class Pipe extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    long delay = links.delayMillis(from, to);
+    if (delay > 0 && held.isEmpty()) {
+      delaying = true;
+      in.eventLoop().schedule(this::endDelay, delay, TimeUnit.MILLISECONDS);
+    }
     held.add((ByteBuf) bytes);
     pump();
   }
@@ -81,6 +88,11 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     in.close();
   }
 
+  private void endDelay() {
+    delaying = false;
+    pump();
+  }
+
   private void pump() {
     if (!out.isActive()) {
       held.forEach(ByteBuf::release);
@@ -88,14 +100,14 @@ final class Pipe extends ChannelInboundHandlerAdapter {
       links.pipes().remove(this);
       return;
     }
-    while (!held.isEmpty() && !links.isCut(from, to)) {
+    while (!held.isEmpty() && !delaying && !links.isCut(from, to)) {
       ByteBuf bytes = held.remove();
       onPassing.accept(bytes);
       out.writeAndFlush(bytes);
     }
     in.config().setAutoRead(held.isEmpty() && out.isWritable());
     // A cut hides that the other end has gone, too.
-    if (!in.isActive() && !links.isCut(from, to)) {
+    if (!in.isActive() && !delaying && !links.isCut(from, to)) {
       out.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }

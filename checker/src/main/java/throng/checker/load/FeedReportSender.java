@@ -2,7 +2,6 @@ package throng.checker.load;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.IntStream;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.ReportSheet;
@@ -13,30 +12,28 @@ public final class FeedReportSender implements ReportSender {
   private final Feed feed;
   private final long[] ids;
 
-  /** Connects with a feed's folder, and adds the keyed hashes of the lane's phones to a list. */
-  public FeedReportSender(Path folder, FeedSpec lane, List<long[]> hashes, Listener listener)
+  /** Connects with a feed's folder, and fills in the keyed hashes of its phones. */
+  public FeedReportSender(Path folder, FeedSpec lane, long[] hashes, Listener listener)
       throws IOException {
     feed =
         Feed.connect(
-            folder,
-            (tag, epoch, verdict, sent, answered) -> listener.hear((int) tag, epoch, verdict));
-    ids =
-        IntStream.range(lane.firstPhone(), lane.endPhone())
-            .mapToLong(phone -> feed.phone(FeedSpec.PHONE_PREFIX + phone))
-            .toArray();
-    hashes.add(ids);
+            folder, (tag, epoch, verdict, sent, answered) -> listener.hear(tag, epoch, verdict));
+    ids = hashes;
+    IntStream.range(lane.firstPhone(), lane.endPhone())
+        .forEach(phone -> ids[phone] = feed.phone(FeedSpec.PHONE_PREFIX + phone));
   }
 
   @Override
-  public void send(ReportSheet sheet, long epoch, int phone) {
-    feed.send(
-        phone,
-        ids[phone - sheet.lane().firstPhone()],
-        epoch,
+  public void send(long tag, ReportSheet sheet, int phone) {
+    feed.sendAt(
+        tag,
+        ids[phone],
+        sheet.timeMillis(phone),
         sheet.latitude(phone),
         sheet.longitude(phone),
         sheet.speed(phone),
-        sheet.heading(phone));
+        sheet.heading(phone),
+        sheet.accuracy(phone));
   }
 
   @Override

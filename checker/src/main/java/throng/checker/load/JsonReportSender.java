@@ -24,7 +24,7 @@ import throng.model.Json;
 import throng.model.Node;
 import throng.net.tls.Credentials;
 
-/** Sends each epoch's reports as one {@code POST /v1/reports}, to the proxies in turn. */
+/** Sends reports by {@code POST /v1/reports}, about twice an epoch, to the proxies in turn. */
 public final class JsonReportSender implements ReportSender {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int OK = 200;
@@ -35,6 +35,8 @@ public final class JsonReportSender implements ReportSender {
   private final Listener listener;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
   private final ArrayNode rows = Json.MAPPER.createArrayNode();
+  private final List<Long> tags = new ArrayList<>();
+  private long postedMillis;
 
   public JsonReportSender(Path feedFolder, List<Node> proxies, Epochs epochs, Listener listener)
       throws IOException {
@@ -49,22 +51,26 @@ public final class JsonReportSender implements ReportSender {
   }
 
   @Override
-  public void send(ReportSheet sheet, long epoch, int phone) {
+  public void send(long tag, ReportSheet sheet, int phone) {
+    tags.add(tag);
     rows.addObject()
         .put("phone", FeedSpec.PHONE_PREFIX + phone)
-        .put("time", epochs.start(epoch).toString())
+        .put("time", Instant.ofEpochMilli(sheet.timeMillis(phone)).toString())
         .put("lat", sheet.latitude(phone))
         .put("lon", sheet.longitude(phone))
         .put("speed", sheet.speed(phone))
-        .put("heading", sheet.heading(phone));
-    if (rows.size() == sheet.lane().phones()) {
-      post(sheet.lane(), epoch);
-      rows.removeAll();
+        .put("heading", sheet.heading(phone))
+        .put("accuracy", sheet.accuracy(phone));
+    if (sheet.sentMillis(phone) >= postedMillis + epochs.lengthMillis() / 2) {
+      postedMillis = sheet.sentMillis(phone);
+      post();
     }
   }
 
-  private void post(FeedSpec lane, long epoch) {
-    Node proxy = proxies.get(Math.floorMod(epoch, proxies.size()));
+  private void post() {
+    List<Long> sent = List.copyOf(tags);
+    long epoch = epochs.at(postedMillis);
+    Node proxy = proxies.get(requests.size() % proxies.size());
     URI url = URI.create("https://%s:%d/v1/reports".formatted(proxy.host(), proxy.httpPort()));
     HttpRequest request =
         HttpRequest.newBuilder(url)
@@ -76,30 +82,27 @@ public final class JsonReportSender implements ReportSender {
             .handle(
                 (response, failure) -> {
                   if (response != null && response.statusCode() == OK) {
-                    hearEach(lane, response.body());
+                    hearEach(sent, response.body());
                   } else {
                     // A request that was turned away must have added nothing.
-                    hearAll(lane, epoch, response == null ? Verdict.UNKNOWN : Verdict.UNAVAILABLE);
+                    Verdict verdict = response == null ? Verdict.UNKNOWN : Verdict.UNAVAILABLE;
+                    sent.forEach(tag -> listener.hear(tag, epoch, verdict));
                   }
                   return null;
                 }));
+    rows.removeAll();
+    tags.clear();
   }
 
-  private void hearAll(FeedSpec lane, long epoch, Verdict verdict) {
-    for (int phone = lane.firstPhone(); phone < lane.endPhone(); phone++) {
-      listener.hear(phone, epoch, verdict);
-    }
-  }
-
-  private void hearEach(FeedSpec lane, String body) {
+  private void hearEach(List<Long> sent, String body) {
     try {
       JsonNode verdicts = Json.MAPPER.readTree(body).required("verdicts");
-      for (int row = 0; row < lane.phones(); row++) {
+      for (int row = 0; row < sent.size(); row++) {
         JsonNode said = verdicts.required(row);
         String reason = said.path("reason").asText();
         String word = reason.isEmpty() ? said.path("verdict").asText() : reason;
         listener.hear(
-            lane.firstPhone() + row,
+            sent.get(row),
             epochs.at(Instant.parse(said.path("epoch").asText()).toEpochMilli()),
             Verdict.valueOf(word.toUpperCase(Locale.ROOT)));
       }
@@ -110,6 +113,9 @@ public final class JsonReportSender implements ReportSender {
 
   @Override
   public void close() {
+    if (!tags.isEmpty()) {
+      post();
+    }
     requests.forEach(CompletableFuture::join);
   }
 }

@@ -31,6 +31,7 @@ import throng.checker.evidence.OldHours;
 import throng.checker.evidence.Route;
 import throng.checker.evidence.RunClock;
 import throng.checker.scan.AnswerWindow;
+import throng.checker.scan.CellCheck;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Epochs;
 
@@ -57,6 +58,7 @@ public final class PartnerLoad {
   private final SplittableRandom random;
   private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
   private final List<JsonNode> closed = new CopyOnWriteArrayList<>();
+  private final List<JsonNode> cells = new CopyOnWriteArrayList<>();
   private final Map<String, Long> newest = new ConcurrentHashMap<>();
   private final List<Future<?>> tasks = new ArrayList<>();
   private final ScheduledExecutorService timer =
@@ -125,6 +127,8 @@ public final class PartnerLoad {
 
   /** Asks every gateway the closed questions once more, one at a time. */
   public void askAllAgain() {
+    String first = gateways.keySet().iterator().next();
+    cells.forEach(question -> ask(first, Route.COUNT, question).join());
     for (JsonNode question : List.copyOf(closed)) {
       gateways.keySet().forEach(gateway -> ask(gateway, Route.COUNT, question).join());
     }
@@ -153,7 +157,7 @@ public final class PartnerLoad {
   private void restate(Route route, Predicate<JsonNode> fit) {
     List<JsonNode> choice = closed.stream().filter(fit).toList();
     if (!choice.isEmpty()) {
-      askAny(route, anyOf(choice));
+      ask(anyGateway(), route, anyOf(choice)).thenAccept(this::rememberCells);
     }
   }
 
@@ -204,6 +208,19 @@ public final class PartnerLoad {
           }
           return exchange;
         });
+  }
+
+  /**
+   * A density restates estimates, which no scan can find. So its last interval is asked as counts.
+   */
+  private void rememberCells(Exchange exchange) {
+    JsonNode intervals = exchange.answer().path("timedPopulationDensityData");
+    JsonNode last = intervals.path(intervals.size() - 1);
+    for (JsonNode cell : last.path("cellPopulationDensityData")) {
+      if (cells.size() < MAX_REMEMBERED) {
+        cells.add(CellCheck.asQuestion(last, cell));
+      }
+    }
   }
 
   /** Keeps a closed question, with its window in absolute times, to be asked again. */

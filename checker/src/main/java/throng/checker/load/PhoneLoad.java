@@ -4,37 +4,42 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import throng.checker.evidence.FeedSpec;
+import throng.checker.evidence.Reading;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.RunClock;
 import throng.checker.promise.Findings;
 import throng.checker.promise.Promise;
-import throng.city.Fix;
-import throng.city.Simulation;
+import throng.city.RoughPhones;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
-/** One feed's phones. Each reports once an epoch, and every report and verdict is written down. */
+/** Gives one feed its reports as they arrive, and writes down every report and verdict. */
 public final class PhoneLoad {
   /** Longer than the proxies keep a verdict, so a feed has by then given up with "unknown". */
   private static final Duration TIME_FOR_VERDICTS = Duration.ofSeconds(150);
 
-  /** The sender looks at the clock at least this often. */
-  private static final int ROWS_PER_GLANCE = 256;
+  /** A tag is a tick, and then so many bits for the phone's place in the feed. */
+  private static final int PHONE_BITS = 24;
 
-  private static final long SHORTEST_SLEEP_MILLIS = 5;
+  private static final int PHONE_MASK = (1 << PHONE_BITS) - 1;
+
+  private static final long STEP_MILLIS = 5;
   private static final ThreadFactory THREADS =
       new ThreadFactoryBuilder().setNameFormat("phones-%d").setDaemon(true).build();
 
   private final FeedSpec lane;
-  private final Simulation simulation;
+  private final Traffic traffic;
   private final Reports reports;
   private final RunClock clock;
   private final Findings findings;
@@ -51,14 +56,14 @@ public final class PhoneLoad {
   public PhoneLoad(
       FeedSpec lane,
       ReportSender.Opener opener,
-      Simulation simulation,
+      Traffic traffic,
       Epochs epochs,
       Reports reports,
       RunClock clock,
       Findings findings)
       throws IOException {
     this.lane = lane;
-    this.simulation = simulation;
+    this.traffic = traffic;
     this.reports = reports;
     this.clock = clock;
     this.findings = findings;
@@ -100,46 +105,73 @@ public final class PhoneLoad {
     }
   }
 
-  private void send(long firstEpoch) {
-    // A feed that was held up skips the epochs that it missed, as real phones would.
-    for (long epoch = firstEpoch;
-        epoch <= lastEpoch;
-        epoch = Math.max(epoch + 1, epochs.at(clock.now()))) {
+  private void send(long firstTick) {
+    List<Tick> arriving = new ArrayList<>();
+    long next = firstTick;
+    for (long now = clock.now(); epochs.at(now) <= lastEpoch; now = clock.now()) {
+      for (; next <= epochs.at(now); next++) {
+        arriving.add(new Tick(next));
+      }
+      for (Tick tick : arriving) {
+        tick.sendUntil(now);
+      }
+      arriving.removeIf(Tick::done);
+      clock.sleep(STEP_MILLIS);
+    }
+  }
+
+  /** The reports of one tick, in the order of their arrival. */
+  private final class Tick {
+    private final long tick;
+    private final ReportSheet sheet;
+
+    /** Milliseconds from the tick's start, and then the phone as in a tag. */
+    private final long[] arrivals;
+
+    private int next;
+
+    Tick(long tick) {
+      this.tick = tick;
       try {
-        ReportSheet sheet = reports.newSheet(lane, epoch);
-        sheets.put(epoch, sheet);
-        fill(sheet, epoch);
+        sheet = reports.newSheet(lane, tick);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+      sheets.put(tick, sheet);
+      LongStream.Builder due = LongStream.builder();
+      for (int i = 0; i < lane.phones(); i++) {
+        long arrival = traffic.arrivalMillis(lane.firstPhone() + i, tick);
+        if (arrival != RoughPhones.NEVER) {
+          due.add((arrival - epochs.startMillis(tick)) << PHONE_BITS | i);
+        }
+      }
+      arrivals = due.build().sorted().toArray();
+    }
+
+    boolean done() {
+      return next == arrivals.length;
+    }
+
+    void sendUntil(long millis) {
+      for (; !done() && arrivals[next] >> PHONE_BITS <= millis - epochs.startMillis(tick); next++) {
+        int index = (int) arrivals[next] & PHONE_MASK;
+        int phone = lane.firstPhone() + index;
+        Reading reading = traffic.reading(phone, tick);
+        if (reading != null) {
+          sheet.send(phone, reading, clock.now());
+          sender.send(tick << PHONE_BITS | index, sheet, phone);
+        }
+      }
     }
   }
 
-  private void fill(ReportSheet sheet, long epoch) {
-    Fix fix = new Fix();
-    long now = clock.now();
-    for (int i = 0; i < lane.phones(); i++) {
-      long due = epochs.startMillis(epoch) + epochs.lengthMillis() * i / lane.phones();
-      if (due > now || i % ROWS_PER_GLANCE == 0) {
-        now = clock.now();
-      }
-      if (due > now) {
-        clock.sleep(Math.max(SHORTEST_SLEEP_MILLIS, due - now));
-        now = clock.now();
-      }
-      int phone = lane.firstPhone() + i;
-      simulation.report(phone, epochs, epoch, fix);
-      sheet.send(phone, fix.longitude(), fix.latitude(), fix.speed(), fix.heading(), now);
-      sender.send(sheet, epoch, phone);
-    }
-  }
-
-  private void hear(int phone, long epoch, Verdict verdict) {
-    ReportSheet sheet = sheets.get(epoch);
+  private void hear(long tag, long epoch, Verdict verdict) {
+    ReportSheet sheet = sheets.get(tag >> PHONE_BITS);
+    int phone = lane.firstPhone() + ((int) tag & PHONE_MASK);
     if (sheet == null || !sheet.sent(phone) || sheet.verdict(phone) != null) {
       findings.add(Promise.P3, "epoch %d: phone %d got a verdict too many", epoch, phone);
     } else {
-      sheet.answer(phone, verdict, clock.now());
+      sheet.answer(phone, verdict, epoch, clock.now());
       if ((verdict == Verdict.COUNTED || verdict == Verdict.SPARSE) && epoch > newestAnswered) {
         newestAnswered = epoch;
       }

@@ -4,12 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import throng.checker.evidence.OldHours;
-import throng.city.Fix;
-import throng.city.Simulation;
+import throng.checker.evidence.Reading;
+import throng.checker.scan.ScanArea;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.Epochs;
@@ -33,7 +34,7 @@ public final class Questions {
   private static final int MANY_HOURS = 36;
 
   private final SplittableRandom random;
-  private final Simulation simulation;
+  private final Population population;
   private final Epochs epochs;
   private final Grid grid;
   private final int minCell;
@@ -42,11 +43,11 @@ public final class Questions {
   private final ObjectNode probe;
 
   public Questions(
-      long seed, Parameters parameters, List<Place> named, Simulation simulation, long now) {
-    this.simulation = simulation;
+      long seed, Parameters parameters, List<Place> named, Population population, long now) {
+    this.population = population;
     random = new SplittableRandom(seed);
     epochs = parameters.epochs();
-    grid = parameters.grid();
+    grid = parameters.grid(parameters.initialRules());
     minCell = parameters.minCell();
     named.forEach(place -> places.add(Json.MAPPER.createObjectNode().put("place", place.name())));
     subjects.addAll(places);
@@ -59,7 +60,21 @@ public final class Questions {
       List<Double> middle = somebody(now);
       subjects.add(polygon(List.of(star(middle, 6000), star(middle, 1500))));
     }
+    for (int district : population.crowdedDistricts()) {
+      subjects.add(rectangle(grid.districtBox(district)));
+    }
     probe = circle(somebody(now), 100);
+  }
+
+  /** The areas that are asked about by their descriptions. */
+  public Map<String, ScanArea> areas() {
+    Map<String, ScanArea> areas = new LinkedHashMap<>();
+    for (JsonNode subject : subjects) {
+      if (subject.has("area")) {
+        areas.put(subject.toString(), ScanArea.read(subject.get("area"), 0));
+      }
+    }
+    return areas;
   }
 
   /** A cheap question whose answer shows the newest epoch that can be counted. */
@@ -167,8 +182,7 @@ public final class Questions {
 
   /** Roughly where some phone is, so that most areas have people in them. */
   private List<Double> somebody(long now) {
-    Fix fix = new Fix();
-    simulation.locate(random.nextInt(simulation.phones()), now, fix);
+    Reading fix = population.reading(random.nextInt(population.phones()), epochs.at(now));
     return List.of(Math.rint(fix.longitude() * 1e4) / 1e4, Math.rint(fix.latitude() * 1e4) / 1e4);
   }
 
@@ -191,8 +205,13 @@ public final class Questions {
 
   /** A region of the grid itself, which its neighbours touch and do not overlap. */
   private ObjectNode alongCellEdges(List<Double> inside) {
-    long cell = grid.nearestCell((int) grid.x(inside.get(0)), (int) grid.y(inside.get(1)));
-    Box box = grid.box(grid.regionOfCell(cell, random.nextInt(grid.topLevel() + 1)));
+    int column = grid.columnAt(Math.max(0, (int) grid.x(inside.get(0))));
+    int row = grid.rowAt(Math.max(0, (int) grid.y(inside.get(1))));
+    Box box = grid.box(grid.regionAt(random.nextInt(grid.topLevel() + 1), column, row));
+    return rectangle(box);
+  }
+
+  private ObjectNode rectangle(Box box) {
     return polygon(
         List.of(
             box(

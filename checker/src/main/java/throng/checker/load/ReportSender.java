@@ -4,20 +4,20 @@ import java.io.IOException;
 import throng.checker.evidence.ReportSheet;
 import throng.client.Verdict;
 
-/** One of the ways in which a lane's reports reach the proxies. */
+/** One of the ways in which a feed's reports reach the proxies. */
 public interface ReportSender extends AutoCloseable {
-  /** Gets each verdict, on any thread. */
+  /** Gets each verdict, and the epoch that it names, on any thread. */
   interface Listener {
-    void hear(int phone, long epoch, Verdict verdict);
+    void hear(long tag, long epoch, Verdict verdict);
   }
 
-  /** Connects a carrier. */
+  /** Connects a sender. */
   interface Opener {
     ReportSender open(Listener listener) throws IOException;
   }
 
-  /** Sends a row of a sheet. An epoch's rows come in the order of their phones. */
-  void send(ReportSheet sheet, long epoch, int phone);
+  /** Sends a row of a sheet. */
+  void send(long tag, ReportSheet sheet, int phone);
 
   /** Waits for every verdict, and disconnects. */
   @Override

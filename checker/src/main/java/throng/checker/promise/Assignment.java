@@ -1,130 +1,185 @@
 package throng.checker.promise;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import throng.model.Block;
-import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
+import throng.model.HoldbackSpec;
 import throng.model.Motions;
-import throng.model.Rest;
+import throng.model.Parameters;
+import throng.model.Rules;
 
 /**
- * Decides whether an epoch's reports can be dealt out to its objects: every released report to one
- * object whose region and vector fit it, and every object filled to its weight.
- *
- * <p>It does not run the cloak. The sets of reports that the objects may take are nested: a cell's
- * class within its parent's, those within the whole tile, and tiles within the rest object. So
- * going from the smallest set up, it is enough that no object is short of candidates and that no
- * released report is left over; by the Mendelsohn-Dulmage theorem one assignment then does both.
+ * Deals an epoch's phones out to its stored objects, pool by pool as {@code docs/counts.md} says.
+ * It knows no secret and runs no cloak: it takes each weight as stored, and demands that the pool
+ * had so many users, and passed on no more than it may hold back.
  */
 final class Assignment {
-  /** The reports of one region and class that smaller objects have not taken. */
-  private static final class Pool {
-    /** Those that were, or may have been, released. */
-    int candidates;
+  private static final double SLOW_BELOW = 3;
+  private static final int SLOW_FROM_METRES = 200;
+  private static final int FAST_FROM_METRES = 400;
 
-    /** The fewest that were surely released and still need an object. */
-    int homeless;
+  /** The users of one region and class that smaller objects have not taken. */
+  private static final class Pool {
+    int fewest;
+    int most;
 
     void absorb(Pool other) {
-      candidates += other.candidates;
-      homeless += other.homeless;
+      fewest += other.fewest;
+      most += other.most;
     }
   }
 
   private final Grid grid;
-  private final int k;
+  private final Rules rules;
+  private final List<Double> speeds;
+  private final int slowFrom;
+  private final int fastFrom;
   private final long epoch;
+  private final HoldbackCheck holdback;
   private final Findings findings;
-  private Int2ObjectMap<Pool> pools = new Int2ObjectOpenHashMap<>();
+  private final Long2IntMap weights = new Long2IntOpenHashMap();
 
-  Assignment(Grid grid, int k, long epoch, Findings findings) {
-    this.grid = grid;
-    this.k = k;
+  /** The slow classes that released something, by their widest regions. */
+  private final LongSet marching = new LongOpenHashSet();
+
+  /** In the order of their turns: for each level, those with a vector and then the others. */
+  private final List<Long2ObjectMap<Pool>> pools = new ArrayList<>();
+
+  Assignment(
+      Parameters parameters,
+      long epoch,
+      List<Block> blocks,
+      HoldbackCheck holdback,
+      Findings findings) {
+    rules = parameters.initialRules();
+    grid = parameters.grid(rules);
+    speeds = parameters.speeds();
+    slowFrom = firstLevel(parameters.minCell(), SLOW_FROM_METRES);
+    fastFrom = firstLevel(parameters.minCell(), FAST_FROM_METRES);
     this.epoch = epoch;
+    this.holdback = holdback;
     this.findings = findings;
-  }
-
-  /** Adds a report in a finest region. */
-  void add(int region, int motion, boolean surelyReleased) {
-    Pool pool = pool((int) CloakedObjects.key(region, motion));
-    pool.candidates++;
-    pool.homeless += surelyReleased ? 1 : 0;
-  }
-
-  /** Call once, after every report is added. */
-  void check(List<Block> blocks, @Nullable Rest rest) {
-    for (int level = 0; level <= grid.topLevel(); level++) {
-      fill(blocks, level, false);
-      widen(level);
+    while (pools.size() < 2 * (grid.topLevel() + 1)) {
+      pools.add(new Long2ObjectOpenHashMap<>());
     }
-    fill(blocks, grid.topLevel(), true);
-    Pool inRest = new Pool();
-    Pool outside = new Pool();
-    for (Int2ObjectMap.Entry<Pool> tile : pools.int2ObjectEntrySet()) {
-      boolean held = rest != null && holds(rest.box(), grid.box(tile.getIntKey() >>> Motions.BITS));
-      (held ? inRest : outside).absorb(tile.getValue());
-    }
-    if (rest != null) {
-      take(inRest, rest.weight(), "the rest object");
-    }
-    int lost = inRest.homeless + outside.homeless;
-    if (lost > 0) {
-      findings.add(Promise.P1, "epoch %d: no stored object holds %d counted reports", epoch, lost);
-    }
-  }
-
-  /** Fills a level's objects: either those that take any class in a tile, or all the others. */
-  private void fill(List<Block> blocks, int level, boolean mixed) {
     for (Block block : blocks) {
       CloakedObjects objects = block.objects();
       for (int i = 0; i < objects.size(); i++) {
-        boolean isMixed = level == grid.topLevel() && objects.motion(i) == Motions.STILL;
-        if (grid.level(objects.region(i)) == level && isMixed == mixed) {
-          String name = "region " + objects.region(i) + ", class " + objects.motion(i);
-          take(pool((int) objects.keys().get(i)), objects.weight(i), name);
+        long region = objects.region(i);
+        weights.put(objects.keys().get(i), objects.weight(i));
+        pool(region, objects.motion(i));
+        if (isSlow(objects.motion(i))) {
+          marching.add(CloakedObjects.key(widen(region, fastFrom), objects.motion(i)));
         }
       }
     }
   }
 
-  private void take(Pool pool, int weight, String object) {
-    if (pool.candidates < weight) {
+  /** Adds a phone that is, or may be, in a cell. */
+  void add(long cell, int motion, boolean surely) {
+    long region = grid.regionOfCell(cell, 0);
+    Pool pool;
+    if (isSlow(motion) && marching.contains(CloakedObjects.key(widen(region, fastFrom), motion))) {
+      pool = pool(widen(region, slowFrom), motion);
+    } else if (isSlow(motion) || motion == Motions.STILL) {
+      pool = pool(region, Motions.STILL);
+    } else {
+      pool = fastPool(widen(region, fastFrom), motion);
+    }
+    pool.most++;
+    pool.fewest += surely ? 1 : 0;
+  }
+
+  /** Call once, after every phone is added. */
+  void check(int restWeight) {
+    // A small rest may have taken a group back from any object.
+    boolean tookBack = restWeight < 2 * rules.k();
+    for (Long2ObjectMap<Pool> turn : pools) {
+      for (Long2ObjectMap.Entry<Pool> entry : turn.long2ObjectEntrySet()) {
+        release(entry.getLongKey(), entry.getValue(), tookBack);
+      }
+    }
+  }
+
+  private void release(long key, Pool pool, boolean tookBack) {
+    long region = key >> Motions.BITS;
+    int motion = (int) key & ((1 << Motions.BITS) - 1);
+    int weight = weights.get(key);
+    HoldbackSpec spec =
+        (motion == Motions.STILL ? HoldbackSpec.STILL : HoldbackSpec.MOVING)
+            .scaled(rules.holdback());
+    Promise broken = null;
+    if (pool.most < weight) {
+      broken = pool.most < rules.k() ? Promise.P5 : Promise.P3;
+    } else if (pool.fewest - weight >= spec.most() + (tookBack ? 2 : 1) * rules.k()) {
+      broken = Promise.P1;
+    }
+    if (broken != null) {
       findings.add(
-          pool.candidates < k ? Promise.P5 : Promise.P3,
-          "epoch %d: %s has weight %d, and only %d reports can be in it",
+          broken,
+          "epoch %d: region %d of level %d, class %d, has %d to %d users, and weight %d",
           epoch,
-          object,
-          weight,
-          pool.candidates);
+          region,
+          grid.level(region),
+          motion,
+          pool.fewest,
+          pool.most,
+          weight);
     }
-    pool.candidates = Math.max(0, pool.candidates - weight);
-    pool.homeless = Math.max(0, pool.homeless - weight);
+    holdback.observe(key, spec, pool.fewest, pool.most, weight);
+    pool.fewest = Math.max(0, pool.fewest - weight);
+    pool.most = Math.max(0, pool.most - weight);
+    passOn(region, motion, pool);
   }
 
-  /** Passes what is left to the parent regions, or at the top merges each tile's classes. */
-  private void widen(int level) {
-    Int2ObjectMap<Pool> narrow = pools;
-    pools = new Int2ObjectOpenHashMap<>();
-    for (Int2ObjectMap.Entry<Pool> entry : narrow.int2ObjectEntrySet()) {
-      int region = entry.getIntKey() >>> Motions.BITS;
-      int motion = entry.getIntKey() & ((1 << Motions.BITS) - 1);
-      long wider =
-          level == grid.topLevel()
-              ? CloakedObjects.key(region, Motions.STILL)
-              : CloakedObjects.key(grid.parent(region), motion);
-      pool((int) wider).absorb(entry.getValue());
+  private void passOn(long region, int motion, Pool left) {
+    int level = grid.level(region);
+    if (motion != Motions.STILL && level >= (isSlow(motion) ? fastFrom : grid.topLevel())) {
+      pool(region, Motions.STILL).absorb(left);
+    } else if (level < grid.topLevel()) {
+      boolean fast = motion != Motions.STILL && !isSlow(motion);
+      (fast ? fastPool(grid.parent(region), motion) : pool(grid.parent(region), motion))
+          .absorb(left);
     }
   }
 
-  private Pool pool(int key) {
-    return pools.computeIfAbsent(key, (int unused) -> new Pool());
+  /** In a whole tile, each heading's fast classes share the middle one's pool. */
+  private Pool fastPool(long region, int motion) {
+    if (grid.level(region) < grid.topLevel()) {
+      return pool(region, motion);
+    }
+    int slow = (int) speeds.stream().filter(speed -> speed < SLOW_BELOW).count();
+    int middle = (slow + speeds.size()) / 2;
+    return pool(region, 1 + middle * Motions.HEADINGS + (motion - 1) % Motions.HEADINGS);
   }
 
-  private static boolean holds(Box outer, Box inner) {
-    return outer.union(inner).equals(outer);
+  private Pool pool(long region, int motion) {
+    return pools
+        .get(2 * grid.level(region) + (motion == Motions.STILL ? 1 : 0))
+        .computeIfAbsent(CloakedObjects.key(region, motion), (long unused) -> new Pool());
+  }
+
+  private boolean isSlow(int motion) {
+    return motion != Motions.STILL && speeds.get((motion - 1) / Motions.HEADINGS) < SLOW_BELOW;
+  }
+
+  private long widen(long region, int level) {
+    return grid.level(region) >= level ? region : widen(grid.parent(region), level);
+  }
+
+  private int firstLevel(int minCell, int metres) {
+    int level = 0;
+    while (level < grid.topLevel() && minCell << level < metres) {
+      level++;
+    }
+    return level;
   }
 }

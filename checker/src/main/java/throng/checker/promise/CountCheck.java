@@ -3,15 +3,16 @@ package throng.checker.promise;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Location;
+import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.Exchange;
-import throng.checker.evidence.Reports;
-import throng.checker.evidence.Reports.Fate;
 import throng.checker.scan.AnswerCheck;
 import throng.checker.scan.AnswerWindow;
 import throng.checker.scan.StoredObjects;
@@ -23,26 +24,25 @@ import throng.model.Place;
  * (P3), and that a closed one, or a forecast from the same epoch, never changes (P4).
  */
 public final class CountCheck {
-  /**
-   * The phones whose reports in an epoch were released from within an area.
-   *
-   * @param surely those that were, and were not on its very edge
-   * @param perhaps those that may have been
-   */
-  private record Truth(BitSet surely, BitSet perhaps) {}
-
   private final StoredObjects history;
   private final Epochs epochs;
   private final List<Place> places;
-  private final Reports reports;
+  private final Map<Long, EpochPhones> phones;
+  private final Map<String, PlaceCheck> byName = new HashMap<>();
   private final Findings findings;
 
-  public CountCheck(StoredObjects history, List<Place> places, Reports reports, Findings findings) {
+  public CountCheck(
+      StoredObjects history,
+      List<Place> places,
+      NavigableMap<Long, EpochPhones> phones,
+      Findings findings) {
     this.history = history;
     this.epochs = history.parameters().epochs();
     this.places = places;
-    this.reports = reports;
+    this.phones = phones;
     this.findings = findings;
+    places.forEach(
+        place -> byName.put(place.name(), new PlaceCheck(place, epochs, phones, findings)));
   }
 
   public void check(List<Exchange> exchanges) {
@@ -54,6 +54,11 @@ public final class CountCheck {
         .forEach(about -> about.getValue().forEach(new Subject(about.getKey())::check));
   }
 
+  /** As {@link PlaceCheck#check}, for every named place. */
+  public void checkPlaces(boolean usedBefore) {
+    byName.values().forEach(place -> place.check(history, usedBefore));
+  }
+
   /** The answers about one area or place. */
   private final class Subject {
     private final AnswerCheck scan;
@@ -62,7 +67,10 @@ public final class CountCheck {
     private final Map<List<JsonNode>, Exchange> firstForecast = new HashMap<>();
     private final Set<List<JsonNode>> scanned = new HashSet<>();
 
+    private final @Nullable PlaceCheck place;
+
     Subject(JsonNode subject) {
+      place = byName.get(subject.path("place").asText());
       scan = new AnswerCheck(history, places, subject);
     }
 
@@ -72,7 +80,7 @@ public final class CountCheck {
       findings.count("answers_checked", 1);
       if (exchange.closed()) {
         checkRepeat(exchange, firstClosed, "closed_answers_repeated");
-      } else if (answer.at("/forecast/mean").isNumber()) {
+      } else if (answer.at("/mean/estimate").isObject()) {
         checkRepeat(exchange, firstForecast, "forecasts_repeated");
       }
       if (scanned.add(List.of(question, answer))) {
@@ -80,7 +88,7 @@ public final class CountCheck {
         if (!differences.isEmpty()) {
           findings.add(
               Promise.P3,
-              "%s: %s; the question was %s",
+              place == null ? "%s: %s; the question was %s" : "%s: %s; the place question was %s",
               name(exchange),
               differences.get(0),
               question);
@@ -114,16 +122,12 @@ public final class CountCheck {
       }
       JsonNode people = answer.path("people");
       if (people.hasNonNull("count")) {
-        Truth all = new Truth(new BitSet(), new BitSet());
+        Truth all = new Truth();
         for (long epoch = window.first(); epoch <= window.last(); epoch++) {
-          all.surely().or(truth(epoch).surely());
-          all.perhaps().or(truth(epoch).perhaps());
+          all.add(truth(epoch));
         }
         String method = people.path("method").asText();
         checkBounds(exchange, method, people, all);
-        if (exchange.question().has("place") && wholeSlots(window) && !method.equals("distinct")) {
-          findings.count("distinct_fell_back", 1);
-        }
       }
       JsonNode series = answer.path("series");
       if (series.size() == window.length()) {
@@ -133,14 +137,10 @@ public final class CountCheck {
       }
     }
 
-    private boolean wholeSlots(AnswerWindow window) {
-      return window.first() % epochs.perSlot() == 0 && (window.last() + 1) % epochs.perSlot() == 0;
-    }
-
     /** A cluster that was running before may hold people of whom this run knows nothing. */
     private boolean reportsCover(AnswerWindow window) {
       for (long epoch = window.first(); epoch <= window.last(); epoch++) {
-        if (reports.sheets(epoch).isEmpty() && history.weight(epoch) > 0) {
+        if (!phones.containsKey(epoch) && history.weight(epoch) > 0) {
           return false;
         }
       }
@@ -167,19 +167,25 @@ public final class CountCheck {
     }
 
     private Truth findTruth(long epoch) {
-      Truth truth = new Truth(new BitSet(), new BitSet());
-      reports.forEach(
-          epoch,
-          (sheet, phone, fate) -> {
-            double longitude = sheet.longitude(phone);
-            double latitude = sheet.latitude(phone);
-            if (fate != Fate.NOT_RELEASED && scan.perhapsHolds(longitude, latitude)) {
-              truth.perhaps().set(phone);
-              if (fate == Fate.RELEASED && scan.surelyHolds(longitude, latitude)) {
-                truth.surely().set(phone);
-              }
-            }
-          });
+      if (!history.isStored(epoch)) {
+        return new Truth();
+      }
+      if (place != null) {
+        return place.present(epoch);
+      }
+      Truth truth = new Truth();
+      EpochPhones rows = phones.get(epoch);
+      for (int row = 0; rows != null && row < rows.rows(); row++) {
+        if (rows.positioned(row)) {
+          int where = scan.locate(rows.longitude(row), rows.latitude(row), rows.doubtDegrees(row));
+          if (where != Location.EXTERIOR) {
+            truth.perhaps().set(rows.phone(row));
+          }
+          if (where == Location.INTERIOR && rows.is(EpochPhones.ONLY, row)) {
+            truth.surely().set(rows.phone(row));
+          }
+        }
+      }
       return truth;
     }
   }

@@ -1,150 +1,153 @@
 package throng.checker.promise;
 
-import java.util.BitSet;
-import java.util.Collection;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
-import throng.checker.evidence.ReportSheet;
-import throng.checker.evidence.Reports;
-import throng.checker.evidence.Reports.Fate;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.locationtech.jts.geom.Location;
+import throng.checker.evidence.EpochPhones;
+import throng.checker.evidence.EpochPhones.Presence;
+import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.TimeInterval;
-import throng.client.Verdict;
-import throng.model.Block;
-import throng.model.EpochTotals;
+import throng.checker.load.Population;
+import throng.checker.scan.Scan;
+import throng.checker.scan.ScanArea;
+import throng.checker.scan.StoredObjects;
 import throng.model.Epochs;
-import throng.model.Grid;
 import throng.model.Parameters;
-import throng.model.Rest;
-import throng.protocol.BlockReader.StoredEpoch;
 
 /**
- * Checks that each epoch's coverage is the share of its reports that got through (P3). No fault
- * excuses one that is too high.
+ * Checks that an area's coverage is the share of its phones that no fault or overload kept out
+ * (P3), and that nearly every phone that is on is counted.
  */
 public final class CoverageCheck {
-  private static final Set<Verdict> MISSED =
-      EnumSet.of(Verdict.LATE, Verdict.OVERLOADED, Verdict.UNAVAILABLE);
-
-  /** Coverage comes in 128ths, is a guess for JSON, and can't show what a feed was given late. */
   private static final double DOUBT = 0.02;
 
-  private final Grid grid;
+  /** In a smaller area, the holdback may hide more than the doubt. */
+  static final int FEWEST_PHONES = 8_000;
+
+  private static final double LEAST_SHARE_COUNTED = 0.99;
+
+  private final StoredObjects history;
+  private final Parameters parameters;
   private final Epochs epochs;
-  private final Reports reports;
-  private final List<TimeInterval> beyondBudget;
-  private final List<TimeInterval> cutOff;
+  private final NavigableMap<Long, EpochPhones> phones;
+  private final FaultTimes times;
   private final Findings findings;
 
-  /**
-   * A check of every epoch in which reports were sent.
-   *
-   * @param beyondBudget when an epoch that missed nothing may have a coverage just under 1
-   * @param cutOff when the proxies may have had to guess what a feed sent, and may guess too much
-   */
+  /** The phones of an area, by what became of them. */
+  private static final class Tally {
+    int all;
+    int keptOut;
+    int unknown;
+    int optional;
+
+    void add(Presence presence) {
+      all++;
+      keptOut += presence == Presence.KEPT_OUT ? 1 : 0;
+      unknown += presence == Presence.UNKNOWN ? 1 : 0;
+      optional += presence == Presence.OPTIONAL ? 1 : 0;
+    }
+  }
+
   public CoverageCheck(
-      Parameters parameters,
-      Reports reports,
-      List<TimeInterval> beyondBudget,
-      List<TimeInterval> cutOff,
+      StoredObjects history,
+      NavigableMap<Long, EpochPhones> phones,
+      FaultTimes times,
       Findings findings) {
-    this.grid = parameters.grid();
-    this.epochs = parameters.epochs();
-    this.reports = reports;
-    this.beyondBudget = beyondBudget;
-    this.cutOff = cutOff;
+    this.history = history;
+    this.phones = phones;
+    this.times = times;
     this.findings = findings;
+    parameters = history.parameters();
+    epochs = parameters.epochs();
   }
 
-  public void check(Collection<StoredEpoch> stored) {
-    stored.parallelStream()
-        .filter(epoch -> !epoch.summary().gap())
-        .filter(epoch -> !reports.sheets(epoch.summary().epoch()).isEmpty())
-        .forEach(this::check);
+  /**
+   * Checks the coverage that the scan finds for some areas, since their answers are held to that.
+   */
+  public void check(Map<String, ScanArea> areas) {
+    areas.entrySet().parallelStream()
+        .forEach(
+            area -> {
+              Scan scan = new Scan(history, area.getValue());
+              for (long epoch : phones.keySet()) {
+                double coverage = scan.coverage(epoch);
+                if (!Double.isNaN(coverage)) {
+                  check(area.getKey(), area.getValue(), epoch, coverage);
+                }
+              }
+            });
   }
 
-  private void check(StoredEpoch stored) {
-    long epoch = stored.summary().epoch();
-    double coverage = stored.summary().coverage();
-    Losses losses = new Losses(stored);
-    reports.forEach(epoch, losses);
-    findings.count("epochs_short_of_coverage", coverage < 1 ? 1 : 0);
-    boolean tooHigh = losses.fewest() > (1 - coverage + DOUBT) * losses.sent;
-    boolean tooLow = losses.most() < (1 - coverage - DOUBT) * losses.sent;
-    boolean notWhole = coverage < 1 && losses.most() == 0 && !during(beyondBudget, epoch);
-    if (tooLow && during(cutOff, epoch)) {
-      findings.count("epochs_understated_while_cut_off", 1);
-    } else if (tooHigh || tooLow || notWhole) {
+  private void check(String name, ScanArea area, long epoch, double coverage) {
+    EpochPhones rows = Objects.requireNonNull(phones.get(epoch));
+    Tally in = new Tally();
+    Tally out = new Tally();
+    for (int row = 0; row < rows.rows(); row++) {
+      if (rows.is(EpochPhones.FIRST, row)) {
+        int where = area.locate(rows.longitude(row), rows.latitude(row));
+        (where == Location.EXTERIOR ? out : in).add(rows.presence(row));
+      }
+    }
+    // The stored total says how many of the unknown are missing, though not where.
+    long missing = in.all + out.all - history.weight(epoch) - in.keptOut - out.keptOut;
+    long fewest = in.keptOut + Math.max(0, missing - out.unknown - in.optional - out.optional);
+    long most = in.keptOut + Math.max(0, Math.min(in.unknown, missing));
+    boolean nobody =
+        in.keptOut + out.keptOut == 0 && (missing <= 0 || in.unknown + out.unknown == 0);
+    boolean wrong =
+        in.all >= FEWEST_PHONES
+            && (fewest > (1 - coverage + DOUBT) * in.all || most < (1 - coverage - DOUBT) * in.all);
+    findings.count("coverages_checked_under_1", in.all >= FEWEST_PHONES && coverage < 1 ? 1 : 0);
+    if (wrong || (nobody && coverage < 1 && !recent(times.carryAtRisk(), epoch))) {
       findings.add(
           Promise.P3,
-          "epoch %d missed %d to %d of %d reports, and its coverage is %.3f",
+          "epoch %d missed %d to %d of %d phones, and its coverage is %.4f, in %s",
           epoch,
-          losses.fewest(),
-          losses.most(),
-          losses.sent,
-          coverage);
+          fewest,
+          most,
+          in.all,
+          coverage,
+          name);
     }
   }
 
-  /** Whether a spell met an epoch, or the next, in which it is sealed. */
-  private boolean during(List<TimeInterval> intervals, long epoch) {
-    return intervals.stream()
-        .anyMatch(
-            interval -> interval.overlaps(epochs.startMillis(epoch), epochs.endMillis(epoch + 1)));
+  /** Within the budget, and once the run is as old as the carry. */
+  public void checkCounted(Population population) {
+    for (long epoch : phones.keySet()) {
+      if (CarryModel.oldestMillis(parameters, epoch) >= epochs.startMillis(phones.firstKey())
+          && !recent(times.beyondBudget(), epoch)
+          && history.weight(epoch) > 0) {
+        checkCounted(population, epoch);
+      }
+    }
   }
 
-  /** Bounds on how many reports an epoch lacks. */
-  private final class Losses implements Reports.Visitor {
-    private final BitSet releasedTiles = new BitSet();
-    private long sent;
-
-    /** Reports of any feed that were refused by a fault, or have no verdict to say otherwise. */
-    private long doubtful;
-
-    /** Well-behaved feeds' reports that were refused by a fault. */
-    private long refused;
-
-    /** Their reports of no known fate, which would have been counted if they had been tallied. */
-    private long hidden;
-
-    /** Stored users whom no verdict accounts for. */
-    private long unclaimed;
-
-    Losses(StoredEpoch stored) {
-      Rest rest = ((EpochTotals.V1) stored.summary().totals()).rest();
-      unclaimed = rest == null ? 0 : rest.weight();
-      for (Block block : stored.blocks()) {
-        for (int i = 0; i < block.objects().size(); i++) {
-          releasedTiles.set(grid.tile(block.objects().region(i)));
-          unclaimed += block.objects().weight(i);
-        }
-      }
+  private void checkCounted(Population population, long epoch) {
+    EpochPhones rows = Objects.requireNonNull(phones.get(epoch));
+    long middle = epochs.referenceMillis(epoch);
+    long on =
+        IntStream.range(0, population.phones())
+            .filter(phone -> population.isDue(phone, middle))
+            .count();
+    long counted =
+        IntStream.range(0, rows.rows())
+            .filter(row -> rows.is(EpochPhones.FIRST, row) && rows.presence(row) == Presence.SURE)
+            .filter(row -> population.isDue(rows.phone(row), middle))
+            .count();
+    findings.count("phones_on_within_budget", on);
+    findings.count("phones_counted_within_budget", counted);
+    if (counted < LEAST_SHARE_COUNTED * on) {
+      findings.add(
+          Promise.AVAILABLE, "epoch %d counts %d of %d phones that are on", epoch, counted, on);
     }
+  }
 
-    @Override
-    public void visit(ReportSheet sheet, int phone, Fate fate) {
-      Verdict verdict = sheet.verdict(phone);
-      boolean missed = MISSED.contains(verdict);
-      sent++;
-      doubtful += missed || verdict == null || verdict == Verdict.UNKNOWN ? 1 : 0;
-      unclaimed -= fate == Fate.RELEASED ? 1 : 0;
-      if (!sheet.lane().unruly()) {
-        refused += missed ? 1 : 0;
-        hidden += fate == Fate.PERHAPS_RELEASED && isInReleasedTile(sheet, phone) ? 1 : 0;
-      }
-    }
-
-    private boolean isInReleasedTile(ReportSheet sheet, int phone) {
-      int region = sheet.finestRegion(grid, phone);
-      return region >= 0 && releasedTiles.get(grid.tile(region));
-    }
-
-    long fewest() {
-      return refused + Math.max(0, hidden - unclaimed);
-    }
-
-    long most() {
-      return doubtful - unclaimed;
-    }
+  /** Whether a time met an epoch's reports, or the next epoch, in which it is sealed. */
+  private boolean recent(List<TimeInterval> intervals, long epoch) {
+    return TimeInterval.anyOverlaps(
+        intervals, CarryModel.oldestMillis(parameters, epoch), epochs.endMillis(epoch + 1));
   }
 }

@@ -1,5 +1,7 @@
 package throng.checker.promise;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -11,15 +13,17 @@ import java.util.TreeMap;
  * The broken promises of a run, and figures that show how much was checked. Safe for many threads.
  */
 public final class Findings {
-  private static final int EXAMPLES_PER_PROMISE = 8;
+  private static final int EXAMPLES_OF_A_KIND = 3;
 
   private final Map<Promise, Long> broken = new EnumMap<>(Promise.class);
+  private final Multiset<String> kinds = HashMultiset.create();
   private final List<String> examples = new ArrayList<>();
   private final Map<String, Long> figures = new TreeMap<>();
 
   @FormatMethod
   public synchronized void add(Promise promise, String format, Object... arguments) {
-    if (broken.merge(promise, 1L, Long::sum) <= EXAMPLES_PER_PROMISE) {
+    broken.merge(promise, 1L, Long::sum);
+    if (kinds.add(promise + format, 1) < EXAMPLES_OF_A_KIND) {
       examples.add(promise + ": " + String.format(format, arguments));
     }
   }
@@ -39,7 +43,7 @@ public final class Findings {
     return new EnumMap<>(broken);
   }
 
-  /** The first few findings for each promise. */
+  /** The first few findings of each kind. */
   public synchronized List<String> examples() {
     return examples.stream().sorted().toList();
   }

@@ -43,16 +43,13 @@ public final class LeakCheck {
       secrets.addAll(LongArrayList.wrap(ids));
     }
     long stride = 1 + phones * reports.epochs().size() / MAX_POSITIONS;
-    for (long epoch : reports.epochs()) {
-      reports.forEach(
-          epoch,
-          (sheet, phone, fate) -> {
-            if ((phone + epoch) % stride == 0) {
-              secrets.add(pair(sheet.longitudeE7(phone), sheet.latitudeE7(phone)));
-              secrets.add(pair(sheet.latitudeE7(phone), sheet.longitudeE7(phone)));
-            }
-          });
-    }
+    reports.forEach(
+        (sheet, phone) -> {
+          if ((phone + sheet.timeMillis(phone)) % stride == 0) {
+            secrets.add(pair(sheet.longitudeE7(phone), sheet.latitudeE7(phone)));
+            secrets.add(pair(sheet.latitudeE7(phone), sheet.longitudeE7(phone)));
+          }
+        });
   }
 
   /** Searches every file under a folder. */

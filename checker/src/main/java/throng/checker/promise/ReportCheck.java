@@ -1,154 +1,191 @@
 package throng.checker.promise;
 
-import java.util.List;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import throng.checker.evidence.EpochPhones;
+import throng.checker.evidence.EpochPhones.Presence;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
-import throng.checker.evidence.Reports.Fate;
 import throng.client.Verdict;
+import throng.model.Block;
 import throng.model.EpochTotals;
+import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.protocol.BlockReader.StoredEpoch;
 
-/** Holds what the feeds were told against what storage holds: P1, P3, P5 and P7. */
+/** Holds each epoch's phones and verdicts against what storage holds: P1, P3, P5 and P7. */
 public final class ReportCheck {
-  private static final double STILL_BELOW = 0.5;
-  private static final int HEADINGS = 8;
-
   private final Parameters parameters;
+  private final Epochs epochs;
   private final Grid grid;
-  private final Reports reports;
+  private final int k;
   private final Findings findings;
+  private final HoldbackCheck holdback;
 
-  public ReportCheck(Parameters parameters, Reports reports, Findings findings) {
+  /** For each epoch and tile, the fewest phones that it may have had, and the most. */
+  private final Map<Long, TilePhones> tiles = new ConcurrentHashMap<>();
+
+  private record TilePhones(Int2IntOpenHashMap fewest, Int2IntOpenHashMap most) {
+    TilePhones() {
+      this(new Int2IntOpenHashMap(), new Int2IntOpenHashMap());
+    }
+  }
+
+  public ReportCheck(Parameters parameters, Findings findings) {
     this.parameters = parameters;
-    this.grid = parameters.grid();
-    this.reports = reports;
     this.findings = findings;
+    epochs = parameters.epochs();
+    grid = parameters.grid(parameters.initialRules());
+    k = parameters.k();
+    holdback = new HoldbackCheck(k);
   }
 
   /** Checks every epoch in which reports were sent. */
-  public void check(NavigableMap<Long, StoredEpoch> stored) {
-    reports.epochs().parallelStream().forEach(epoch -> check(epoch, stored.get(epoch)));
+  public void check(Reports reports, Map<Long, EpochPhones> phones, Map<Long, StoredEpoch> stored) {
+    phones.entrySet().parallelStream()
+        .forEach(
+            epoch -> {
+              StoredEpoch release = stored.get(epoch.getKey());
+              if (release != null && !release.summary().gap()) {
+                check(release, epoch.getValue());
+              }
+            });
+    holdback.finish(findings);
+    reports.forEach(this::checkVerdict);
   }
 
-  private void check(long epoch, @Nullable StoredEpoch release) {
-    Assignment assignment = new Assignment(grid, parameters.k(), epoch, findings);
-    Tiles tiles = new Tiles(epoch);
-    reports.forEach(
-        epoch,
-        (sheet, phone, fate) -> {
-          int region = sheet.finestRegion(grid, phone);
-          if (region < 0) {
-            if (fate == Fate.RELEASED) {
-              findings.add(Promise.P3, "epoch %d: a report from outside was counted", epoch);
-            }
-            return;
-          }
-          if (fate != Fate.NOT_RELEASED) {
-            int motion = motion(sheet.speed(phone), sheet.heading(phone));
-            assignment.add(region, motion, fate == Fate.RELEASED);
-          }
-          tiles.add(grid.tile(region), sheet, phone, fate);
-        });
-    assignment.check(
-        release == null ? List.of() : release.blocks(),
-        release == null ? null : ((EpochTotals.V1) release.summary().totals()).rest());
-    tiles.check();
-    checkSecondRows(epoch);
-  }
-
-  /** A phone with two rows is counted once, and a duplicate needs a row to be a duplicate of. */
-  private void checkSecondRows(long epoch) {
-    List<ReportSheet> sheets = reports.sheets(epoch);
-    for (ReportSheet sheet : sheets) {
-      List<ReportSheet> rivals = Reports.rivals(sheet, sheets);
-      for (int phone = sheet.lane().firstPhone(); phone < sheet.lane().endPhone(); phone++) {
-        Verdict verdict = sheet.verdict(phone);
-        boolean counted = false;
-        boolean perhaps = false;
-        for (ReportSheet rival : rivals) {
-          if (rival.sent(phone)) {
-            Verdict other = rival.verdict(phone);
-            counted |= other == Verdict.COUNTED;
-            perhaps |= other == null || other == Verdict.UNKNOWN;
-          }
-        }
-        if (verdict == Verdict.COUNTED && counted) {
-          findings.add(Promise.P3, "epoch %d: two rows of phone %d were counted", epoch, phone);
-        } else if (verdict == Verdict.DUPLICATE && !counted && !perhaps) {
-          findings.add(Promise.P3, "epoch %d: phone %d is a duplicate of nothing", epoch, phone);
+  private void check(StoredEpoch release, EpochPhones phones) {
+    long epoch = release.summary().epoch();
+    Assignment assignment = new Assignment(parameters, epoch, release.blocks(), holdback, findings);
+    TilePhones inTiles = new TilePhones();
+    int nowhere = 0;
+    for (int row = 0; row < phones.rows(); row++) {
+      boolean only = phones.is(EpochPhones.ONLY, row);
+      if (!phones.positioned(row)) {
+        nowhere += only ? 1 : 0;
+        continue;
+      }
+      long[] cells = phones.cells(grid, row);
+      for (long cell : cells) {
+        if (cell >= 0) {
+          boolean surely = only && cells.length == 1;
+          assignment.add(cell, phones.motion(row), surely);
+          inTiles.fewest.addTo(grid.tileOfCell(cell), surely ? 1 : 0);
+          inTiles.most.addTo(grid.tileOfCell(cell), 1);
         }
       }
     }
+    tiles.put(epoch, inTiles);
+    assignment.check(release.summary().totals().restWeight());
+    int sparse = inTiles.fewest.values().intStream().filter(users -> users < k).sum();
+    checkTotal(release, phones, nowhere + sparse);
+    checkManifest(release);
+    findings.count("phones_nowhere", nowhere);
   }
 
-  /** The class with the nearest of the table's speeds and of the eight headings. */
-  private int motion(double speed, double heading) {
-    if (speed < STILL_BELOW) {
-      return Motions.STILL;
+  /** The total is of all phones, so that it depends on nobody's position. */
+  private void checkTotal(StoredEpoch release, EpochPhones phones, int sparseOrNowhere) {
+    long total = weight(release);
+    int fewest = phones.count(Presence.SURE);
+    int most = fewest + phones.count(Presence.UNKNOWN) + phones.count(Presence.OPTIONAL);
+    boolean tooFew = total == 0 ? fewest >= k : total < fewest;
+    if (tooFew || total > most) {
+      findings.add(
+          !tooFew ? Promise.P3 : total >= fewest - sparseOrNowhere ? Promise.P5 : Promise.P1,
+          "epoch %d stores %d phones, and had %d to %d, with %d sparse or nowhere",
+          release.summary().epoch(),
+          total,
+          fewest,
+          most,
+          sparseOrNowhere);
     }
-    List<Double> speeds = parameters.speeds();
-    int nearest = 0;
-    for (int i = 1; i < speeds.size(); i++) {
-      if (Math.abs(speeds.get(i) - speed) < Math.abs(speeds.get(nearest) - speed)) {
-        nearest = i;
-      }
-    }
-    return 1 + HEADINGS * nearest + (int) Math.round(heading * HEADINGS / 360) % HEADINGS;
   }
 
-  /** P7, tile by tile. */
-  private final class Tiles {
-    private final long epoch;
-    private final int[] released = new int[grid.tiles()];
-    private final int[] perhaps = new int[grid.tiles()];
-    private final int[] sparse = new int[grid.tiles()];
-    private int refusedEarly;
-
-    Tiles(long epoch) {
-      this.epoch = epoch;
-    }
-
-    void add(int tile, ReportSheet sheet, int phone, Fate fate) {
-      released[tile] += fate == Fate.RELEASED ? 1 : 0;
-      perhaps[tile] += fate == Fate.PERHAPS_RELEASED ? 1 : 0;
-      if (sheet.verdict(phone) == Verdict.SPARSE) {
-        // A phone's second row shares the first one's refusal, wherever it was sent from.
-        boolean onlyRow = reports.sheets(epoch).stream().filter(s -> s.sent(phone)).count() == 1;
-        sparse[tile] += onlyRow ? 1 : 0;
-        refusedEarly += sheet.answeredMillis(phone) < parameters.epochs().endMillis(epoch) ? 1 : 0;
+  private void checkManifest(StoredEpoch release) {
+    BitSet releasing = new BitSet();
+    for (Block block : release.blocks()) {
+      for (int i = 0; i < block.objects().size(); i++) {
+        releasing.set(grid.tile(block.objects().region(i)));
+        findings.count(
+            block.objects().motion(i) == Motions.STILL ? "objects_still" : "objects_moving", 1);
       }
     }
+    if (!(release.summary().totals() instanceof EpochTotals.V2 totals
+        && totals.rules().equals(parameters.initialRules())
+        && totals.releasingTiles() == releasing.cardinality())) {
+      findings.add(
+          Promise.P3,
+          "%s misstates its rules, or its %d tiles",
+          release.summary(),
+          releasing.cardinality());
+    }
+  }
 
-    void check() {
-      int k = parameters.k();
-      for (int tile = 0; tile < released.length; tile++) {
-        if (released[tile] > 0 && released[tile] + perhaps[tile] < k) {
-          findings.add(
-              Promise.P7,
-              "epoch %d: tile %d has only %d users, and they were counted",
-              epoch,
-              tile,
-              released[tile] + perhaps[tile]);
-        }
-        if (sparse[tile] > 0 && sparse[tile] + released[tile] >= k) {
-          findings.add(
-              Promise.P7,
-              "epoch %d: tile %d has %d users, and %d were refused as sparse",
-              epoch,
-              tile,
-              sparse[tile] + released[tile],
-              sparse[tile]);
-        }
-      }
-      if (refusedEarly > 0) {
-        findings.add(
-            Promise.P7, "epoch %d: %d were refused as sparse before it ended", epoch, refusedEarly);
-      }
+  /** The phones in all of an epoch's objects. */
+  static long weight(StoredEpoch release) {
+    return release.summary().totals().restWeight()
+        + release.blocks().stream()
+            .flatMapToInt(block -> block.objects().weights().stream())
+            .asLongStream()
+            .sum();
+  }
+
+  private void checkVerdict(ReportSheet sheet, int phone) {
+    Verdict verdict = sheet.verdict(phone);
+    if (verdict == null) {
+      return;
+    }
+    long cell = grid.cellAt(sheet.longitudeE7(phone), sheet.latitudeE7(phone));
+    long time = sheet.timeMillis(phone);
+    long epoch = sheet.epoch(phone);
+    boolean timely =
+        time >= CarryModel.oldestMillis(parameters, epoch) && time < epochs.endMillis(epoch);
+    boolean good = !sheet.poor(phone);
+    boolean right =
+        switch (verdict) {
+          case COUNTED, SPARSE -> good && timely && cell >= 0;
+          case DUPLICATE -> good && timely;
+          case INACCURATE -> !good;
+          case OUTSIDE -> cell < 0;
+          case LATE ->
+              time < CarryModel.oldestMillis(parameters, epochs.at(sheet.answeredMillis(phone)));
+          case UNKNOWN, OVERLOADED, UNAVAILABLE -> true;
+          default -> false;
+        };
+    if (!right) {
+      findings.add(Promise.P3, "phone %d has a wrong verdict: %s", phone, sheet.describe(phone));
+    } else if (verdict == Verdict.COUNTED || verdict == Verdict.SPARSE) {
+      checkTile(sheet, phone, verdict == Verdict.COUNTED);
+    }
+  }
+
+  private void checkTile(ReportSheet sheet, int phone, boolean counted) {
+    long epoch = sheet.epoch(phone);
+    TilePhones inTiles = tiles.get(epoch);
+    if (inTiles == null) {
+      findings.add(Promise.P1, "epoch %d is not stored, and had %s", epoch, sheet.describe(phone));
+      return;
+    }
+    EpochPhones.Position at = CarryModel.position(parameters, sheet, phone, epoch);
+    boolean fits = false;
+    for (long cell : at.cells(grid)) {
+      int tile = grid.tileOfCell(cell);
+      fits |= cell < 0 || (counted ? inTiles.most.get(tile) >= k : inTiles.fewest.get(tile) < k);
+    }
+    if (!fits) {
+      findings.add(
+          Promise.P7,
+          "phone %d's tile has %s k phones: %s",
+          phone,
+          counted ? "under" : "at least",
+          sheet.describe(phone));
+    } else if (sheet.answeredMillis(phone) < epochs.endMillis(epoch)) {
+      findings.add(
+          Promise.P7, "phone %d did not wait for its epoch: %s", phone, sheet.describe(phone));
     }
   }
 }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Route;
-import throng.checker.scan.AnswerWindow;
 import throng.checker.scan.CellCheck;
 import throng.checker.scan.StoredObjects;
 import throng.model.Json;
@@ -28,14 +27,13 @@ public final class RouteCheck {
       Map.of("estimate", "estimate/value", "low", "estimate/low", "high", "estimate/high");
   private static final Splitter COMMAS = Splitter.on(',');
 
-  private final StoredObjects history;
   private final CellCheck cells;
   private final int k;
   private final Findings findings;
   private final Map<JsonNode, JsonNode> closedCounts = new HashMap<>();
 
   public RouteCheck(StoredObjects history, Findings findings) {
-    this.history = history;
+
     this.findings = findings;
     cells = new CellCheck(history);
     k = history.parameters().k();
@@ -69,7 +67,7 @@ public final class RouteCheck {
       return cells.ofHeatMap(answer);
     }
     if (exchange.route() == Route.DENSITY) {
-      return cells.ofDensity(answer);
+      return cells.ofDensity(answer, closedCounts::get);
     }
     JsonNode count = closedCounts.get(exchange.question());
     if (count == null) {
@@ -101,9 +99,11 @@ public final class RouteCheck {
   }
 
   private List<String> ofDevices(JsonNode answer, JsonNode count) {
-    double people = count.at("/people/count").asDouble();
+    JsonNode said = count.path("people");
+    double people = said.at(said.has("estimate") ? "/estimate/value" : "/count").asDouble();
     ObjectNode expected = Json.MAPPER.createObjectNode();
-    if (!history.isWholeEnough(AnswerWindow.of(count, history.parameters().epochs()))) {
+    if (!CellCheck.isWholeEnough(
+        count.path("data_share").asDouble(), count.path("coverage").asDouble())) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else if (people < k) {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");

@@ -3,13 +3,16 @@ package throng.checker.promise;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
@@ -17,7 +20,6 @@ import throng.checker.evidence.TimeInterval;
 import throng.checker.scan.AnswerWindow;
 import throng.client.Verdict;
 import throng.model.Epochs;
-import throng.protocol.BlockReader.StoredEpoch;
 
 /**
  * Checks that the service was fresh (P2) and available, except in the spells when the faults went
@@ -54,42 +56,61 @@ public final class ServiceCheck {
     this.findings = findings;
   }
 
-  /**
-   * Checks the verdicts.
-   *
-   * @param phones how many the well-behaved feeds carry
-   * @return when each epoch's first report was acknowledged
-   */
-  public Map<Long, Long> checkVerdicts(
-      Reports reports, int phones, NavigableMap<Long, StoredEpoch> stored) {
+  /** Checks the verdicts, and returns when each epoch's first report was acknowledged. */
+  public Map<Long, Long> checkVerdicts(Reports reports, LongPredicate isGap) {
+    Map<Long, Multiset<Verdict>> byEpochOfSending = new TreeMap<>();
+    Map<String, Multiset<Verdict>> byFeed = new TreeMap<>();
+    reports.forEach(
+        (sheet, phone) -> {
+          Verdict verdict = Objects.requireNonNullElse(sheet.verdict(phone), Verdict.UNKNOWN);
+          byFeed
+              .computeIfAbsent(sheet.lane().name(), feed -> EnumMultiset.create(Verdict.class))
+              .add(verdict);
+          if (!sheet.lane().unruly()) {
+            byEpochOfSending
+                .computeIfAbsent(
+                    epochs.at(sheet.sentMillis(phone)), epoch -> EnumMultiset.create(Verdict.class))
+                .add(verdict);
+          }
+          if (verdict == Verdict.COUNTED) {
+            noteAcknowledged(sheet, phone);
+          }
+        });
+    byFeed.forEach(
+        (feed, verdicts) -> {
+          findings.count("counted_from_" + feed, verdicts.count(Verdict.COUNTED));
+          verdicts.forEachEntry(
+              (verdict, count) ->
+                  findings.count("verdict_" + verdict.name().toLowerCase(Locale.ROOT), count));
+        });
+    for (long epoch : reports.epochs()) {
+      findings.count("epochs", 1);
+      findings.count("gaps", isGap.test(epoch) ? 1 : 0);
+      findings.count("epochs_within_budget", promised(epoch) ? 1 : 0);
+      if (promised(epoch) && isGap.test(epoch)) {
+        findings.add(Promise.AVAILABLE, "epoch %d is a gap", epoch);
+      }
+    }
+    checkServed(Maps.filterKeys(byEpochOfSending, this::promised));
+    return acknowledgedMillis;
+  }
+
+  private void checkServed(Map<Long, Multiset<Verdict>> byEpoch) {
     long due = 0;
     long acknowledged = 0;
     Map<Long, Multiset<Verdict>> shortEpochs = new TreeMap<>();
-    for (long epoch = reports.epochs().first(); epoch <= reports.epochs().last(); epoch++) {
-      Multiset<Verdict> verdicts = EnumMultiset.create(Verdict.class);
-      for (ReportSheet sheet : reports.sheets(epoch)) {
-        Multiset<Verdict> heard = read(epoch, sheet);
-        if (!sheet.lane().unruly()) {
-          verdicts.addAll(heard);
-        }
-      }
-      StoredEpoch held = stored.get(epoch);
-      boolean gap = held == null || held.summary().gap();
-      findings.count("epochs", 1);
-      findings.count("gaps", gap ? 1 : 0);
-      if (promised(epoch)) {
-        findings.count("epochs_within_budget", 1);
-        due += phones - verdicts.count(Verdict.SPARSE);
-        acknowledged += verdicts.count(Verdict.COUNTED) + verdicts.count(Verdict.DUPLICATE);
-        if (verdicts.count(Verdict.SPARSE)
-                + verdicts.count(Verdict.COUNTED)
-                + verdicts.count(Verdict.DUPLICATE)
-            < phones) {
-          shortEpochs.put(epoch, verdicts);
-        }
-        if (gap) {
-          findings.add(Promise.AVAILABLE, "epoch %d is a gap", epoch);
-        }
+    for (Map.Entry<Long, Multiset<Verdict>> epoch : byEpoch.entrySet()) {
+      Multiset<Verdict> verdicts = epoch.getValue();
+      int asked =
+          verdicts.size()
+              - verdicts.count(Verdict.SPARSE)
+              - verdicts.count(Verdict.INACCURATE)
+              - verdicts.count(Verdict.OUTSIDE);
+      int served = verdicts.count(Verdict.COUNTED) + verdicts.count(Verdict.DUPLICATE);
+      due += asked;
+      acknowledged += served;
+      if (served < asked) {
+        shortEpochs.put(epoch.getKey(), verdicts);
       }
     }
     findings.count("reports_due_within_budget", due);
@@ -103,44 +124,28 @@ public final class ServiceCheck {
           shortEpochs);
     }
     shortEpochs.forEach(this::checkLossAllowed);
-    return acknowledgedMillis;
   }
 
   private void checkLossAllowed(long epoch, Multiset<Verdict> verdicts) {
-    if (lossless.stream()
-        .anyMatch(
-            interval -> interval.overlaps(epochs.startMillis(epoch), epochs.endMillis(epoch)))) {
+    if (TimeInterval.anyOverlaps(lossless, epochs.startMillis(epoch), epochs.endMillis(epoch))) {
       findings.add(
           Promise.AVAILABLE,
-          "epoch %d lost reports to faults that waited until all was well: %s",
+          "epoch %d lost reports to faults that may cost none: %s",
           epoch,
           verdicts);
     }
   }
 
-  private Multiset<Verdict> read(long epoch, ReportSheet sheet) {
-    Multiset<Verdict> verdicts = EnumMultiset.create(Verdict.class);
-    long firstSent = Long.MAX_VALUE;
-    long firstAnswered = Long.MAX_VALUE;
-    for (int phone = sheet.lane().firstPhone(); phone < sheet.lane().endPhone(); phone++) {
-      Verdict verdict = sheet.verdict(phone);
-      if (verdict != null) {
-        verdicts.add(verdict);
-      }
-      if (verdict == Verdict.COUNTED) {
-        firstSent = Math.min(firstSent, sheet.sentMillis(phone));
-        firstAnswered = Math.min(firstAnswered, sheet.answeredMillis(phone));
-      }
+  /** A report that waited in its feed for a fault beyond the budget to end is promised no speed. */
+  private void noteAcknowledged(ReportSheet sheet, int phone) {
+    long epoch = sheet.epoch(phone);
+    long sent = sheet.sentMillis(phone);
+    acknowledgedMillis.merge(epoch, sheet.answeredMillis(phone), Math::min);
+    if (sent < sentMillis.getOrDefault(epoch, Long.MAX_VALUE)
+        && !sheet.lane().unruly()
+        && promised(epochs.at(sent))) {
+      sentMillis.put(epoch, sent);
     }
-    if (firstSent != Long.MAX_VALUE) {
-      sentMillis.merge(epoch, firstSent, Math::min);
-      acknowledgedMillis.merge(epoch, firstAnswered, Math::min);
-    }
-    verdicts.forEachEntry(
-        (verdict, count) ->
-            findings.count("verdict_" + verdict.name().toLowerCase(Locale.ROOT), count));
-    findings.count("counted_from_" + sheet.lane().name(), verdicts.count(Verdict.COUNTED));
-    return verdicts;
   }
 
   /** Checks the questions. Call it after {@link #checkVerdicts}. */
@@ -239,6 +244,6 @@ public final class ServiceCheck {
   }
 
   private boolean excused(long from, long to) {
-    return excused.stream().anyMatch(interval -> interval.overlaps(from, to));
+    return TimeInterval.anyOverlaps(excused, from, to);
   }
 }

@@ -1,5 +1,7 @@
 package throng.checker.promise;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.netty.buffer.ByteBuf;
@@ -12,21 +14,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import throng.checker.evidence.Message;
 import throng.checker.evidence.TimeInterval;
 import throng.model.Block;
+import throng.model.BlockId;
 import throng.model.Box;
 import throng.model.Catalog;
 import throng.model.CloakedObjects;
 import throng.model.Digest;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.Parameters;
 import throng.model.Partitions;
-import throng.model.PlaceCount;
-import throng.model.Rest;
+import throng.model.PlaceBlock;
 import throng.model.Role;
 import throng.model.Wgs84;
 import throng.net.rpc.RpcMethod;
@@ -57,7 +62,7 @@ public final class TrafficCheck implements Consumer<Message> {
   private final Grid grid;
   private final Findings findings;
   private final NoticeCheck notices;
-  private final Map<Part, Block> blocks = new HashMap<>();
+
   private final Map<Part, Long> blockMillis = new HashMap<>();
   private final Map<Part, Digest> digests = new HashMap<>();
   private final NavigableMap<Long, Manifest> manifests = new TreeMap<>();
@@ -72,7 +77,7 @@ public final class TrafficCheck implements Consumer<Message> {
     motions = parameters.motions().size();
     epochMillis = parameters.epochMillis();
     epochsKept = parameters.retentionMillis() / epochMillis;
-    grid = parameters.grid();
+    grid = parameters.grid(parameters.initialRules());
     this.findings = findings;
     notices = new NoticeCheck(servers, findings);
   }
@@ -109,14 +114,14 @@ public final class TrafficCheck implements Consumer<Message> {
       List<TimeInterval> ledgerLost) {
     acknowledgedMillis.forEach(this::checkDurableBy);
     manifests.values().forEach(this::checkChain);
-    blocks.forEach(
-        (part, block) -> {
+    digests.forEach(
+        (part, digest) -> {
           StoredEpoch epoch = stored.get(part.epoch());
           boolean checked =
               stored.floorKey(part.epoch()) != null && stored.lastKey() >= part.epoch();
           if (abandoned(part, ledgerLost)) {
             findings.count("blocks_lost_with_the_ledger", 1);
-          } else if (checked && (epoch == null || !epoch.blocks().contains(block))) {
+          } else if (checked && (epoch == null || !served(epoch).contains(digest))) {
             findings.add(Promise.P6, "storage received a block for %s, and serves another", part);
           }
         });
@@ -127,7 +132,15 @@ public final class TrafficCheck implements Consumer<Message> {
             findings.add(Promise.P6, "epoch %d: storage serves a manifest it was not sent", epoch);
           }
         });
-    findings.count("blocks_received", blocks.size());
+    findings.count("blocks_received", digests.size());
+  }
+
+  private Set<Digest> served(StoredEpoch epoch) {
+    return Stream.concat(
+            epoch.blocks().stream().map(block -> block.encode(k)),
+            epoch.placeBlocks().stream().map(PlaceBlock::encode))
+        .map(Digest::of)
+        .collect(toSet());
   }
 
   /** An epoch that was on its way when the whole ledger was lost may become a gap, and no more. */
@@ -170,8 +183,8 @@ public final class TrafficCheck implements Consumer<Message> {
   }
 
   private Part readBlock(byte[] bytes) {
-    Block block = Block.decode(bytes);
-    Part part = new Part(block.epoch(), block.partition());
+    BlockId id = BlockId.of(bytes);
+    Part part = new Part(id.epoch(), id.partition());
     Digest digest = Digest.of(bytes);
     Digest before = digests.putIfAbsent(part, digest);
     if (digest.equals(before)) {
@@ -180,18 +193,26 @@ public final class TrafficCheck implements Consumer<Message> {
     if (before != null) {
       findings.add(Promise.P6, "storage received two different blocks for %s", part);
     }
-    notices.onBlock(block.epoch());
-    blocks.putIfAbsent(part, block);
+    notices.onBlock(part.epoch());
+    if (Partitions.holdsPlaces(part.partition())) {
+      exactly(bytes, PlaceBlock.decode(bytes).encode());
+    } else {
+      readCells(bytes);
+    }
+    return part;
+  }
+
+  private void readCells(byte[] bytes) {
+    Block block = Block.decode(bytes);
     CloakedObjects objects = block.objects();
     for (int i = 0; i < objects.size(); i++) {
-      if (objects.region(i) >= grid.tiles() * grid.regionsPerTile()
+      if (objects.region(i) >= (long) grid.tiles() * grid.regionsPerTile()
           || objects.motion(i) >= motions) {
         throw new IllegalArgumentException("a region or vector that is not in the tables");
       }
       checkObject(block.epoch(), grid.box(objects.region(i)), objects.weight(i));
     }
     exactly(bytes, block.encode(k));
-    return part;
   }
 
   private void readManifest(byte[] bytes, long millis) {
@@ -216,40 +237,22 @@ public final class TrafficCheck implements Consumer<Message> {
     if (manifest.expiredBefore() > epoch + 1 - epochsKept) {
       findings.add(Promise.P1, "epoch %d: its manifest expires what is still to be kept", epoch);
     }
-    Rest rest = manifest.rest();
-    if (rest != null) {
-      checkObject(epoch, rest.box(), rest.weight());
-      Box box = rest.box();
-      if (!tileAt(box.west(), box.south())
-          .union(tileAt(box.east() - 1, box.north() - 1))
-          .equals(box)) {
-        findings.add(Promise.P5, "epoch %d: the rest object's box is not made of tiles", epoch);
-      }
+    int rest = manifest.totals().restWeight();
+    if (rest > 0) {
+      checkObject(epoch, grid.extent(), rest);
     }
-    for (PlaceCount place : manifest.places()) {
-      if (place.newSince().stream().anyMatch(count -> count % k != 0)) {
-        findings.add(Promise.P5, "epoch %d: a place's counts are exact: %s", epoch, place);
-      }
+    if (!manifest.gap() && !manifest.blocks().keySet().containsAll(Partitions.cells(grid))) {
+      findings.add(Promise.P5, "epoch %d: its manifest leaves a partition out", epoch);
     }
   }
 
   /** From its fields alone, so that bytes which no field explains are left out. */
   private static byte[] encodeAnew(Manifest read) {
-    return new Manifest(
-            read.epoch(),
-            read.previous(),
-            read.previousDigest(),
-            List.copyOf(read.blocks().values()),
-            read.rest(),
-            read.wholeShards(),
-            read.shards(),
-            read.expiredBefore(),
-            read.places())
+    if (!(read.totals() instanceof EpochTotals.V2 totals)) {
+      throw new IllegalArgumentException("a manifest of version 1");
+    }
+    return Manifest.of(read.epoch(), read.parent(), read.blocks(), totals, read.expiredBefore())
         .encode();
-  }
-
-  private Box tileAt(int x, int y) {
-    return grid.tileBox(grid.nearestTile(x, y));
   }
 
   private void checkObject(long epoch, Box box, int weight) {
@@ -275,9 +278,9 @@ public final class TrafficCheck implements Consumer<Message> {
             || !Digest.of(before.getValue().encode()).equals(manifest.previousDigest()))) {
       findings.add(Promise.P6, "epoch %d: its manifest does not follow the one before", epoch);
     }
-    for (int partition = 0; partition < manifest.blocks().size(); partition++) {
+    for (int partition : manifest.blocks().keySet()) {
       Part part = new Part(epoch, partition);
-      if (!manifest.blocks().get(partition).equals(digests.get(part))) {
+      if (!Objects.equals(manifest.blocks().get(partition), digests.get(part))) {
         findings.add(Promise.P6, "the manifest names a block for %s that was not sent", part);
       }
     }
@@ -287,7 +290,8 @@ public final class TrafficCheck implements Consumer<Message> {
     if (manifestMillis.getOrDefault(epoch, Long.MAX_VALUE) > acknowledged) {
       findings.add(Promise.P1, "epoch %d was acknowledged before storage had its manifest", epoch);
     }
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+    Manifest manifest = manifests.get(epoch);
+    for (int partition : manifest == null ? Partitions.cells(grid) : manifest.blocks().keySet()) {
       Part part = new Part(epoch, partition);
       long copies = syncedMillis.row(part).values().stream().filter(t -> t <= acknowledged).count();
       if (copies < COPIES_BEFORE_ACKNOWLEDGING) {

@@ -44,14 +44,17 @@ public final class AnswerCheck {
     most = circle ? new Scan(history, outer) : least;
   }
 
-  /** Whether a position is in the area beyond doubt: not on its edge. */
-  public boolean surelyHolds(double longitude, double latitude) {
-    return inner.locate(longitude, latitude) == Location.INTERIOR;
-  }
-
-  /** Whether a position is in the area or on its edge. */
-  public boolean perhapsHolds(double longitude, double latitude) {
-    return outer.locate(longitude, latitude) != Location.EXTERIOR;
+  /**
+   * Where a position is that may be off by some degrees along either axis: surely in the {@link
+   * Location#INTERIOR} or {@code EXTERIOR}, or else on the {@code BOUNDARY}.
+   */
+  public int locate(double longitude, double latitude, double doubt) {
+    if (outer.locate(longitude, latitude, doubt) == Location.EXTERIOR) {
+      return Location.EXTERIOR;
+    }
+    return inner.locate(longitude, latitude, doubt) == Location.INTERIOR
+        ? Location.INTERIOR
+        : Location.BOUNDARY;
   }
 
   /** What is wrong with an answer, a line each; nothing if it is right. */
@@ -68,6 +71,14 @@ public final class AnswerCheck {
       JsonNode said = answer.at(path);
       if (!agrees(said, Math.min(number, other) - doubt, Math.max(number, other) + doubt)) {
         differences.add("%s is %s, and the scan finds %s".formatted(path, said, number));
+      }
+    }
+    for (JsonNode estimate : answer.findValues("estimate")) {
+      double value = estimate.path("value").asDouble(Double.NaN);
+      double least = estimate.path("low").asDouble(Double.NaN);
+      if (estimate.isObject()
+          && !(0 <= least && least <= value && value <= estimate.path("high").asDouble())) {
+        differences.add("the estimate " + estimate + " is outside its own range");
       }
     }
     return differences;

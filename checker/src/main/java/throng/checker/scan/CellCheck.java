@@ -1,20 +1,28 @@
 package throng.checker.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.PolygonArea;
+import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.model.Bounds;
 import throng.model.Epochs;
+import throng.model.Json;
 
 /** Compares each cell of a heat map, or of a CAMARA density, with a {@link Scan} of that cell. */
 public final class CellCheck {
   private static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
   private static final int BITS_PER_DIGIT = 5;
+  private static final double LEAST_COVERAGE = 0.99;
 
   private final StoredObjects history;
   private final Epochs epochs;
@@ -54,45 +62,92 @@ public final class CellCheck {
     return differences;
   }
 
-  /** What is wrong with a past period's density, a line each. */
-  public List<String> ofDensity(JsonNode answer) {
+  /**
+   * What is wrong with a past period's density, a line each.
+   *
+   * @param counts gives the answer to a question about the same cell and interval, if there is one
+   */
+  public List<String> ofDensity(JsonNode answer, Function<JsonNode, @Nullable JsonNode> counts) {
     List<String> differences = new ArrayList<>();
     for (JsonNode interval : answer.required("timedPopulationDensityData")) {
       long first = epochs.at(AnswerWindow.millis(interval.path("startTime")));
       long last = epochs.at(AnswerWindow.millis(interval.path("endTime")) - 1);
       for (JsonNode cell : interval.required("cellPopulationDensityData")) {
-        checkDensity(cell, new AnswerWindow(first, last, last), differences);
+        checkDensity(
+            cell,
+            new AnswerWindow(first, last, last),
+            counts.apply(asQuestion(interval, cell)),
+            differences);
       }
     }
     return differences;
   }
 
-  private void checkDensity(JsonNode cell, AnswerWindow window, List<String> differences) {
+  /** The count that a density restates for one cell and interval. */
+  public static JsonNode asQuestion(JsonNode interval, JsonNode cell) {
+    Geometry box = new GeometryFactory().toGeometry(geohash(cell.path("geohash").asText()));
+    List<List<Double>> ring = Stream.of(box.getCoordinates()).map(c -> List.of(c.x, c.y)).toList();
+    return Json.MAPPER.valueToTree(
+        Map.of(
+            "area",
+            Map.of("type", "Polygon", "coordinates", List.of(ring)),
+            "from",
+            interval.path("startTime"),
+            "to",
+            interval.path("endTime")));
+  }
+
+  /** Whether CAMARA gives numbers for a window: it has no gap, and few phones were kept out. */
+  public static boolean isWholeEnough(double dataShare, double coverage) {
+    return dataShare == 1 && coverage >= LEAST_COVERAGE;
+  }
+
+  private void checkDensity(
+      JsonNode cell, AnswerWindow window, @Nullable JsonNode count, List<String> differences) {
     Bounds served = history.parameters().bounds();
     Envelope box =
         geohash(cell.path("geohash").asText())
             .intersection(
                 new Envelope(served.west(), served.east(), served.south(), served.north()));
-    Numbers mean = Numbers.GAP;
-    int withheld = 0;
-    if (box.getArea() > 0 && history.isWholeEnough(window)) {
+    String type = cell.path("dataType").asText();
+    Numbers people = Numbers.GAP;
+    if (box.getArea() > 0) {
       Scan scan = scan(box);
-      mean =
-          Numbers.mean(window.epochs().mapToObj(scan::present).filter(Objects::nonNull).toList());
-      withheld = window.epochs().mapToInt(scan::withheldAtMost).max().orElseThrow();
+      // A gap's coverage is NaN, and so is then the lowest.
+      if (isWholeEnough(1, window.epochs().mapToDouble(scan::coverage).min().orElseThrow())) {
+        if (window.epochs().noneMatch(history::isVersionOne)) {
+          if (count == null && !type.equals("NO_DATA")) {
+            return;
+          }
+          people = estimate(count == null ? MissingNode.getInstance() : count.at("/mean/estimate"));
+        } else {
+          Numbers mean =
+              Numbers.mean(
+                  window.epochs().mapToObj(scan::present).filter(Objects::nonNull).toList());
+          int withheld = window.epochs().mapToInt(scan::withheldAtMost).max().orElseThrow();
+          people = mean.plus(new Numbers(0, 0, withheld));
+        }
+      }
     }
     // The rule is applied to the mean as a count shows it, with three decimals.
-    boolean few = Math.round(mean.count() * 1000) < 1000L * history.parameters().k();
-    String type =
-        Double.isNaN(mean.count()) ? "NO_DATA" : few ? "LOW_DENSITY" : "DENSITY_ESTIMATION";
-    if (!cell.path("dataType").asText().equals(type)) {
-      differences.add(cell + " should be " + type);
+    boolean few = Math.round(people.count() * 1000) < 1000L * history.parameters().k();
+    String due =
+        Double.isNaN(people.count()) ? "NO_DATA" : few ? "LOW_DENSITY" : "DENSITY_ESTIMATION";
+    if (!type.equals(due)) {
+      differences.add(cell + " should be " + due);
     } else if (!few) {
       double km2 = squareKilometres(box);
-      compare(cell, "/pplDensity", mean.count() / km2, 0.5, differences);
-      compare(cell, "/minPplDensity", mean.min() / km2 - 0.5, 0.5, differences);
-      compare(cell, "/maxPplDensity", (mean.max() + withheld) / km2 + 0.5, 0.5, differences);
+      compare(cell, "/pplDensity", people.count() / km2, 0.5, differences);
+      compare(cell, "/minPplDensity", people.min() / km2 - 0.5, 0.5, differences);
+      compare(cell, "/maxPplDensity", people.max() / km2 + 0.5, 0.5, differences);
     }
+  }
+
+  private static Numbers estimate(JsonNode estimate) {
+    return new Numbers(
+        estimate.path("value").asDouble(),
+        estimate.path("low").asDouble(),
+        estimate.path("high").asDouble());
   }
 
   private Scan scan(Envelope degrees) {

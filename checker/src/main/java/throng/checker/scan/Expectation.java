@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -35,6 +36,7 @@ final class Expectation {
   private final JsonNode question;
   private final JsonNode answer;
   private final AnswerWindow window;
+  private final NavigableMap<Long, PlaceSample> samples;
   private final NavigableMap<Long, Numbers> present = new TreeMap<>();
   private final List<Expected> numbers = new ArrayList<>();
   private final List<String> misstatements = new ArrayList<>();
@@ -49,9 +51,18 @@ final class Expectation {
     this.answer = answer;
     epochs = history.parameters().epochs();
     window = AnswerWindow.of(answer, epochs);
+    samples =
+        place == null || window.first() > window.newest()
+            ? Collections.emptyNavigableMap()
+            : history.samples(place).subMap(window.first(), true, window.lastStored(), true);
     for (long epoch = window.first(); epoch <= window.last(); epoch++) {
+      PlaceSample sample = samples.get(epoch);
       Numbers then =
-          epoch <= window.newest() ? scan.present(epoch) : scan.predicted(window.newest(), epoch);
+          sample != null
+              ? sample.present()
+              : epoch <= window.newest()
+                  ? scan.present(epoch)
+                  : scan.predicted(window.newest(), epoch);
       if (then != null) {
         present.put(epoch, then);
       }
@@ -128,12 +139,27 @@ final class Expectation {
     } else if (window.first() == window.last()) {
       check("the method", method, "snapshot");
       expect("/people", present.get(window.first()));
+    } else if (samples.size() == present.size()) {
+      expectVisitors(method);
     } else if (method.equals("distinct") && place != null) {
       expectDistinct(place);
     } else {
       check("the method", method, "visits");
       expectVisits();
     }
+  }
+
+  private void expectVisitors(String method) {
+    List<Numbers> parts = VisitorScan.parts(epochs, samples);
+    check("the method", method, parts.size() == 1 ? "distinct" : "visits");
+    Numbers sum = parts.stream().reduce(Numbers.ZERO, Numbers::plus);
+    Numbers peak = highest(present.values());
+    expect(
+        "/people",
+        new Numbers(
+            Math.max(sum.count(), peak.count()),
+            Math.max(highest(parts).min(), peak.min()),
+            sum.max()));
   }
 
   private void expectVisits() {
@@ -209,11 +235,7 @@ final class Expectation {
     if (history.hasManifests()) {
       expectNumber(
           path + "/coverage",
-          history
-              .released(LongStream.of(used))
-              .mapToDouble(EpochSummary::coverage)
-              .min()
-              .orElse(Double.NaN));
+          LongStream.of(used).mapToDouble(scan::coverage).min().orElse(Double.NaN));
     }
     // A share is too small for the rounding that counts are allowed, so it is checked as epochs.
     JsonNode share = answer.at(path + "/data_share");

@@ -9,13 +9,9 @@ final class NumbersSum {
   private long max;
 
   void add(int weight, Overlap overlap) {
-    add(weight * overlap.share(), overlap.all() ? weight : 0, overlap.any() ? weight : 0);
-  }
-
-  void add(double toCount, long toMin, long toMax) {
-    count += toCount;
-    min += toMin;
-    max += toMax;
+    count += weight * overlap.share();
+    min += overlap.all() ? weight : 0;
+    max += overlap.any() ? weight : 0;
   }
 
   Numbers numbers() {

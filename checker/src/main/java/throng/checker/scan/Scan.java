@@ -2,17 +2,16 @@ package throng.checker.scan;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.locationtech.jts.geom.Envelope;
 import throng.checker.scan.ScanArea.Overlap;
 import throng.checker.scan.StoredObjects.Group;
 import throng.checker.scan.StoredObjects.Placed;
 import throng.model.Motions;
 import throng.model.Parameters;
+import throng.model.Rules;
+import throng.protocol.EpochSummary;
 
 /**
  * Counts one area object by object, as {@code docs/counts.md} defines the numbers. It skips only
@@ -27,25 +26,23 @@ public final class Scan {
   private record Measured(Overlap overlap, double rate, boolean still, boolean rest) {}
 
   /** One stored epoch's numbers, of still and of moving objects. */
-  private record Sums(Numbers still, Numbers moving, double inflow, double drift) {}
+  private record Sums(
+      Cut cut, Numbers still, Numbers moving, double inflow, double drift, int withheld) {}
+
+  /** The area, cut to the service area of some rules. */
+  private record Cut(Frame frame, ScanArea area, AreaTiles tiles, PredictionScan predictions) {}
 
   private final StoredObjects history;
   private final Parameters parameters;
-  private final ScanArea area;
-  private final PredictionScan predictionScan;
-  private final BitSet tiles = new BitSet();
+  private final ScanArea wholeArea;
+  private final Map<Rules, Cut> cuts = new HashMap<>();
   private final Int2ObjectMap<Measured> measured = new Int2ObjectOpenHashMap<>();
   private final Map<Long, Sums> sums = new HashMap<>();
 
   public Scan(StoredObjects history, ScanArea wholeArea) {
     this.history = history;
+    this.wholeArea = wholeArea;
     parameters = history.parameters();
-    area = wholeArea.clip(parameters.bounds());
-    predictionScan = new PredictionScan(history, area);
-    List<Envelope> regions = history.tiles();
-    for (int tile = 0; tile < regions.size(); tile++) {
-      tiles.set(tile, area.overlap(regions.get(tile)).any());
-    }
   }
 
   /** The people present in a stored epoch. */
@@ -62,7 +59,9 @@ public final class Scan {
   /** The people of {@code base} who meet the area at some time in the later epochs named. */
   public @Nullable Numbers passing(long base, long first, long last) {
     Sums stored = sums(base);
-    return stored == null ? null : stored.still.plus(predictionScan.meeting(base, first, last));
+    return stored == null
+        ? null
+        : stored.still.plus(stored.cut.predictions.meeting(base, first, last));
   }
 
   /** How many people a stored epoch's vectors carry into the area during it; 0 for a gap. */
@@ -81,28 +80,46 @@ public final class Scan {
 
   /** The most people that the blank tiles of a stored epoch may hide; 0 for a gap. */
   public int withheldAtMost(long epoch) {
-    StoredObjects.Objects objects = history.objects(epoch);
-    BitSet blank = (BitSet) tiles.clone();
-    blank.andNot(objects == null ? tiles : objects.tiles());
-    return (parameters.k() - 1) * blank.cardinality();
+    Sums stored = sums(epoch);
+    return stored == null ? 0 : stored.withheld;
+  }
+
+  /** A stored epoch's coverage; NaN for a gap, or without its manifest. */
+  public double coverage(long epoch) {
+    Sums stored = sums(epoch);
+    EpochSummary manifest = history.manifest(epoch);
+    return stored == null || manifest == null
+        ? Double.NaN
+        : stored.cut.tiles.coverage(manifest.totals());
   }
 
   private @Nullable Sums sums(long epoch) {
     StoredObjects.Objects objects = history.objects(epoch);
-    return objects == null ? null : sums.computeIfAbsent(epoch, unused -> sum(objects));
+    if (objects == null) {
+      return null;
+    }
+    Cut cut = cuts.computeIfAbsent(objects.frame().rules(), rules -> cut(objects.frame()));
+    return cut.tiles.isEmpty() ? null : sums.computeIfAbsent(epoch, unused -> sum(cut, objects));
   }
 
-  private Sums sum(StoredObjects.Objects objects) {
+  private Cut cut(Frame frame) {
+    ScanArea area = wholeArea.clip(frame.rules().bounds());
+    return new Cut(
+        frame, area, new AreaTiles(parameters, frame, area), new PredictionScan(history, area));
+  }
+
+  private Sums sum(Cut cut, StoredObjects.Objects objects) {
+    Numbers rest = Numbers.ZERO;
     NumbersSum still = new NumbersSum();
     NumbersSum moving = new NumbersSum();
     double inflow = 0;
     double drift = 0;
     for (Group group : objects.byTile().values()) {
-      for (int i = 0; i < group.shapes().size() && area.box().intersects(group.box()); i++) {
-        Measured shape = measure(group.shapes().getInt(i));
+      for (int i = 0; i < group.shapes().size() && cut.area.box().intersects(group.box()); i++) {
+        Measured shape = measure(cut, group.shapes().getInt(i));
         int weight = group.weights().getInt(i);
         if (shape.rest) {
-          addRest(weight, shape.overlap, still);
+          rest = cut.tiles.boxedRest(weight, shape.overlap);
         } else if (shape.still) {
           still.add(weight, shape.overlap);
           drift += weight * shape.rate;
@@ -112,24 +129,24 @@ public final class Scan {
         }
       }
     }
-    return new Sums(still.numbers(), moving.numbers(), inflow, drift);
+    if (cut.frame.rules().version() > 1) {
+      rest = cut.tiles.sharedRest(objects.restWeight(), objects.tiles());
+    }
+    int withheld = cut.tiles.withheldAtMost(objects.restWeight(), objects.tiles());
+    return new Sums(cut, still.numbers().plus(rest), moving.numbers(), inflow, drift, withheld);
   }
 
-  private void addRest(int weight, Overlap overlap, NumbersSum tally) {
-    long limit = (parameters.k() - 1L + parameters.margin()) * tiles.cardinality();
-    long most = weight >= 2L * parameters.k() ? Math.min(weight, limit) : weight;
-    double count = weight * overlap.share();
-    tally.add(Math.min(count, (double) most), overlap.all() ? weight : 0, overlap.any() ? most : 0);
-  }
-
-  private Measured measure(int number) {
+  private Measured measure(Cut cut, int number) {
     Measured known = measured.get(number);
     if (known == null) {
       Placed placed = history.shape(number);
-      double entries = placed.still() ? driftEntries(placed) : entries(placed);
+      double entries =
+          placed.still()
+              ? driftEntries(cut, placed)
+              : entries(cut, placed, placed.shape().eastMps(), placed.shape().northMps());
       known =
           new Measured(
-              area.overlap(placed.region()),
+              cut.area.overlap(placed.region()),
               Math.floor(entries * RATE_STEPS) / RATE_STEPS,
               placed.still(),
               placed.shape().rest());
@@ -138,23 +155,20 @@ public final class Scan {
     return known;
   }
 
-  private double entries(Placed placed) {
-    return entries(placed.region(), placed.shape().eastMps(), placed.shape().northMps());
+  private double entries(Cut cut, Placed placed, double eastMps, double northMps) {
+    double seconds = parameters.epochMillis() / 1000.0;
+    return cut.area.entries(
+        placed.region(), cut.frame.travel(placed.tile(), eastMps, northMps, seconds));
   }
 
-  private double entries(Envelope region, double eastMps, double northMps) {
-    return area.entries(
-        region, history.travel(eastMps, northMps, parameters.epochMillis() / 1000.0));
-  }
-
-  private double driftEntries(Placed placed) {
+  private double driftEntries(Cut cut, Placed placed) {
     if (!placed.mixed()) {
       return 0;
     }
     Motions table = parameters.motions();
     double sum = 0;
     for (int slowest = 1; slowest <= Motions.HEADINGS; slowest++) {
-      sum += entries(placed.region(), table.east(slowest), table.north(slowest));
+      sum += entries(cut, placed, table.east(slowest), table.north(slowest));
     }
     return sum / Motions.HEADINGS * DRIFT_SPEED / parameters.speeds().get(0);
   }

@@ -135,6 +135,23 @@ public final class ScanArea {
     return envelope.contains(x, y) ? locator.locate(new Coordinate(x, y)) : Location.EXTERIOR;
   }
 
+  /** As {@link #locate(double, double)}, for a position that may be off by some degrees. */
+  public int locate(double longitude, double latitude, double doubt) {
+    if (doubt > 0) {
+      Envelope around =
+          new Envelope(
+              units(longitude - doubt),
+              units(longitude + doubt),
+              units(latitude - doubt),
+              units(latitude + doubt));
+      if (envelope.intersects(around)
+          && sumNear(around, (from, to) -> Edges.shareIn(around, from, to)) > 0) {
+        return Location.BOUNDARY;
+      }
+    }
+    return locate(longitude, latitude);
+  }
+
   /** The part of this area that is inside a box. */
   ScanArea clip(Bounds bounds) {
     Envelope box = units(bounds);

@@ -11,14 +11,13 @@ import java.io.Reader;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import throng.model.Block;
 import throng.model.Bounds;
@@ -28,8 +27,9 @@ import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
-import throng.model.Rest;
-import throng.model.Wgs84;
+import throng.model.Place;
+import throng.model.PlaceBlock;
+import throng.model.Rules;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.EpochSummary;
 
@@ -73,37 +73,33 @@ public final class StoredObjects {
    * @param moving those with a vector, once more
    * @param tiles those that are not blank
    */
-  record Objects(Map<Integer, Group> byTile, List<MovingObject> moving, BitSet tiles) {}
+  record Objects(Frame frame, Map<Integer, Group> byTile, List<MovingObject> moving, BitSet tiles) {
+    int restWeight() {
+      Group rest = byTile.get(-1);
+      return rest == null ? 0 : rest.weights.getInt(0);
+    }
+  }
 
   private final Parameters parameters;
-  private final Grid grid;
   private final Motions motions;
-  private final double unitsPerMetreEast;
-  private final double unitsPerMetreNorth;
-  private final List<Envelope> tiles;
+  private final Map<Rules, Frame> frames = new HashMap<>();
   private final List<Placed> shapes = new ArrayList<>();
-  private final Object2IntMap<ObjectShape> shapeNumbers = new Object2IntOpenHashMap<>();
+  private final Map<Rules, Object2IntMap<ObjectShape>> shapeNumbers = new HashMap<>();
   private final Map<Long, Objects> objects = new HashMap<>();
   private final Map<Long, EpochSummary> manifests = new HashMap<>();
 
+  private final Map<Integer, NavigableMap<Long, PlaceSample>> places = new HashMap<>();
+
   public StoredObjects(Parameters parameters) {
     this.parameters = parameters;
-    this.grid = parameters.grid();
     this.motions = parameters.motions();
-    double middle = (parameters.bounds().south() + parameters.bounds().north()) / 2;
-    this.unitsPerMetreEast = ScanArea.UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLongitude(middle);
-    this.unitsPerMetreNorth = ScanArea.UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLatitude(middle);
-    this.tiles =
-        IntStream.range(0, grid.tiles())
-            .mapToObj(tile -> ScanArea.units(degrees(grid.tileBox(tile))))
-            .toList();
   }
 
   /**
-   * Adds the output of {@code dump}. That has no manifests, so it can't show coverage or place
-   * counts, nor tell an epoch in which every report was refused from a gap.
+   * Adds the output of {@code dump}, made under some rules. That has no manifests, so it can't show
+   * coverage or place counts, nor tell an epoch in which every report was refused from a gap.
    */
-  public void readDump(Reader csv) throws IOException {
+  public void readDump(Reader csv, Rules rules) throws IOException {
     BufferedReader lines = new BufferedReader(csv);
     if (!HEADER.equals(lines.readLine())) {
       throw new IOException("a dump begins with " + HEADER);
@@ -114,6 +110,7 @@ public final class StoredObjects {
       Bounds region = new Bounds(numbers[0], numbers[1], numbers[2], numbers[3]);
       add(
           parameters.epochs().at(Instant.parse(fields.get(0)).toEpochMilli()),
+          rules,
           new ObjectShape(region, numbers[4], numbers[5], fields.get(8).equals("rest")),
           Integer.parseInt(fields.get(7)));
     }
@@ -127,50 +124,71 @@ public final class StoredObjects {
     if (manifest.gap()) {
       return;
     }
-    objectsOf(epoch);
+    Rules rules = manifest.totals().rules(parameters);
+    Grid grid = objectsOf(epoch, rules).frame.grid();
     for (Block block : storedEpoch.blocks()) {
       CloakedObjects stored = block.objects();
       for (int i = 0; i < stored.size(); i++) {
         int motion = stored.motion(i);
-        Bounds region = degrees(grid.box(stored.region(i)));
+        Bounds region = Frame.degrees(grid, grid.box(stored.region(i)));
         ObjectShape shape =
             new ObjectShape(region, motions.east(motion), motions.north(motion), false);
-        add(epoch, shape, stored.weight(i));
+        add(epoch, rules, shape, stored.weight(i));
       }
     }
-    Rest rest = ((EpochTotals.V1) manifest.totals()).rest();
-    if (rest != null) {
-      add(epoch, new ObjectShape(degrees(rest.box()), 0, 0, true), rest.weight());
+    for (PlaceBlock block : storedEpoch.placeBlocks()) {
+      for (PlaceBlock.Entry entry : block.entries()) {
+        places
+            .computeIfAbsent(entry.place(), unused -> new TreeMap<>())
+            .put(epoch, new PlaceSample(epoch, block.since(), rules, entry));
+      }
+    }
+    int restWeight = manifest.totals().restWeight();
+    if (restWeight > 0) {
+      Box box =
+          manifest.totals() instanceof EpochTotals.V1 old && old.rest() != null
+              ? old.rest().box()
+              : grid.extent();
+      add(epoch, rules, new ObjectShape(Frame.degrees(grid, box), 0, 0, true), restWeight);
     }
   }
 
-  public void add(long epoch, ObjectShape shape, int weight) {
-    int number = shapeNumbers.computeIfAbsent(shape, unused -> shapes.size());
+  public void add(long epoch, Rules rules, ObjectShape shape, int weight) {
+    Objects list = objectsOf(epoch, rules);
+    int number =
+        shapeNumbers
+            .computeIfAbsent(rules, unused -> new Object2IntOpenHashMap<>())
+            .computeIfAbsent(shape, unused -> shapes.size());
     if (number == shapes.size()) {
-      shapes.add(place(shape));
+      shapes.add(place(list.frame, shape));
     }
     Placed placed = shapes.get(number);
-    Objects list = objectsOf(epoch);
     list.byTile
         .computeIfAbsent(placed.tile, unused -> new Group())
         .add(number, weight, placed.region);
     if (!placed.still()) {
       list.moving.add(
-          MovingObject.of(placed.region, travel(shape.eastMps(), shape.northMps(), 1), weight));
+          MovingObject.of(
+              placed.region,
+              list.frame.travel(placed.tile, shape.eastMps(), shape.northMps(), 1),
+              weight));
     }
     if (!shape.rest()) {
       list.tiles.set(placed.tile);
     }
   }
 
-  private Placed place(ObjectShape shape) {
-    Envelope region = ScanArea.units(shape.region());
+  private static Placed place(Frame frame, ObjectShape shape) {
+    Envelope region =
+        ScanArea.units(shape.region()).intersection(ScanArea.units(frame.rules().bounds()));
     if (shape.rest()) {
       return new Placed(shape, region, -1, false);
     }
+    Grid grid = frame.grid();
     int tile = grid.nearestTile(grid.x(shape.region().west()), grid.y(shape.region().south()));
     boolean mixed =
-        region.equals(tiles.get(tile))
+        ScanArea.units(shape.region())
+                .equals(ScanArea.units(Frame.degrees(grid, grid.tileBox(tile))))
             && grid.topLevel() > 0
             && !grid.tileBox(tile).equals(grid.box(grid.region(tile, grid.topLevel() - 1, 0)));
     return new Placed(shape, region, tile, mixed);
@@ -187,26 +205,23 @@ public final class StoredObjects {
             .sum();
   }
 
+  /** Whether an epoch is not a gap. */
+  public boolean isStored(long epoch) {
+    return objects.containsKey(epoch);
+  }
+
+  boolean isVersionOne(long epoch) {
+    Objects list = objects.get(epoch);
+    return list != null && list.frame.rules().version() == 1;
+  }
+
+  /** What is stored about a named place, by epoch. */
+  public NavigableMap<Long, PlaceSample> samples(Place place) {
+    return places.getOrDefault(place.id(), Collections.emptyNavigableMap());
+  }
+
   public Parameters parameters() {
     return parameters;
-  }
-
-  /** Whether CAMARA gives numbers for a window: no report was lost, and no epoch is a gap. */
-  public boolean isWholeEnough(AnswerWindow window) {
-    List<EpochSummary> released = released(window.epochs()).toList();
-    return released.size() == window.length()
-        && released.stream().allMatch(epoch -> epoch.coverage() == 1);
-  }
-
-  /** How far a vector goes in some time, in the units of an {@link ScanArea}. */
-  Coordinate travel(double eastMps, double northMps, double seconds) {
-    return new Coordinate(
-        eastMps * seconds * unitsPerMetreEast, northMps * seconds * unitsPerMetreNorth);
-  }
-
-  /** The region of each tile, in the units of an {@link ScanArea}. */
-  List<Envelope> tiles() {
-    return tiles;
   }
 
   @Nullable Objects objects(long epoch) {
@@ -217,11 +232,6 @@ public final class StoredObjects {
     return manifests.get(epoch);
   }
 
-  /** The manifests of those epochs that are not gaps. */
-  Stream<EpochSummary> released(LongStream epochs) {
-    return epochs.mapToObj(manifests::get).filter(manifest -> manifest != null && !manifest.gap());
-  }
-
   boolean hasManifests() {
     return !manifests.isEmpty();
   }
@@ -230,16 +240,9 @@ public final class StoredObjects {
     return shapes.get(number);
   }
 
-  private Bounds degrees(Box box) {
-    return new Bounds(
-        grid.longitude(box.west()),
-        grid.latitude(box.south()),
-        grid.longitude(box.east()),
-        grid.latitude(box.north()));
-  }
-
-  private Objects objectsOf(long epoch) {
+  private Objects objectsOf(long epoch, Rules rules) {
+    Frame frame = frames.computeIfAbsent(rules, unused -> Frame.of(parameters, rules));
     return objects.computeIfAbsent(
-        epoch, unused -> new Objects(new HashMap<>(), new ArrayList<>(), new BitSet()));
+        epoch, unused -> new Objects(frame, new HashMap<>(), new ArrayList<>(), new BitSet()));
   }
 }

@@ -55,7 +55,7 @@ class ScheduleTest {
     List<FaultKind> struck = new ArrayList<>();
 
     while (schedule.hasNext(false)) {
-      schedule.next().blows().forEach(blow -> struck.add(blow.kind()));
+      schedule.next().blows().stream().map(Blow::kind).distinct().forEach(struck::add);
     }
 
     assertThat(struck).containsExactly(FaultKind.values());

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.checker.evidence.FeedSpec;
+import throng.checker.evidence.Reading;
 import throng.checker.evidence.Reports;
 import throng.model.Epochs;
 
@@ -26,7 +27,9 @@ class LeakCheckTest {
   @BeforeEach
   void sendOneReport(@TempDir Path folder) throws IOException {
     Reports reports = new Reports(folder, new Epochs(10_000));
-    reports.newSheet(new FeedSpec("feed", 0, 1, false), 0).send(0, 9.7654321, 45.1234567, 0, 0, 0);
+    reports
+        .newSheet(new FeedSpec("feed", 0, 1, false), 0)
+        .send(0, new Reading(0, 9.7654321, 45.1234567, 0, 0, false), 0);
     check = new LeakCheck(List.of(new long[] {PHONE}), reports, findings);
   }
 

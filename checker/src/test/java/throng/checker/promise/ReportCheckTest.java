@@ -1,154 +1,211 @@
 package throng.checker.promise;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static throng.checker.promise.SmallRun.NEXT_TILE;
 import static throng.client.Verdict.COUNTED;
 import static throng.client.Verdict.DUPLICATE;
+import static throng.client.Verdict.INACCURATE;
 import static throng.client.Verdict.LATE;
 import static throng.client.Verdict.SPARSE;
+import static throng.client.Verdict.UNAVAILABLE;
 import static throng.client.Verdict.UNKNOWN;
+import static throng.model.Motions.STILL;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
+import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import throng.checker.evidence.FeedSpec;
-import throng.checker.evidence.ReportSheet;
-import throng.checker.evidence.Reports;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import throng.checker.evidence.Reading;
+import throng.checker.evidence.TimeInterval;
 import throng.client.Verdict;
-import throng.cluster.folder.ClusterSpec;
-import throng.model.Block;
-import throng.model.CloakedObjects;
-import throng.model.ClockSource;
-import throng.model.EpochTotals;
-import throng.model.Grid;
-import throng.model.Motions;
-import throng.model.Parameters;
-import throng.model.Rest;
-import throng.protocol.BlockReader.StoredEpoch;
-import throng.protocol.EpochSummary;
+import throng.model.EpochCoverage;
+import throng.model.HoldbackSpec;
 
-/** Small epochs whose reports do, or do not, fit what is stored. Cells are in the first row. */
+/** Small epochs whose reports do, or do not, fit what is stored. */
 class ReportCheckTest {
-  private static final Parameters PARAMETERS =
-      Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
-  private static final Grid GRID = PARAMETERS.grid();
-  private static final long AFTER_THE_EPOCH = 11_000;
-  private static final int WALKING_NORTH = 1;
-  private static final int NEXT_TILE = 16;
+  private static final int WALKING_EAST = 3;
+  private static final int DRIVING_EAST = 27;
+  private static final int TILE = 4;
 
-  private final Map<Long, Integer> weights = new TreeMap<>();
-  private @Nullable Rest rest;
-  private Reports reports;
-  private ReportSheet sheet;
-  private int phones;
+  private SmallRun run;
 
   @BeforeEach
-  void openSheet(@TempDir Path folder) throws IOException {
-    reports = new Reports(folder, PARAMETERS.epochs());
-    sheet = reports.newSheet(new FeedSpec("feed", 0, 100, false), 0);
+  void start(@TempDir Path folder) throws IOException {
+    run = new SmallRun(folder, 0, 5);
   }
 
   @Test
   void leftoversMayGoToAParentTheMixedTileOrTheRest() {
-    send(25, 0, 0, COUNTED);
-    send(27, 1, 0, COUNTED);
-    send(33, 5, 1.4, COUNTED);
-    store(0, 0, Motions.STILL, 20);
-    store(1, 0, Motions.STILL, 20);
-    store(GRID.topLevel(), 0, Motions.STILL, 20);
-    rest = new Rest(GRID.tileBox(0), 25);
+    run.send(35, 0, 0, COUNTED);
+    run.send(27, 1, 0, COUNTED);
+    run.send(33, 5, 1.4, COUNTED);
+    run.send(10, 9, 24, COUNTED);
+    run.send(19, NEXT_TILE, 0, SPARSE);
+    run.store(0, 0, STILL, 20);
+    run.store(0, 1, STILL, 20);
+    run.store(1, 0, STILL, 20);
+    run.store(1, 5, WALKING_EAST, 20);
+    run.store(TILE, 0, STILL, 20);
 
-    assertThat(broken()).isEmpty();
+    assertThat(broken(0, 24)).isEmpty();
   }
 
   @Test
   void anUnknownReportMayBeStoredOrNot() {
-    send(18, 0, 0, COUNTED);
-    send(5, 0, 0, UNKNOWN);
-    store(0, 0, Motions.STILL, 20);
+    run.send(18, 0, 0, COUNTED);
+    run.send(5, 0, 0, UNKNOWN);
 
-    assertThat(broken()).isEmpty();
+    assertThat(broken(0, 20)).isEmpty();
   }
 
   @Test
   void aCountedReportInNoObjectIsLost() {
-    send(21, 0, 0, COUNTED);
-    store(0, 0, Motions.STILL, 20);
+    run.send(21, 0, 0, COUNTED);
 
-    assertThat(broken()).containsExactly(Promise.P1);
+    assertThat(broken(0, 20)).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void aCrowdMayNotHideInTheRest() {
+    run.send(60, 0, 0, COUNTED);
+
+    assertThat(broken(0, 60)).containsExactly(Promise.P1);
   }
 
   @Test
   void aRefusedReportInAnObjectIsCountedWrongly() {
-    send(39, 0, 0, COUNTED);
-    send(1, 0, 0, LATE);
-    store(0, 0, Motions.STILL, 40);
+    run.send(20, 0, 0, COUNTED);
+    run.send(1, 0, 0, UNAVAILABLE);
 
-    assertThat(broken()).containsExactly(Promise.P3);
+    assertThat(broken(0, 21)).containsExactly(Promise.P3);
   }
 
   @Test
   void aRegionIsUndersizedIfItsUsersAreElsewhereOrMoveOtherwise() {
-    send(18, 0, 1.4, COUNTED);
-    send(1, 1, 1.4, COUNTED);
-    send(1, 0, 0, COUNTED);
-    store(0, 0, WALKING_NORTH, 20);
+    run.send(18, 0, 1.4, COUNTED);
+    run.send(1, 2, 1.4, COUNTED);
+    run.send(1, 0, 0, COUNTED);
+    run.store(1, 0, WALKING_EAST, 20);
 
-    assertThat(broken()).contains(Promise.P5);
+    assertThat(broken(0, 0)).contains(Promise.P5);
   }
 
   @Test
-  void aSparseTileMayNotHideInTheRest() {
-    send(20, 0, 0, COUNTED);
-    send(19, NEXT_TILE, 0, COUNTED);
-    rest = new Rest(GRID.tileBox(0).union(GRID.tileBox(1)), 39);
+  void theTotalIncludesTheSparse() {
+    run.send(20, 0, 0, COUNTED);
+    run.send(19, NEXT_TILE, 0, SPARSE);
 
-    assertThat(broken()).containsExactly(Promise.P7);
+    assertThat(broken(0, 39)).isEmpty();
+    assertThat(broken(0, 20)).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void aTileUnderKIsNotCounted() {
+    run.send(20, 0, 0, COUNTED);
+    run.send(19, NEXT_TILE, 0, COUNTED);
+
+    assertThat(broken(0, 39)).containsExactly(Promise.P7);
   }
 
   @Test
   void aSparseReportMustHaveWaited() {
-    send(19, 0, 0, SPARSE);
-    assertThat(broken()).isEmpty();
+    run.send(19, 0, 0, SPARSE);
+    assertThat(broken(0, 0)).isEmpty();
 
-    sheet.answer(0, SPARSE, 9_999);
-    assertThat(broken()).containsExactly(Promise.P7);
+    run.sheet(0).answer(0, SPARSE, 0, 9_999);
+    assertThat(broken(0, 0)).containsExactly(Promise.P7);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DUPLICATE", "INACCURATE", "LATE", "OUTSIDE"})
+  void aLoneGoodReportGetsNoOtherRefusal(Verdict verdict) {
+    run.send(1, 0, 0, verdict);
+
+    assertThat(broken(0, 0)).containsExactly(Promise.P3);
   }
 
   @Test
-  void aDuplicateNeedsAnotherRow() {
-    send(1, 0, 0, DUPLICATE);
+  void aReportOlderThanTheCarryIsLate() {
+    run.send(0, run.at(1_000, 0, 0), LATE, 3);
 
-    assertThat(broken()).containsExactly(Promise.P3);
+    assertThat(broken(3, 0)).isEmpty();
   }
 
-  private void send(int count, int column, double speed, Verdict verdict) {
-    double longitude = GRID.longitude(column * GRID.cellWidth(0) + 1);
-    for (int i = 0; i < count; i++, phones++) {
-      sheet.send(phones, longitude, GRID.latitude(1), speed, 0, 0);
-      sheet.answer(phones, verdict, AFTER_THE_EPOCH);
+  @Test
+  void anOlderReportDoesNotWin() {
+    run.send(0, run.at(15_000, 0, 0), SPARSE, 1);
+    run.send(0, run.at(5_000, 0, 0), DUPLICATE, 2);
+    assertThat(broken(1, 0)).isEmpty();
+
+    run.publish(2, 0, EpochCoverage.FULL);
+    run.send(0, run.at(5_000, 0, 0), SPARSE, 2);
+    assertThat(broken(1, 0)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void phonesAreCarriedAlongTheirVelocityUntilTheCarryEnds() {
+    run.send(20, 0, 24, COUNTED);
+    run.send(20, NEXT_TILE, 0, COUNTED);
+    assertThat(broken(0, 40)).contains(Promise.P1);
+    store(0, 0);
+    store(3, 4);
+    assertThat(broken(4, 0)).isEmpty();
+
+    assertThat(broken(4, 20)).containsExactly(Promise.P3);
+    store(3, 0);
+    assertThat(broken(4, 0)).contains(Promise.P5);
+  }
+
+  private void store(long epoch, int driversColumn) {
+    run.store(2, driversColumn, DRIVING_EAST, 20);
+    run.publish(epoch, 20, EpochCoverage.FULL);
+  }
+
+  @Test
+  void onlyAFaultBeyondTheBudgetLosesTheCarry() {
+    run.send(20, 0, 0, COUNTED);
+    run.publish(0, 20, EpochCoverage.FULL);
+    assertThat(broken(2, 0)).containsExactly(Promise.P1);
+
+    run.times.addBeyondBudget(new TimeInterval(12_000, 13_000));
+    assertThat(broken(2, 0)).isEmpty();
+  }
+
+  @Test
+  void aPoorFixPutsItsPhoneInTheTotalOnly() {
+    run.send(20, 0, 0, COUNTED);
+    run.send(20, new Reading(5_000, 10, 45, 0, 0, true), INACCURATE, 0);
+
+    assertThat(broken(0, 21)).isEmpty();
+    assertThat(broken(0, 20)).containsExactly(Promise.P5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80, 15, false", "0, 0, true", "80, 0, true"})
+  void theHoldbackIsThereAndVaries(int mean, int sd, boolean wrong) {
+    HoldbackCheck check = new HoldbackCheck(20);
+    Random random = new Random(1);
+    for (int pool = 0; pool < 100; pool++) {
+      int users = 200 + pool;
+      int held = (int) Math.round(mean + sd * random.nextGaussian());
+      check.observe(pool, HoldbackSpec.STILL, users, users, (users - held) / 20 * 20);
     }
-  }
-
-  private void store(int level, int column, int motion, int weight) {
-    weights.put(CloakedObjects.key(GRID.regionAt(level, column, 0), motion), weight);
-  }
-
-  private Set<Promise> broken() {
-    CloakedObjects.Builder objects = new CloakedObjects.Builder();
-    weights.forEach(objects::add);
-    StoredEpoch stored =
-        new StoredEpoch(
-            new EpochSummary(0, List.of(0), new EpochTotals.V1(rest, 1, 1, List.of())),
-            List.of(new Block(0, 0, objects.build())));
     Findings findings = new Findings();
-    new ReportCheck(PARAMETERS, reports, findings).check(new TreeMap<>(Map.of(0L, stored)));
+    check.finish(findings);
+
+    assertThat(findings.broken().containsKey(Promise.P5)).isEqualTo(wrong);
+  }
+
+  private Set<Promise> broken(long epoch, int rest) {
+    run.publish(epoch, rest, EpochCoverage.FULL);
+    Findings findings = new Findings();
+    new ReportCheck(run.parameters, findings).check(run.reports, run.phones(findings), run.stored);
     return findings.broken().keySet();
   }
 }

@@ -15,11 +15,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineSegment;
 import throng.model.Bounds;
 import throng.model.ClockSource;
+import throng.model.Grid;
 import throng.model.Json;
 import throng.model.Parameters;
+import throng.model.Rules;
 
 /** The scan is the judge of every other count, so its own cases are small enough to do on paper. */
 class ScanTest {
@@ -52,9 +55,11 @@ class ScanTest {
   private final StoredObjects history =
       new StoredObjects(Parameters.defaults(new Bounds(0, -0.1, 0.2, 0.1), ClockSource.WALL));
 
+  private final Rules versionOne = history.parameters().versionOneRules();
+
   @BeforeEach
   void readDump() throws IOException {
-    history.readDump(new StringReader(DUMP));
+    history.readDump(new StringReader(DUMP), versionOne);
   }
 
   @Test
@@ -65,6 +70,29 @@ class ScanTest {
   @Test
   void capsTheRestObjectByTilesOverlapped() throws IOException {
     assertNumbers(scan().present(2), 2, 0, 23);
+  }
+
+  @Test
+  void sharesTheRestOfVersionTwoAmongTheTilesThatReleased() {
+    Rules rules = history.parameters().initialRules();
+    Grid grid = history.parameters().grid(rules);
+    int tile = grid.nearestTile(grid.x(0.1), grid.y(0.05));
+    for (int each : new int[] {tile, tile + 2}) {
+      history.add(
+          5, rules, new ObjectShape(Frame.degrees(grid, grid.tileBox(each)), 0, 0, false), 40);
+    }
+    history.add(5, rules, new ObjectShape(rules.bounds(), 0, 0, true), 300);
+
+    assertNumbers(scan(Frame.degrees(grid, grid.tileBox(tile))).present(5), 40 + 150, 40, 40 + 179);
+    Scan blank = scan(Frame.degrees(grid, grid.tileBox(tile + 1)));
+    assertNumbers(blank.present(5), 0, 0, 179);
+    assertThat(blank.withheldAtMost(5)).isEqualTo(179);
+    assertNumbers(scan(rules.bounds()).present(5), 380, 80, 380);
+  }
+
+  private Scan scan(Bounds box) {
+    Envelope degrees = new Envelope(box.west(), box.east(), box.south(), box.north());
+    return new Scan(history, ScanArea.read(new GeometryFactory().toGeometry(degrees).toText()));
   }
 
   @Test
@@ -112,8 +140,16 @@ class ScanTest {
 
   @Test
   void takesTheInflowFromTheRegionOutsideAnEdge() throws IOException {
-    history.add(3, new ObjectShape(new Bounds(0.009, 0, 0.010, 0.001), 5.5659745, 0, false), 20);
-    history.add(3, new ObjectShape(new Bounds(0.010, 0, 0.011, 0.001), 5.5659745, 0, false), 60);
+    history.add(
+        3,
+        versionOne,
+        new ObjectShape(new Bounds(0.009, 0, 0.010, 0.001), 5.5659745, 0, false),
+        20);
+    history.add(
+        3,
+        versionOne,
+        new ObjectShape(new Bounds(0.010, 0, 0.011, 0.001), 5.5659745, 0, false),
+        60);
 
     assertThat(scan().inflow(3)).isCloseTo(10, within(1e-3));
   }

@@ -14,6 +14,7 @@ import throng.model.Role;
  *
  * @param basePort the first of the ports in a row that its nodes take, or {@link #ANY_PORT}
  * @param places the shape of each named place, as well-known text
+ * @param sites among how many racks the proxies and storage servers are dealt out; 0 for none
  */
 public record ClusterSpec(
     Parameters parameters,
@@ -21,7 +22,8 @@ public record ClusterSpec(
     int storage,
     int gateways,
     int basePort,
-    Map<String, String> places) {
+    Map<String, String> places,
+    int sites) {
   /** The service area of the simulated city. */
   public static final Bounds HALVERN = new Bounds(9.62, 44.73, 10.38, 45.27);
 
@@ -48,19 +50,28 @@ public record ClusterSpec(
   /** The smallest cluster, on free ports. */
   public static ClusterSpec of(Parameters parameters) {
     return new ClusterSpec(
-        parameters, TopologyRules.MIN_PROXIES, TopologyRules.MIN_STORAGE, 1, ANY_PORT, Map.of());
+        parameters, TopologyRules.MIN_PROXIES, TopologyRules.MIN_STORAGE, 1, ANY_PORT, Map.of(), 0);
   }
 
   public ClusterSpec withNodes(int proxies, int storage, int gateways) {
-    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places);
+    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
   }
 
   public ClusterSpec withBasePort(int basePort) {
-    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places);
+    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
   }
 
   public ClusterSpec withPlaces(Map<String, String> places) {
-    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places);
+    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
+  }
+
+  public ClusterSpec withSites(int sites) {
+    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
+  }
+
+  /** The rack of the proxy or storage server with a number. */
+  public String site(int number) {
+    return sites == 0 ? "" : "site-" + ((number - 1) % sites + 1);
   }
 
   public int ports() {
@@ -75,8 +86,9 @@ public record ClusterSpec(
             (role, count) -> {
               for (int i = 1; i <= count; i++) {
                 int port = firstPort + nodes.size() * Node.PORTS;
+                String rack = role == Role.GATEWAY ? "" : site(i);
                 nodes.add(
-                    new Node(role + "-" + i, role, Addresses.LOOPBACK, port, "", false, false));
+                    new Node(role + "-" + i, role, Addresses.LOOPBACK, port, rack, false, false));
               }
             });
     return TopologyRules.withVoters(nodes);

@@ -1,0 +1,13 @@
+package throng.checker.fault;
+
+/** What the faults need of a run's load. */
+public interface LoadControl {
+  /** The newest epoch in which the first feed had a report counted, or refused as sparse. */
+  long newestAnswered();
+
+  /** Moves the western feed's phones to another feed, or back. */
+  void setTakenOver(boolean takenOver);
+
+  /** Makes many more phones report, or ends that. */
+  void setSurging(boolean surging);
+}

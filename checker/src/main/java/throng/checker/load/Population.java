@@ -1,0 +1,277 @@
+package throng.checker.load;
+
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import throng.checker.evidence.FeedSpec;
+import throng.checker.evidence.Reading;
+import throng.checker.evidence.ReportSheet;
+import throng.city.City;
+import throng.city.Fix;
+import throng.city.Landmark;
+import throng.city.RoughPhones;
+import throng.city.Scenario;
+import throng.city.Simulation;
+import throng.model.Epochs;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.Parameters;
+
+/**
+ * A run's phones, and the feeds by which they report. Every other phone is {@linkplain RoughPhones
+ * rough}, and the rest are punctual.
+ *
+ * <p>A small city fills no region beyond the holdback, so some phones are drawn together into two
+ * crowds: at the station, and in a district to the west. Half of each marches. The western district
+ * has a feed of its own, so that a dead feed costs each area another share.
+ */
+public final class Population {
+  private static final int PHONES_PER_FEED = 1_000_000;
+
+  /** Of the first so many phones, one in three is in each crowd. */
+  private static final int CROWDED_PHONES = 90_000;
+
+  private static final double CROWDING = 16;
+  private static final double WEST_DEGREES = 0.33;
+
+  /** These phones go by the other feed, for some ticks in turn. */
+  private static final int ROAMING_ONE_IN = 17;
+
+  private static final int ROAMING_TICKS = 4;
+
+  /** The unruly feed carries this share of the others' phones again, and as many of its own. */
+  private static final int UNRULY_ONE_IN = 100;
+
+  private static final int MAX_JSON_PHONES = 1_000;
+
+  /** The unruly feed's own phones report for so many ticks, and then outwait the carry. */
+  private static final int BURST_TICKS = 3;
+
+  private final Parameters parameters;
+  private final Epochs epochs;
+  private final Grid grid;
+  private final int phones;
+  private final int twice;
+  private final int jsonPhones;
+  private final RoughPhones city;
+  private final RoughPhones elsewhere;
+  private final int westernDistrict;
+  private final int surgePhones;
+  private volatile long firstTick;
+  private volatile boolean takenOver;
+  private volatile boolean surging;
+
+  /** Phones in a scenario that opens now. The unruly feed has those of a surge. */
+  public Population(
+      Parameters parameters, Scenario scenario, long seed, int phones, int surgePhones, long now) {
+    this.surgePhones = surgePhones;
+    this.parameters = parameters;
+    this.phones = phones;
+    epochs = parameters.epochs();
+    grid = parameters.grid(parameters.initialRules());
+    twice = IntMath.divide(phones, UNRULY_ONE_IN, RoundingMode.UP);
+    jsonPhones = Math.min(MAX_JSON_PHONES, phones / UNRULY_ONE_IN);
+    city = new RoughPhones(new Simulation(City.HALVERN, scenario, seed, phones, now), epochs);
+    elsewhere =
+        new RoughPhones(
+            new Simulation(City.HALVERN, scenario, ~seed, phones + twice + surgePhones, now),
+            epochs);
+    Landmark station = City.HALVERN.station();
+    westernDistrict = district(station.longitude() - WEST_DEGREES, station.latitude());
+  }
+
+  /** The well-behaved feeds that share the phones outside the western district. */
+  public Map<FeedSpec, Traffic> mainFeeds() {
+    Map<FeedSpec, Traffic> feeds = new LinkedHashMap<>();
+    for (int first = 0; first < phones; first += PHONES_PER_FEED) {
+      int size = Math.min(PHONES_PER_FEED, phones - first);
+      feeds.put(new FeedSpec("feed-" + (feeds.size() + 1), first, size, false), new Regular(false));
+    }
+    return feeds;
+  }
+
+  public Map.Entry<FeedSpec, Traffic> westernFeed() {
+    return Map.entry(
+        new FeedSpec("western-feed", 0, Math.min(PHONES_PER_FEED, phones), false),
+        new Regular(true));
+  }
+
+  public Map.Entry<FeedSpec, Traffic> unrulyFeed() {
+    return Map.entry(
+        new FeedSpec("unruly-feed", phones - twice, 2 * twice + surgePhones, true), new Unruly());
+  }
+
+  /** It has no phones in a very small run. */
+  public Map.Entry<FeedSpec, Traffic> jsonFeed() {
+    return Map.entry(new FeedSpec("json", 0, jsonPhones, true), new Unruly());
+  }
+
+  /** In this tick all are punctual, since no coverage can miss a phone that was never heard. */
+  public void start(long firstTick) {
+    this.firstTick = firstTick;
+  }
+
+  /** Moves the western feed's phones to the first main feed, or back. */
+  public void setTakenOver(boolean takenOver) {
+    this.takenOver = takenOver;
+  }
+
+  public void setSurging(boolean surging) {
+    this.surging = surging;
+  }
+
+  /** Whether a well-behaved feed carries a phone, and it is switched on. */
+  public boolean isDue(int phone, long millis) {
+    return isRegular(phone) && (!isRough(phone, epochs.at(millis)) || city.isOn(phone, millis));
+  }
+
+  List<Integer> crowdedDistricts() {
+    Landmark station = City.HALVERN.station();
+    return List.of(district(station.longitude(), station.latitude()), westernDistrict);
+  }
+
+  public int phones() {
+    return phones;
+  }
+
+  /** What a phone would report in a tick. */
+  Reading reading(int phone, long tick) {
+    Fix fix = new Fix();
+    if (isRough(phone, tick)) {
+      city.report(phone, tick, fix);
+    } else {
+      city.simulation().report(phone, epochs, tick, fix);
+    }
+    Reading read = read(fix);
+    if (phone >= CROWDED_PHONES || phone % 3 == 0) {
+      return read;
+    }
+    Landmark station = City.HALVERN.station();
+    double middle = station.longitude() - (phone % 3 == 1 ? 0 : WEST_DEGREES);
+    boolean marches = phone % 4 < 2;
+    return new Reading(
+        read.timeMillis(),
+        middle + (read.longitude() - station.longitude()) / CROWDING,
+        station.latitude() + (read.latitude() - station.latitude()) / CROWDING,
+        marches ? parameters.speeds().get(phone % 5 % parameters.speeds().size()) : read.speed(),
+        marches ? 360.0 * (phone % 7 % 2) / Motions.HEADINGS : read.heading(),
+        read.poor());
+  }
+
+  private static Reading read(Fix fix) {
+    return new Reading(
+        fix.timeMillis(),
+        fix.longitude(),
+        fix.latitude(),
+        fix.speed(),
+        fix.heading(),
+        fix.accuracy() > RoughPhones.POOR_ACCURACY);
+  }
+
+  private long arrivalMillis(int phone, long tick) {
+    return isRough(phone, tick)
+        ? city.arrivalMillis(phone, tick)
+        : city.simulation().dueMillis(phone, epochs, tick);
+  }
+
+  private boolean isRough(int phone, long tick) {
+    return phone % 2 == 1 && tick > firstTick;
+  }
+
+  /** The others report only by the unruly feed, or only as JSON. */
+  private boolean isRegular(int phone) {
+    return phone < phones && (phone >= jsonPhones || phone % 5 > 0);
+  }
+
+  private int district(double longitude, double latitude) {
+    long cell = grid.cellAt(ReportSheet.units(longitude), ReportSheet.units(latitude));
+    return cell < 0 ? -1 : grid.district(grid.tileOfCell(cell));
+  }
+
+  /** Each report once, by the feed of the district that it is from. */
+  private final class Regular implements Traffic {
+    private final boolean western;
+
+    Regular(boolean western) {
+      this.western = western;
+    }
+
+    @Override
+    public long arrivalMillis(int phone, long tick) {
+      return isRegular(phone) ? Population.this.arrivalMillis(phone, tick) : RoughPhones.NEVER;
+    }
+
+    @Override
+    public @Nullable Reading reading(int phone, long tick) {
+      Reading read = Population.this.reading(phone, tick);
+      boolean roams = phone % ROAMING_ONE_IN == 0 && (tick + phone) / ROAMING_TICKS % 2 == 0;
+      boolean west = district(read.longitude(), read.latitude()) == westernDistrict;
+      return western == (west != roams && phone < PHONES_PER_FEED && !takenOver) ? read : null;
+    }
+  }
+
+  /**
+   * For half of the regular phones, their reports again, some too late; for the other half, other
+   * reports from elsewhere. Its own phones fall silent after a good, a poor or an outside fix.
+   */
+  private final class Unruly implements Traffic {
+    private boolean repeats(int phone) {
+      return isRegular(phone) && phone % 4 < 2;
+    }
+
+    private int tickOfCycle(int phone, long tick) {
+      return Math.floorMod(
+          tick + phone, 3 * BURST_TICKS + (int) (parameters.carryMillis() / epochs.lengthMillis()));
+    }
+
+    @Override
+    public long arrivalMillis(int phone, long tick) {
+      if (phone >= phones + twice) {
+        return surging
+            ? epochs.startMillis(tick) + phone % epochs.lengthMillis()
+            : RoughPhones.NEVER;
+      }
+      if (repeats(phone)) {
+        long first = Population.this.arrivalMillis(phone, tick);
+        long longest = parameters.carryMillis() + 2 * epochs.lengthMillis();
+        return first == RoughPhones.NEVER
+            ? first
+            : first + new SplittableRandom(tick * phones + phone).nextLong(longest);
+      }
+      return tick > firstTick && (isRegular(phone) || tickOfCycle(phone, tick) < BURST_TICKS)
+          ? elsewhere.arrivalMillis(phone, tick)
+          : RoughPhones.NEVER;
+    }
+
+    @Override
+    public Reading reading(int phone, long tick) {
+      if (repeats(phone)) {
+        return Population.this.reading(phone, tick);
+      }
+      Fix fix = new Fix();
+      elsewhere.report(phone, tick, fix);
+      Reading read = read(fix);
+      if (phone >= phones + twice) {
+        return new Reading(
+            epochs.startMillis(tick),
+            read.longitude(),
+            read.latitude(),
+            read.speed(),
+            read.heading(),
+            false);
+      }
+      boolean last = !isRegular(phone) && tickOfCycle(phone, tick) == BURST_TICKS - 1;
+      return new Reading(
+          read.timeMillis(),
+          last && phone % 7 == 0 ? parameters.bounds().east() + 1 : read.longitude(),
+          read.latitude(),
+          read.speed(),
+          read.heading(),
+          read.poor() || (last && phone % 7 == 1) || phone % 7 == 2);
+    }
+  }
+}

@@ -1,0 +1,324 @@
+package throng.checker.promise;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import throng.checker.evidence.EpochPhones;
+import throng.checker.evidence.EpochPhones.Position;
+import throng.checker.evidence.EpochPhones.Presence;
+import throng.checker.evidence.ReportSheet;
+import throng.checker.evidence.Reports;
+import throng.checker.evidence.TimeInterval;
+import throng.client.Verdict;
+import throng.model.Epochs;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.Parameters;
+import throng.model.Wgs84;
+
+/**
+ * Works out each epoch's phones from the reports and verdicts alone, as {@code docs/feeds.md}
+ * defines them, and checks that the newest report won (P3).
+ */
+public final class CarryModel {
+  private static final double STILL_BELOW = 0.5;
+
+  /** The proxies move a position by tables, and so may be off by this share of the way. */
+  private static final double DOUBT_OF_WAY = 0.002;
+
+  /** Metres a second: a speed is sent in whole centimetres. */
+  private static final double DOUBT_OF_SPEED = 0.006;
+
+  private static final int DOUBT_OF_ROUNDING = 2;
+
+  private final Parameters parameters;
+  private final Epochs epochs;
+  private final Grid grid;
+  private final Reports reports;
+  private final List<TimeInterval> carryAtRisk;
+  private final Shed shed;
+  private final Findings findings;
+
+  /** Says which phones an overloaded epoch left out, and forgot. */
+  public interface Shed {
+    /** The last epoch up to this one that shed a phone, or {@link Epochs#NONE}. */
+    long last(int phone, long epoch);
+  }
+
+  /** One report of a phone. */
+  private record Row(
+      ReportSheet sheet, int phone, long time, @Nullable Verdict verdict, boolean taken) {
+    /** The newest first. Of equals, a duplicate is the last. */
+    static final Comparator<Row> ORDER =
+        Comparator.comparingLong((Row row) -> -row.time)
+            .thenComparing(row -> row.verdict == Verdict.DUPLICATE);
+
+    boolean poor() {
+      return sheet.poor(phone);
+    }
+
+    long epoch() {
+      return sheet.epoch(phone);
+    }
+
+    boolean unknown() {
+      return verdict == null || verdict == Verdict.UNKNOWN;
+    }
+
+    boolean takenBy(long epoch) {
+      return taken && epoch() <= epoch;
+    }
+
+    boolean wonIn(long epoch) {
+      return takenBy(epoch) && epoch() == epoch && verdict != Verdict.DUPLICATE && !poor();
+    }
+  }
+
+  /**
+   * A model of a run that has ended.
+   *
+   * @param carryAtRisk when the proxies may have forgotten phones
+   */
+  public CarryModel(
+      Parameters parameters,
+      Reports reports,
+      List<TimeInterval> carryAtRisk,
+      Shed shed,
+      Findings findings) {
+    this.parameters = parameters;
+    this.epochs = parameters.epochs();
+    this.grid = parameters.grid(parameters.initialRules());
+    this.reports = reports;
+    this.carryAtRisk = carryAtRisk;
+    this.shed = shed;
+    this.findings = findings;
+  }
+
+  /** The time of the oldest report that counts in an epoch. */
+  static long oldestMillis(Parameters parameters, long epoch) {
+    Epochs epochs = parameters.epochs();
+    return Math.min(
+        epochs.startMillis(epoch), epochs.referenceMillis(epoch) - parameters.carryMillis());
+  }
+
+  /** The phones of every epoch of the run, and at least up to this one. */
+  public NavigableMap<Long, EpochPhones> phones(long lastEpoch) {
+    NavigableMap<Long, EpochPhones> all = new ConcurrentSkipListMap<>();
+    LongStream.rangeClosed(reports.epochs().first(), Math.max(lastEpoch, reports.epochs().last()))
+        .parallel()
+        .forEach(epoch -> all.put(epoch, new Epoch(epoch).phones()));
+    return all;
+  }
+
+  private final class Epoch {
+    private final long epoch;
+    private final long oldest;
+    private final long closeMillis;
+
+    /** What the proxies took before this epoch may have been forgotten. */
+    private final long rememberedFrom;
+
+    private final List<Row> rows = new ArrayList<>();
+    private final List<Position> positions = new ArrayList<>();
+    private long lastShed;
+
+    Epoch(long epoch) {
+      this.epoch = epoch;
+      oldest = oldestMillis(parameters, epoch);
+      closeMillis = epochs.endMillis(epoch) + parameters.graceMillis();
+
+      // An epoch is sealed during the next, or later if a fault is quick to follow.
+      rememberedFrom =
+          carryAtRisk.stream()
+              .filter(risk -> risk.overlaps(oldest, epochs.endMillis(epoch + 1)))
+              .mapToLong(risk -> epochs.at(Math.min(risk.toMillis(), epochs.startMillis(epoch))))
+              .max()
+              .orElse(Epochs.NONE);
+    }
+
+    EpochPhones phones() {
+      List<ReportSheet> sheets = reports.takenBetween(oldest, epochs.endMillis(epoch));
+      int end = sheets.stream().mapToInt(sheet -> sheet.lane().endPhone()).max().orElse(0);
+      try (EpochPhones.Writer out = new EpochPhones.Writer(reports.file(epoch + "-phones"))) {
+        for (int phone = 0; phone < end; phone++) {
+          gather(sheets, phone);
+          checkOrder();
+          positions.clear();
+          out.add(phone, locate(), positions);
+        }
+        return out.finish();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private void gather(List<ReportSheet> sheets, int phone) {
+      rows.clear();
+      lastShed = shed.last(phone, epoch);
+      for (ReportSheet sheet : sheets) {
+        if (sheet.sent(phone)) {
+          long time = sheet.timeMillis(phone);
+          if (time >= oldest && time < epochs.endMillis(epoch)) {
+            boolean taken = taken(sheet, phone) && sheet.epoch(phone) > lastShed;
+            rows.add(new Row(sheet, phone, time, sheet.verdict(phone), taken));
+          }
+        }
+      }
+      rows.sort(Row.ORDER);
+    }
+
+    private boolean remembered(Row row) {
+      return row.takenBy(epoch) && row.epoch() >= rememberedFrom;
+    }
+
+    /** No report wins beside one that is as new, and none is a duplicate of nothing. */
+    private void checkOrder() {
+      for (Row row : rows) {
+        if (!row.takenBy(epoch) || row.epoch() != epoch || row.poor()) {
+          continue;
+        }
+        boolean beaten = false;
+        boolean perhaps = false;
+        for (Row other : rows) {
+          if (!other.equals(row) && !other.poor() && other.time >= row.time) {
+            boolean repeats = other.verdict == Verdict.DUPLICATE && other.time == row.time;
+            beaten |= remembered(other) && !repeats;
+            perhaps |= other.unknown() || (other.takenBy(epoch) && !repeats);
+          }
+        }
+        if (row.verdict == Verdict.DUPLICATE ? !perhaps : beaten) {
+          findings.add(
+              Promise.P3,
+              "epoch %d: phone %d's report of %d is %s, beside %s",
+              epoch,
+              row.phone,
+              row.time,
+              row.verdict,
+              rows.stream().map(each -> each.sheet.describe(each.phone)).toList());
+        }
+      }
+    }
+
+    /** Lists the phone's positions; none if it is surely, and rightly, not in the epoch. */
+    private Presence locate() {
+      for (Row row : rows) {
+        if (row.wonIn(epoch)) {
+          return row.verdict == Verdict.OUTSIDE ? Presence.SURE : offer(row);
+        }
+      }
+      if (lastShed == epoch) {
+        return keptOut();
+      }
+      Presence presence = Presence.SURE;
+      boolean settled = false;
+      for (boolean poor : new boolean[] {false, true}) {
+        for (Row row : rows) {
+          if (!settled && row.poor() == poor && (row.unknown() || row.takenBy(epoch))) {
+            if (row.verdict != Verdict.DUPLICATE && offer(row) == Presence.OPTIONAL) {
+              presence = Presence.OPTIONAL;
+            }
+            settled = remembered(row);
+          }
+        }
+      }
+      if (presence == Presence.OPTIONAL) {
+        rows.stream().filter(Row::poor).limit(1).forEach(this::offer);
+        return presence;
+      }
+      if (positions.isEmpty()) {
+        return keptOut();
+      }
+      return settled ? presence : Presence.UNKNOWN;
+    }
+
+    /** A phone is missed if its feed had a report in time. */
+    private Presence keptOut() {
+      rows.stream()
+          .filter(row -> row.sheet.sentMillis(row.phone) < closeMillis)
+          .filter(row -> !row.taken || row.sheet.sentMillis(row.phone) < epochs.endMillis(epoch))
+          .limit(1)
+          .forEach(this::offer);
+      return Presence.KEPT_OUT;
+    }
+
+    /** Adds where a report puts its phone, unless that is outside the service area. */
+    private Presence offer(Row row) {
+      if (!row.poor()
+          && !serves(row.sheet.longitudeE7(row.phone), row.sheet.latitudeE7(row.phone), 0)) {
+        return Presence.OPTIONAL;
+      }
+      Position at = position(parameters, row.sheet, row.phone, epoch);
+      positions.add(at);
+      if (!row.poor() && !serves(at.longitudeE7(), at.latitudeE7(), at.doubt())) {
+        // A phone that would be moved out of the service area stays where it reported.
+        positions.add(position(parameters, row.sheet, row.phone, epochs.at(row.time)));
+      }
+      return Presence.SURE;
+    }
+  }
+
+  /**
+   * Where a report puts its phone in an epoch. One of an earlier time that has a vector is moved to
+   * the middle.
+   */
+  static Position position(Parameters parameters, ReportSheet sheet, int phone, long epoch) {
+    Epochs epochs = parameters.epochs();
+    long time = sheet.timeMillis(phone);
+    boolean moved = time < epochs.startMillis(epoch) && sheet.speed(phone) >= STILL_BELOW;
+    double seconds = moved ? (epochs.referenceMillis(epoch) - time) / 1000.0 : 0;
+    double way = sheet.speed(phone) * seconds;
+    double angle = Math.toRadians(sheet.heading(phone));
+    double east = Wgs84.metresPerDegreeOfLongitude(sheet.latitude(phone));
+    double north = Wgs84.metresPerDegreeOfLatitude(sheet.latitude(phone));
+    return new Position(
+        sheet.longitudeE7(phone) + ReportSheet.units(way * Math.sin(angle) / east),
+        sheet.latitudeE7(phone) + ReportSheet.units(way * Math.cos(angle) / north),
+        moved
+            ? DOUBT_OF_ROUNDING
+                + ReportSheet.units((DOUBT_OF_SPEED * seconds + DOUBT_OF_WAY * way) / east)
+            : 0,
+        motion(parameters.speeds(), sheet.speed(phone), sheet.heading(phone)),
+        sheet.poor(phone));
+  }
+
+  /**
+   * Whether the proxies took a report. A feed also says inaccurate or outside of some that it
+   * drops.
+   */
+  private boolean taken(ReportSheet sheet, int phone) {
+    Verdict verdict = sheet.verdict(phone);
+    if (verdict == Verdict.INACCURATE || verdict == Verdict.OUTSIDE) {
+      long end = epochs.endMillis(sheet.epoch(phone));
+      return sheet.answeredMillis(phone) >= end
+          && sheet.sentMillis(phone) < end + parameters.graceMillis();
+    }
+    return verdict == Verdict.COUNTED || verdict == Verdict.SPARSE || verdict == Verdict.DUPLICATE;
+  }
+
+  private boolean serves(int longitudeE7, int latitudeE7, int margin) {
+    return grid.holds(longitudeE7 - margin, latitudeE7 - margin)
+        && grid.holds(longitudeE7 + margin, latitudeE7 + margin);
+  }
+
+  /** The class with the nearest of the table's speeds and of the eight headings. */
+  private static int motion(List<Double> speeds, double speed, double heading) {
+    if (speed < STILL_BELOW) {
+      return Motions.STILL;
+    }
+
+    int nearest = 0;
+    for (int i = 1; i < speeds.size(); i++) {
+      if (Math.abs(speeds.get(i) - speed) < Math.abs(speeds.get(nearest) - speed)) {
+        nearest = i;
+      }
+    }
+    int compass = (int) Math.round(heading * Motions.HEADINGS / 360) % Motions.HEADINGS;
+    return 1 + Motions.HEADINGS * nearest + compass;
+  }
+}

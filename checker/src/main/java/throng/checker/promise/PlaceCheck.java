@@ -1,0 +1,149 @@
+package throng.checker.promise;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.locationtech.jts.geom.Location;
+import throng.checker.evidence.EpochPhones;
+import throng.checker.scan.PlaceSample;
+import throng.checker.scan.PlaceSample.Kind;
+import throng.checker.scan.ScanArea;
+import throng.checker.scan.StoredObjects;
+import throng.model.Epochs;
+import throng.model.HoldbackSpec;
+import throng.model.Place;
+import throng.model.Wgs84;
+
+/**
+ * Holds what is stored about a named place against the phones that were there: never more (P3),
+ * some always held back (P5), and no more than may be.
+ *
+ * <p>A phone is where its anchor is, which is one of its positions so far and not far from its
+ * last. So it may be present from when it is inside until it is far away, and surely is if it has
+ * never been outside.
+ */
+public final class PlaceCheck {
+  private static final double ANCHOR_METRES = 150;
+  private static final int MOST_VISITS = 6;
+
+  /** So far below its mean, a holdback is not drawn once in 100,000 runs. */
+  private static final double RARE_DEVIATIONS = 5;
+
+  private final Place place;
+  private final Epochs epochs;
+  private final Findings findings;
+  private final NavigableMap<Long, Truth> present = new TreeMap<>();
+
+  /** The most visits that may have begun by each epoch. */
+  private final Map<Long, Integer> visits = new HashMap<>();
+
+  public PlaceCheck(
+      Place place, Epochs epochs, NavigableMap<Long, EpochPhones> phones, Findings findings) {
+    this.place = place;
+    this.epochs = epochs;
+    this.findings = findings;
+    ScanArea shape = ScanArea.read(place.shape());
+    BitSet perhaps = new BitSet();
+    BitSet everOutside = new BitSet();
+    Multiset<Integer> entries = HashMultiset.create();
+    BitSet stayed = new BitSet();
+    for (Map.Entry<Long, EpochPhones> epoch : phones.entrySet()) {
+      EpochPhones rows = epoch.getValue();
+      BitSet inside = new BitSet();
+      for (int row = 0; row < rows.rows(); row++) {
+        if (rows.positioned(row)) {
+          int phone = rows.phone(row);
+          boolean only = rows.is(EpochPhones.ONLY, row);
+          int where = shape.locate(rows.longitude(row), rows.latitude(row), rows.doubtDegrees(row));
+          inside.set(phone, only && where == Location.INTERIOR);
+          everOutside.set(phone, everOutside.get(phone) || where != Location.INTERIOR);
+          if (where != Location.EXTERIOR) {
+            perhaps.set(phone);
+            boolean begins = !stayed.get(phone) || where != Location.INTERIOR || !only;
+            entries.add(phone, begins && entries.count(phone) < MOST_VISITS ? 1 : 0);
+          } else if (only && perhaps.get(phone) && isFar(shape, rows, row)) {
+            perhaps.clear(phone);
+          }
+        }
+      }
+      stayed = inside;
+      BitSet surely = (BitSet) inside.clone();
+      surely.andNot(everOutside);
+      present.put(epoch.getKey(), new Truth(surely, (BitSet) perhaps.clone()));
+      visits.put(epoch.getKey(), entries.size());
+    }
+  }
+
+  private static boolean isFar(ScanArea shape, EpochPhones rows, int row) {
+    double latitude = rows.latitude(row);
+    double reach =
+        ANCHOR_METRES / Wgs84.metresPerDegreeOfLongitude(latitude) + rows.doubtDegrees(row);
+    return shape.locate(rows.longitude(row), latitude, reach) == Location.EXTERIOR;
+  }
+
+  /** Who was present in an epoch. */
+  Truth present(long epoch) {
+    return present.getOrDefault(epoch, new Truth());
+  }
+
+  /**
+   * Checks every stored epoch of the run.
+   *
+   * @param usedBefore whether the cluster may remember visitors from before the run
+   */
+  public void check(StoredObjects history, boolean usedBefore) {
+    for (long epoch : present.keySet()) {
+      PlaceSample sample = history.samples(place).get(epoch);
+      if (sample == null) {
+        if (history.isStored(epoch) && place.countedIn(epochs.slot(epoch))) {
+          findings.add(Promise.P3, "epoch %d stores nothing about %s", epoch, place.name());
+        }
+        continue;
+      }
+      check(sample, Kind.PRESENT, sample.entry().present(), present(epoch));
+      if (!usedBefore) {
+        check(sample, Kind.VISITS, sample.entry().visits(), 0, visits.getOrDefault(epoch, 0));
+        sample.ladder(epochs).forEach((start, stored) -> checkVisitors(sample, start, stored));
+      }
+    }
+  }
+
+  private void checkVisitors(PlaceSample sample, long start, int stored) {
+    Truth all = new Truth();
+    present
+        .subMap(start, sample.epoch() + 1)
+        .forEach(
+            (epoch, then) ->
+                all.add(epoch < sample.since() ? new Truth(new BitSet(), then.perhaps()) : then));
+    check(sample, Kind.VISITORS, stored, all);
+  }
+
+  private void check(PlaceSample sample, Kind kind, int stored, Truth truth) {
+    int fewest = place.minStayMillis() == 0 ? truth.surely().cardinality() : 0;
+    check(sample, kind, stored, fewest, truth.perhaps().cardinality());
+  }
+
+  private void check(PlaceSample sample, Kind kind, int stored, int fewest, int most) {
+    HoldbackSpec holdback = sample.holdback(kind);
+    findings.count("place_numbers_checked", stored > 0 ? 1 : 0);
+    boolean exposed =
+        stored > 0
+            && (stored < sample.rules().k() || stored > most - holdback.at(-RARE_DEVIATIONS));
+    boolean wrong = stored > most || sample.top(kind, stored) < fewest;
+    if (wrong || exposed) {
+      findings.add(
+          wrong ? Promise.P3 : Promise.P5,
+          "epoch %d stores %d as %s of %s, which had %d to %d",
+          sample.epoch(),
+          stored,
+          kind,
+          place.name(),
+          fewest,
+          most);
+    }
+  }
+}

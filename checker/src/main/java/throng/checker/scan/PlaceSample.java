@@ -1,0 +1,56 @@
+package throng.checker.scan;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import throng.model.Epochs;
+import throng.model.HoldbackSpec;
+import throng.model.PlaceBlock;
+import throng.model.Rules;
+
+/**
+ * What one epoch stores about one named place.
+ *
+ * @param since the first epoch from which the proxies remembered every visit
+ */
+public record PlaceSample(long epoch, long since, Rules rules, PlaceBlock.Entry entry) {
+  /** The stored numbers, with the holdbacks of {@code docs/counts.md}. */
+  public enum Kind {
+    PRESENT(55, 10),
+    VISITS(66, 12),
+    VISITORS(110, 20);
+
+    private final int mean;
+    private final int sd;
+
+    Kind(int mean, int sd) {
+      this.mean = mean;
+      this.sd = sd;
+    }
+  }
+
+  public HoldbackSpec holdback(Kind kind) {
+    return new HoldbackSpec(kind.mean, kind.sd).scaled(rules.holdback() * Math.sqrt(entry.depth()));
+  }
+
+  /** The highest count that a stored number may stand for. */
+  public int top(Kind kind, int stored) {
+    return Math.max(stored, rules.k() - 1) + holdback(kind).most();
+  }
+
+  /** The different phones since each start of the ladder, by that start's epoch. */
+  public NavigableMap<Long, Integer> ladder(Epochs epochs) {
+    NavigableMap<Long, Integer> ladder = new TreeMap<>();
+    long end = epochs.slot(epoch) + 1;
+    for (int age = 1; ladder.size() < entry.visitors().length(); age++) {
+      long slot = end - age;
+      if (age <= 4 || (age <= 12 && slot % 3 == 0) || slot % 12 == 0) {
+        ladder.put(slot * epochs.perSlot(), entry.visitors().get(ladder.size()));
+      }
+    }
+    return ladder;
+  }
+
+  Numbers present() {
+    return new Numbers(entry.present(), entry.present(), top(Kind.PRESENT, entry.present()));
+  }
+}

@@ -1,0 +1,87 @@
+package throng.checker.scan;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import throng.checker.scan.PlaceSample.Kind;
+import throng.model.Epochs;
+
+/**
+ * A named place's different visitors in a window of up to a day, as {@code docs/counts.md} defines
+ * them.
+ */
+final class VisitorScan {
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final Epochs epochs;
+  private final NavigableMap<Long, PlaceSample> samples;
+
+  private VisitorScan(Epochs epochs, NavigableMap<Long, PlaceSample> samples) {
+    this.epochs = epochs;
+    this.samples = samples;
+  }
+
+  /** The numbers of each part of a window, which is cut wherever the proxies lost their memory. */
+  static List<Numbers> parts(Epochs epochs, NavigableMap<Long, PlaceSample> window) {
+    List<Numbers> parts = new ArrayList<>();
+    for (NavigableMap<Long, PlaceSample> left = new TreeMap<>(window); !left.isEmpty(); ) {
+      long since = left.lastEntry().getValue().since();
+      parts.add(new VisitorScan(epochs, new TreeMap<>(left.tailMap(since, true))).visitors());
+      left = new TreeMap<>(left.headMap(since, false));
+    }
+    return parts;
+  }
+
+  private Numbers visitors() {
+    PlaceSample a = samples.firstEntry().getValue();
+    PlaceSample b = samples.lastEntry().getValue();
+    double min = Math.max(a.entry().present(), b.entry().present());
+    double max = a.present().max() + mayCome(a, b);
+    double count = a.entry().present() + came(a, b);
+    Optional<PlaceSample> latest =
+        samples.descendingMap().values().stream()
+            .filter(s -> !s.entry().visitors().isEmpty())
+            .findFirst();
+    if (latest.isPresent()) {
+      PlaceSample l = latest.get();
+      NavigableMap<Long, Integer> ladder = l.ladder(epochs);
+      Map.Entry<Long, Integer> outer = ladder.floorEntry(a.epoch());
+      Map.Entry<Long, Integer> inner =
+          Objects.requireNonNullElse(
+              ladder.ceilingEntry(a.epoch()), Map.entry(l.epoch(), l.entry().present()));
+      long earlier = Math.max(0, outer.getValue() - inner.getValue());
+      long between =
+          earlier * (inner.getKey() - a.epoch()) / Math.max(1, inner.getKey() - outer.getKey());
+      min = Math.max(min, inner.getValue());
+      max = Math.min(max, l.top(Kind.VISITORS, outer.getValue()) + mayCome(l, b));
+      count = (double) (inner.getValue() + between + came(l, b));
+    }
+    return new Numbers(Math.max(min, Math.min(max, count)), min, max);
+  }
+
+  private int came(PlaceSample x, PlaceSample y) {
+    return x.entry().visits() == 0 || day(x) != day(y)
+        ? 0
+        : Math.max(0, y.entry().visits() - x.entry().visits());
+  }
+
+  private int mayCome(PlaceSample x, PlaceSample y) {
+    if (x.epoch() == y.epoch()) {
+      return 0;
+    }
+    int top = y.top(Kind.VISITS, y.entry().visits());
+    if (day(x) == day(y)) {
+      return top - (y.entry().visits() == 0 ? 0 : x.entry().visits());
+    }
+    return top + mayCome(x, samples.lowerEntry(epochs.at(day(y) * DAY_MILLIS)).getValue());
+  }
+
+  private long day(PlaceSample sample) {
+    return Math.floorDiv(epochs.startMillis(sample.epoch()), DAY_MILLIS);
+  }
+}
