@@ -10,8 +10,12 @@ import throng.index.counts.Approximation;
 import throng.model.Epochs;
 import throng.model.VisitorLadder;
 
-/** How many phones were at a named place, from its stored numbers. */
-public record PlaceAnswers(Epochs epochs, PlaceHistory history) {
+/**
+ * How many phones were at a named place, from its stored numbers.
+ *
+ * @param minStayMillis the place's; without one its visitors include passers-by, and are less sure
+ */
+public record PlaceAnswers(Epochs epochs, PlaceHistory history, long minStayMillis) {
   /** Each time that a mean takes four times the epochs, so much more of the noise averages away. */
   private static final double AVERAGED_PER_SCALE = 0.155;
 
@@ -45,7 +49,8 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history) {
       sd += present.blank() ? 0 : present.spec().sd();
       blankSd += present.blank() ? Math.sqrt(present.variance()) : 0;
     }
-    double kept = Math.max(NEVER_AVERAGED, 1 - AVERAGED_PER_SCALE * Math.log(n) / Math.log(4));
+    double kept =
+        Math.max(NEVER_AVERAGED, 1 - AVERAGED_PER_SCALE * StrictMath.log(n) / StrictMath.log(4));
     Approximation counted =
         new Approximation(expected / n, Math.sqrt(kept * sd * sd + blankSd * blankSd) / n);
     return new PlaceAnswer(
@@ -92,7 +97,7 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history) {
       parts.add(
           first.epoch() == last.epoch()
               ? present(last)
-              : new VisitorWindow(epochs, history, first, last).answer());
+              : new VisitorWindow(epochs, history, first, last).answer(minStayMillis));
       last = history.last(from, start);
     }
     return parts.size() == 1 ? parts.get(0) : sum(parts);

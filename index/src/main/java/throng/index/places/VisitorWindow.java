@@ -34,27 +34,39 @@ final class VisitorWindow {
     flow = new VisitFlow(epochs, history);
   }
 
-  PlaceAnswer answer() {
+  PlaceAnswer answer(long minStayMillis) {
     long min = Math.max(first.present().stored(), last.present().stored());
     long max = first.present().most() + flow.mostArrivals(first, last);
     PlaceSample sample = newestLadder();
     if (sample == null) {
-      return of(first.present().stored() + flow.storedArrivals(first, last), min, max, byVisits());
+      return of(
+          first.present().stored() + flow.storedArrivals(first, last),
+          min,
+          max,
+          byVisits(),
+          minStayMillis);
     }
     Ladder ladder = new Ladder(sample);
     return of(
         ladder.storedVisitors() + flow.storedArrivals(sample, last),
         Math.max(min, ladder.inner.stored()),
         Math.min(max, ladder.outer.most() + flow.mostArrivals(sample, last)),
-        ladder.outer.blank() ? byVisits() : ladder.estimate());
+        ladder.outer.blank() ? byVisits() : ladder.estimate(),
+        minStayMillis);
   }
 
-  private PlaceAnswer of(long count, long min, long max, @Nullable Approximation counted) {
+  private PlaceAnswer of(
+      long count, long min, long max, @Nullable Approximation counted, long minStayMillis) {
     Approximation estimate = null;
     if (counted != null) {
       double value = Math.max(min, Math.min(max, counted.value()));
       double admitted = (first.admitted() + last.admitted()) / 2;
-      estimate = PlaceErrors.visitors(new Approximation(value, counted.sd()), admitted);
+      double staying = Math.max(first.present().expected(), last.present().expected());
+      estimate =
+          PlaceErrors.visitors(
+              new Approximation(value, counted.sd()),
+              minStayMillis > 0 ? 0 : unit(1 - staying / Math.max(1, value)),
+              admitted);
     }
     return new PlaceAnswer(Math.max(min, Math.min(max, count)), min, max, estimate, 1);
   }

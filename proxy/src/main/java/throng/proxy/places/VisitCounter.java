@@ -27,11 +27,17 @@ final class VisitCounter {
     this.slot = slot;
   }
 
-  /** Whether the visit is counted. If so, {@link #leave} must end it. */
-  boolean enter(long phone, int place) {
+  /**
+   * Whether the visit is counted. If so, {@link #leave} must end it. A phone that drives in after a
+   * whole slot elsewhere spends no ration: a bus or a taxi passes dozens of times a day, and it is
+   * its hours on the road that tell most about it.
+   */
+  boolean enter(long phone, int place, boolean driven) {
     long record = log.find(phone, place);
     boolean known = record != VisitorRecord.NONE;
-    long full = Math.max(slot, known ? VisitorRecord.fullSlot(record) : slot) + REFILL_SLOTS;
+    boolean free = driven && (!known || VisitorRecord.lastSlot(record, slot) < slot - 1);
+    long full =
+        Math.max(slot, known ? VisitorRecord.fullSlot(record) : slot) + (free ? 0 : REFILL_SLOTS);
     if (full > slot + BURST * REFILL_SLOTS) {
       return false;
     }

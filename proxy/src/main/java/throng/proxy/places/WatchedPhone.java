@@ -26,6 +26,9 @@ final class WatchedPhone {
   /** One position this far from the anchor is no error. */
   private static final double JUMP_METRES = 150;
 
+  /** A moving phone whose anchor goes this far in one step is in a vehicle. */
+  private static final double DRIVEN_METRES = 40;
+
   private static final double METRES_PER_UNIT =
       Math.toRadians(Wgs84.EQUATORIAL_RADIUS) / Grid.UNITS_PER_DEGREE;
 
@@ -52,6 +55,9 @@ final class WatchedPhone {
   private long places;
   private long stays;
 
+  /** Whether it drove to its anchor in this step. */
+  private boolean driven;
+
   WatchedPhone(
       PlaceIndex index, VisitCounter counter, long slot, boolean newSlot, long elapsedSeconds) {
     this.index = index;
@@ -73,6 +79,7 @@ final class WatchedPhone {
     silentSeconds = rows[at + 2] >>> SILENCE_SHIFT;
     places = rows[at + 2] & (1L << SILENCE_SHIFT) - 1;
     stays = rows[at + 3];
+    driven = false;
   }
 
   void save(LongArrayList rows) {
@@ -86,6 +93,7 @@ final class WatchedPhone {
   void appear(long phone, int longitudeE7, int latitudeE7, boolean moving) {
     this.phone = phone;
     away = moving ? AWAY_MASK : 0;
+    driven = moving;
     longitude = longitudeE7;
     latitude = latitudeE7;
     silentSeconds = 0;
@@ -103,10 +111,11 @@ final class WatchedPhone {
     // On the move, or just stopped: two reports in a row were away.
     boolean moved = (away & away >> 1) != 0 || furtherThan(JUMP_METRES, longitudeE7, latitudeE7);
     if (moved) {
+      driven = moving && furtherThan(DRIVEN_METRES, longitudeE7, latitudeE7);
       longitude = longitudeE7;
       latitude = latitudeE7;
     }
-    moveTo(moved || newSlot ? index.at(longitude, latitude, slot) : places, fresh);
+    moveTo(moved || newSlot ? index.at(longitude, latitude, slot) : places, fresh || moving);
   }
 
   /** Whether a phone with no position is still watched: it is for a while, if it was at rest. */
@@ -124,8 +133,12 @@ final class WatchedPhone {
     moveTo(0, false);
   }
 
-  /** Ends, continues and begins stays, in the order of their places. */
-  private void moveTo(long now, boolean fresh) {
+  /**
+   * Ends, continues and begins stays, in the order of their places.
+   *
+   * @param shown whether a new report or a vector puts the phone there now. Silence proves no stay.
+   */
+  private void moveTo(long now, boolean shown) {
     long before = places;
     long beforeStays = stays;
     places = now;
@@ -140,7 +153,7 @@ final class WatchedPhone {
         beforeStays >>>= STAY_BITS;
       }
       if (first(after) == place) {
-        stays |= (long) continued(place, stay, fresh) << STAY_BITS * kept++;
+        stays |= (long) continued(place, stay, shown) << STAY_BITS * kept++;
         after >>>= PlaceIndex.ID_BITS;
       } else if (stay == COUNTED) {
         counter.leave(phone, place);
@@ -149,16 +162,16 @@ final class WatchedPhone {
   }
 
   /** A stay after this step, from what it was; -1 if it is new. */
-  private int continued(int place, int stay, boolean fresh) {
+  private int continued(int place, int stay, boolean shown) {
     if (stay >= IGNORED) {
       return stay;
     }
     int seconds = stay < 0 ? 0 : Math.min(IGNORED - 1, stay + elapsedSeconds);
     long needed = index.minStayMillis(place);
-    if (needed > 0 && (!fresh || seconds * 1000L < needed)) {
+    if (needed > 0 && (!shown || seconds * 1000L < needed)) {
       return seconds;
     }
-    return counter.enter(phone, place) ? COUNTED : IGNORED;
+    return counter.enter(phone, place, driven) ? COUNTED : IGNORED;
   }
 
   private static int first(long ids) {

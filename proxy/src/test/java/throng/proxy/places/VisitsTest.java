@@ -94,12 +94,25 @@ class VisitsTest {
 
   @Test
   void pacingInAndOutIsCountedSixTimes() {
+    report(-10, true);
     for (int i = 0; i < 60; i++) {
-      report(100, true);
-      report(-50, true);
+      report(10, true);
+      report(-10, true);
     }
     assertThat(visits.tally().visits(1)).isEqualTo(6);
     assertThat(visits.tally().visitorsToday(1)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAVehicleIsCountedEachTimeThatItComesBack(boolean vehicle) {
+    for (int pass = 0; pass < 20; pass++) {
+      for (int x = -700; x < 1000; x += vehicle ? 100 : 20) {
+        report(x, true);
+      }
+      epoch += vehicle ? 60 : 0;
+    }
+    assertThat(visits.tally().visits(1)).isEqualTo(vehicle ? 20 : 7);
   }
 
   @Test

@@ -128,6 +128,6 @@ class PlaceAnswersTest {
   }
 
   private static PlaceAnswer ask(NavigableMap<Long, PlaceSample> samples, long from, long to) {
-    return new PlaceAnswers(EPOCHS, PlaceHistory.of(samples)).visitors(from, to);
+    return new PlaceAnswers(EPOCHS, PlaceHistory.of(samples), 1).visitors(from, to);
   }
 }
