@@ -51,7 +51,9 @@ def describe(point):
     """One point of a series, in words."""
     if point["count"] is None:
         return "no data"
-    estimate = point.get("estimate")
+    if "estimate" not in point:  # stored by a release that had none
+        return f"{point['count']:,.0f} ({point['min']:,.0f} to {point['max']:,.0f})"
+    estimate = point["estimate"]
     if estimate is None:
         return f"withheld, at most {point['max']:,.0f}"
     return f"{estimate['value']:,} ({estimate['low']:,} to {estimate['high']:,})"

@@ -61,7 +61,7 @@ final class CountCommand implements Callable<Integer> {
 
   @Option(
       names = "--forecast",
-      description = "Estimate people present in the future, as --step does.")
+      description = "With --json, add the forecast fields, as --step does.")
   private @Nullable Boolean forecast;
 
   @Mixin private OutputOption output;

@@ -75,9 +75,9 @@ abstract class MapPageChecks {
 
     browser.awaitText("#area-name", PLACE);
     browser.awaitText("#past", "Peak 40", "Part of this time has no data");
-    browser.awaitText("#future", "40", "if all go straight on", "Forecast peak 40");
+    browser.awaitText("#future", "40", "expected to pass", "Forecast peak 40");
     browser.click("#chart .u-over", 100, 0);
-    browser.awaitText("#chart-readout", "40 (40 to 40), forecast 40");
+    browser.awaitText("#chart-readout", ": 40 (");
     browser.awaitText("#mode", "Predicted");
     assertThat(browser.complaints()).isEmpty();
   }
@@ -96,7 +96,8 @@ abstract class MapPageChecks {
 
     browser.find("#slider").sendKeys(Keys.END);
     browser.awaitText("#map-note", "Predicted from " + clock(now - 1));
-    browser.awaitText("#moment", "At " + clock(now - 1 + 15 * EPOCHS_A_MINUTE), "40 if all go");
+    browser.awaitText(
+        "#moment", "At " + clock(now - 1 + 15 * EPOCHS_A_MINUTE), "40 expected to pass");
 
     browser.find("#go-live").click();
     browser.awaitText("#moment", "At " + clock(now - 1), "40 present");
@@ -115,7 +116,7 @@ abstract class MapPageChecks {
   @Test
   void aDrawnPolygonIsCountedAndACircleOnBlankLandIsWithheld() throws Exception {
     drawAroundThePlace(new int[][] {{-40, -40}, {40, -40}, {40, 40}, {-40, 40}, {-40, -40}});
-    browser.awaitText("#counts", "Drawn polygon", "40 present", "Bounds 40 to 40");
+    browser.awaitText("#counts", "Drawn polygon", "40 present", "Likely 40 to 40");
 
     browser.find("#draw-circle").click();
     browser.click("#map", 0, 0);
@@ -180,7 +181,7 @@ abstract class MapPageChecks {
   void aNarrowScreenHoldsThePageAndTheLegendCoversNothing() throws Exception {
     browser.resize(390, 800);
     try {
-      browser.awaitText("#future", "if all go straight on");
+      browser.awaitText("#future", "expected to pass");
       Rectangle map = browser.find("#map").getRect();
       assertThat(browser.find(".legend").getRect().y).isGreaterThanOrEqualTo(map.y + map.height);
       assertThat(browser.run("return document.body.scrollWidth <= innerWidth")).isEqualTo(true);

@@ -39,7 +39,7 @@ class PartnerIT {
     throng = new Installed(home);
     String square = Crowd.SQUARE.replace("\"Café Square\"", Json.MAPPER.writeValueAsString(PLACE));
     Path places = Files.writeString(home.resolve("places.geojson"), square);
-    throng.ok("up", "--dir", DIR, "--clock", "feed", "--places", places);
+    throng.ok("up", "--dir", DIR, "--clock", "feed", "--places", places, "--holdback", "0");
     url = throng.ok("status", "--dir", DIR, "--json").json().get("url").asText();
     key = Files.readString(home.resolve(DIR).resolve("partner.key")).strip();
     feed(8 * EPOCHS_A_MINUTE);
@@ -91,9 +91,10 @@ class PartnerIT {
     @Test
     void pythonTellsACrowdFromCalmAndFromWhatIsWithheld() throws Exception {
       assertThat(alert(key, "10.2004", 30).out())
-          .contains("counted    40 (40 to 40)", "forecast 40", "CROWD: about 40 people");
+          .contains("counted    40 (40 to 40)", "predicted  40 (", "CROWD: about 40 people");
       assertThat(alert(key, "10.2004", 1000).out()).contains("CALM");
-      assertThat(alert(key, "9.7", 5).out()).contains("predicted  withheld", "UNKNOWN: up to");
+      assertThat(alert(key, "9.7", 5).out()).contains("predicted  withheld");
+      assertThat(alert(key, "10.2004", 41).out()).contains("UNKNOWN: up to");
       assertThat(alert(key, "10.379", 1000).out()).contains("UNKNOWN: part of the circle");
     }
 
@@ -101,7 +102,7 @@ class PartnerIT {
     void pythonCallsNothingCalmIfReportsWereLost() throws Exception {
       String verdict =
           "from crowd_alert import verdict; print(verdict({'coverage': 0.75, 'clipped': False,"
-              + " 'withheld_at_most': 0, 'forecast': {'peak': 30, 'peak_time': ''}}, 35))";
+              + " 'withheld_at_most': 0, 'peak': {'count': 30, 'estimate': {'value': 30}}}, 35))";
 
       assertThat(run(key, "python3", "-B", "-c", verdict).out())
           .startsWith("UNKNOWN: some reports");

@@ -117,10 +117,13 @@ class EstimateTest {
   void whatACrowdPassedUpIsGivenBackToItsCell() {
     Area cell = area(GRID.box(GRID.region(TILE, 0, 0)));
 
-    Approximation estimate = estimator(90, EpochCoverage.FULL).estimate(evidence(cell, crowd()));
+    Approximation estimate =
+        estimator(90, EpochCoverage.FULL).estimate(evidence(cell, crowd()), 0, Integer.MAX_VALUE);
 
     assertThat(estimate.value()).isBetween(1070.0, 1090.0);
     assertThat(estimate.sd()).isBetween(15.0, 100.0);
+    assertThat(estimator(0, EpochCoverage.FULL).estimate(evidence(cell, crowd()), 1000, 1000))
+        .isEqualTo(new Approximation(1000, 3));
   }
 
   @Test
@@ -129,10 +132,13 @@ class EstimateTest {
     EpochCoverage half = new EpochCoverage(EpochCoverage.WHOLE / 2, EpochCoverage.WHOLE, List.of());
 
     for (int rest : new int[] {20, 90, 700, 1_000_000}) {
-      assertThat(estimator(rest, EpochCoverage.FULL).estimate(evidence(all, crowd())).value())
+      assertThat(
+              estimator(rest, EpochCoverage.FULL)
+                  .estimate(evidence(all, crowd()), 0, Integer.MAX_VALUE)
+                  .value())
           .isCloseTo(1000 + rest, within(1e-6));
     }
-    assertThat(estimator(700, half).estimate(evidence(all, crowd())).value())
+    assertThat(estimator(700, half).estimate(evidence(all, crowd()), 0, Integer.MAX_VALUE).value())
         .isCloseTo(3400, within(1e-6));
   }
 
@@ -149,7 +155,8 @@ class EstimateTest {
         .isTrue();
     assertThat(fifty.isBlank(evidence(area(GRID.tileBox(TILE)), nothing))).isTrue();
     assertThat(fifty.isBlank(evidence(area(GRID.extent()), nothing))).isFalse();
-    assertThat(fifty.estimate(evidence(area(GRID.extent()), nothing)).value()).isEqualTo(50);
+    assertThat(fifty.estimate(evidence(area(GRID.extent()), nothing), 0, Integer.MAX_VALUE).value())
+        .isEqualTo(50);
   }
 
   private static void forVersionTwo(Consumer<IndexSamples> check) {

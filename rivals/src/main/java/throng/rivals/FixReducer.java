@@ -1,9 +1,9 @@
 package throng.rivals;
 
 import throng.city.Fix;
-import throng.cloak.Tally;
 import throng.model.Grid;
 import throng.model.Motions;
+import throng.rivals.margin.Tally;
 
 /** Reduces simulated fixes as a feed and a proxy would between them. */
 public final class FixReducer {

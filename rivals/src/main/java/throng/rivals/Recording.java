@@ -12,8 +12,6 @@ import throng.city.City;
 import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
-import throng.cloak.Cloak;
-import throng.cloak.Tally;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Block;
 import throng.model.ClockSource;
@@ -21,6 +19,8 @@ import throng.model.Input;
 import throng.model.Output;
 import throng.model.Parameters;
 import throng.model.Partitions;
+import throng.rivals.margin.Cloak;
+import throng.rivals.margin.Tally;
 
 /** Halvern's evening rush from 17:00, cloaked at the default settings. */
 final class Recording {

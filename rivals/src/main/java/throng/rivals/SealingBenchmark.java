@@ -3,10 +3,10 @@ package throng.rivals;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import throng.cloak.Cloak;
-import throng.cloak.Cloaked;
-import throng.cloak.Tally;
 import throng.model.Grid;
+import throng.rivals.margin.Cloak;
+import throng.rivals.margin.Cloaked;
+import throng.rivals.margin.Tally;
 
 /**
  * Times cloaking one rush-hour epoch on the sealer against a {@link Shuffle}, checks that both give

@@ -5,8 +5,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import throng.city.Scenario;
 import throng.client.wire.Shards;
-import throng.cloak.Tally;
 import throng.model.Grid;
+import throng.rivals.margin.Tally;
 
 /**
  * Compares dealing reports to proxies by phone with dealing them by place, as the stadium empties.

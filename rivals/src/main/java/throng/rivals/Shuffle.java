@@ -5,12 +5,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import throng.cloak.Cloaked;
-import throng.cloak.Tally;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
 import throng.model.Rest;
+import throng.rivals.margin.Cloaked;
+import throng.rivals.margin.Tally;
 
 /**
  * The rival to cloaking on the sealer. Each holder cuts its tally into one piece for each proxy, by

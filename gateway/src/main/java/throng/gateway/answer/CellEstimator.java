@@ -1,8 +1,10 @@
 package throng.gateway.answer;
 
+import throng.gateway.answer.EpochEstimate.Basis;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
+import throng.index.counts.Total;
 import throng.index.estimate.AreaEstimator;
 import throng.model.EpochTotals;
 import throng.protocol.EpochSummary;
@@ -15,17 +17,16 @@ final class CellEstimator {
   private CellEstimator() {}
 
   static EpochEstimate estimate(Area area, Counts counts, EpochSummary summary) {
-    if (summary.totals() instanceof EpochTotals.V2 totals) {
-      AreaEstimator estimator = new AreaEstimator(totals, area.frame().grid().tiles());
-      AreaEstimator.Evidence evidence = area.evidence(counts, summary.epoch());
+    long epoch = summary.epoch();
+    Total total = counts.total(epoch).plus(area.rest(summary.totals(), counts, epoch).total());
+    if (!(summary.totals() instanceof EpochTotals.V2 totals)) {
       return new EpochEstimate(
-          estimator.estimate(evidence),
-          estimator.isBlank(evidence) ? EpochEstimate.Basis.BLANK : EpochEstimate.Basis.RELEASED);
+          new Approximation(total.count(), Math.sqrt(COUNT_VARIANCE * total.count())), Basis.COUNT);
     }
-    double count =
-        counts.count(summary.epoch())
-            + area.rest(summary.totals(), counts, summary.epoch()).total().count();
+    AreaEstimator estimator = new AreaEstimator(totals, area.frame().grid().tiles());
+    AreaEstimator.Evidence evidence = area.evidence(counts, epoch);
     return new EpochEstimate(
-        new Approximation(count, Math.sqrt(COUNT_VARIANCE * count)), EpochEstimate.Basis.COUNT);
+        estimator.estimate(evidence, total.min(), total.max()),
+        estimator.isBlank(evidence) ? Basis.BLANK : Basis.RELEASED);
   }
 }

@@ -50,6 +50,7 @@ public record GridEstimate(
     private static HeatMap moved(EpochSnapshot source, Raster raster, long epoch) {
       HeatMap map = new HeatMap(raster);
       source.index().heat(epoch, map);
+      map.addRest(source.frame(), source.summary().totals());
       return map;
     }
   }
@@ -66,14 +67,16 @@ public record GridEstimate(
     Raster raster = map.raster();
     AreaEstimator estimator = new AreaEstimator(totals, source.frame().grid().tiles());
     Moves moves = epoch == source.summary().epoch() ? null : Moves.of(source, raster);
+    HeatMap now = moves == null ? map : moves.now;
     List<Estimate> cells = new ArrayList<>();
     for (int row = 0; row < raster.rows(); row++) {
       for (int column = 0; column < raster.columns(); column++) {
-        AreaEstimator.Evidence evidence = (moves == null ? map : moves.now).evidence(column, row);
+        AreaEstimator.Evidence evidence = now.evidence(column, row);
         if (estimator.isBlank(evidence)) {
           cells.add(Estimate.UNKNOWN);
         } else {
-          Approximation present = estimator.estimate(evidence);
+          Approximation present =
+              estimator.estimate(evidence, now.min(column, row), now.max(column, row));
           cells.add(
               Estimate.of(moves == null ? present : moves.forecast(column, row, present, epoch)));
         }

@@ -39,12 +39,15 @@ const WHY_WITHHELD =
   "By default a region appears only with about 100 phones in it. " +
   "For a trial with fewer, create the cluster with --holdback 0.";
 
-function details({ people, peak, forecast, series, withheld_at_most, gaps, coverage, clipped }) {
+function details(answer) {
+  const { people, peak, forecast, series, withheld_at_most, gaps, coverage, clipped } = answer;
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
   const shown = !isWithheld(people, withheld_at_most);
   return [
     shown && certainty(people),
-    shown && series && `Peak ${whole(best(peak))}`,
+    shown &&
+      series &&
+      `Peak ${whole(best(peak))}${answer.closed ? ` at ${shortClock(peak.time)}` : ""}`,
     shown &&
       forecast?.peak_time &&
       `Forecast peak ${whole(forecast.peak)} at ${shortClock(forecast.peak_time)}`,

@@ -85,7 +85,8 @@ public final class AreaEstimator {
     return area.releasing == 0 && (area.tiles < blankTiles || inBlank == 0);
   }
 
-  public Approximation estimate(Evidence area) {
+  /** The estimate, which is kept within the area's bounds before shedding is made up for. */
+  public Approximation estimate(Evidence area, long min, long max) {
     double blank = Math.max(0, area.tiles - area.releasing);
     double ofReleasing = releasingTiles == 0 ? 0 : area.releasing / releasingTiles;
     double ofBlank = blankTiles == 0 ? 0 : Math.min(1, blank / blankTiles);
@@ -93,12 +94,15 @@ public final class AreaEstimator {
     double inItsBlank =
         Math.max(
             inBlank * ofBlank, Math.min(inBlank * ofReleasing, BLANK_NEIGHBOUR * leftOver * blank));
-    double users = Math.max(0, area.users + inReleasing * ofReleasing + inItsBlank);
+    double users =
+        Math.max(min, Math.min(max, area.users + inReleasing * ofReleasing + inItsBlank));
     double variance =
         area.variance
             + leftOverVariance * area.releasing * Math.min(1, area.releasing) * (1 - ofReleasing)
             + square(BLANK_TILE_ERROR * leftOver) * blank * Math.min(1, blank) * (1 - ofBlank)
-            + square(BLANK_COMMON_ERROR * inItsBlank * (1 - ofBlank))
+            + square(BLANK_COMMON_ERROR * inItsBlank * (1 - ofBlank));
+    variance =
+        Math.min(variance, square((double) (max - min)))
             + square(UNSEEN * users)
             + users * (1 - admitted);
     return new Approximation(users, Math.sqrt(Math.max(0, variance))).times(1 / admitted);

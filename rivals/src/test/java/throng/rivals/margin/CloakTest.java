@@ -1,4 +1,4 @@
-package throng.cloak;
+package throng.rivals.margin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package throng.cloak;
+package throng.rivals.margin;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,4 +1,4 @@
-package throng.cloak;
+package throng.rivals.margin;
 
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
