@@ -47,7 +47,6 @@ abstract class MapPageChecks {
 
   @Test
   void theMapFollowsTheFeedAndLoadsNothingFromElsewhere() throws Exception {
-    browser.find(".heat-withheld" + DRAWN);
     browser.awaitText("#moment", "At " + clock(now - 1), "40 present");
 
     feed(1);
@@ -118,11 +117,16 @@ abstract class MapPageChecks {
     drawAroundThePlace(new int[][] {{-40, -40}, {40, -40}, {40, 40}, {-40, 40}, {-40, -40}});
     browser.awaitText("#counts", "Drawn polygon", "40 present", "Likely 40 to 40");
 
+    // Everyone is in a region here, so nobody is really withheld.
+    alterAnswers(
+        "Response.json(JSON.parse(await response.text(), (name, value) => name !== 'withheld_at_most' ? value : value.map?.(row => row.map(() => 19)) ?? 19))");
+    browser.find(".heat-withheld" + DRAWN);
     browser.find("#draw-circle").click();
     browser.click("#map", 0, 0);
     browser.click("#map", 20, 0);
     browser.awaitText("#area-name", "Circle, radius");
-    assertThat(browser.awaitText("#moment", "Withheld", "may be withheld for privacy"))
+    assertThat(
+            browser.awaitText("#moment", "Withheld", "may be withheld for privacy", "--holdback 0"))
         .doesNotContain("present");
     browser.awaitText("#future", "Withheld");
     browser.click("#chart .u-over", 100, 0);
