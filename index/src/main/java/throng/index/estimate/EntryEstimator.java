@@ -18,16 +18,20 @@ public final class EntryEstimator {
   private static final double IDLE_LEFTOVERS = 3;
 
   /** Entries for each that vectors show, and for each that drift does. */
-  private static final double PER_INFLOW = 1.1;
+  private static final double PER_INFLOW = 1.05;
 
-  private static final double PER_DRIFT = 1.6;
+  private static final double PER_DRIFT = 1.75;
 
-  /** The error is this share of the entries, over the root of the outline's length in cells. */
-  private static final double OUTLINE_ERROR = 1.2;
+  /** The error is a share of the entries, and of the idle drift. */
+  private static final double ENTRY_ERROR = 0.24;
 
-  private static final double LEAST_ERROR = 0.08;
+  private static final double IDLE_ERROR = 0.04;
+
+  /** An outline of fewer cells than this may miss every road, or lie along one. */
+  private static final double SHORT_OUTLINE = 10;
 
   private double entries;
+  private double idleDrift;
   private long slot;
   private double driftInSlot;
   private int outlineCells = 1;
@@ -51,14 +55,15 @@ public final class EntryEstimator {
     double admitted = AreaEstimator.admitted(totals);
     inflow = total.inflow() / admitted;
     drift = (total.drift() - idle) / admitted;
+    idleDrift += idle / admitted;
     outlineCells = Math.max(1, cells);
   }
 
   public Approximation entries() {
     double all = entries + PER_DRIFT * Math.max(0, driftInSlot);
-    return new Approximation(
-        all,
-        all * Math.sqrt(OUTLINE_ERROR * OUTLINE_ERROR / outlineCells + LEAST_ERROR * LEAST_ERROR));
+    return new Approximation(all, all * ENTRY_ERROR)
+        .plus(new Approximation(0, all * SHORT_OUTLINE / outlineCells))
+        .plus(new Approximation(0, IDLE_ERROR * idleDrift));
   }
 
   /** Future entries, from those whom straight lines bring. Many will turn or stop. */

@@ -8,11 +8,11 @@ import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
 /**
- * An estimate of how many people will be in an area, from its stored counts alone. Straight lines
+ * An estimate of how many people will be in an area, from its stored epochs alone. Straight lines
  * can't know that people stop, turn or have yet to set out; this does, roughly.
  *
- * <p>It starts from the newest count. A change that stands clear of chance is carried on: a crowd
- * that grows keeps its trend, and one that shrinks mostly follows its vectors out. Then each
+ * <p>It starts from the newest estimate. A change that stands clear of chance is carried on: a
+ * crowd that grows keeps its trend, and one that shrinks mostly follows its vectors out. Then each
  * earlier day has a say, as far as it looked like today. {@code docs/accuracy.md} has the errors,
  * and {@code journal/forecast.md} how the constants were fitted.
  */
@@ -26,34 +26,31 @@ public final class Forecast {
   /** The far horizon, in lengths of the trend. Past it the trend has no more to say. */
   public static final int FAR = 3;
 
-  private static final Weights GROWING_NEAR = new Weights(1.05, 0.3);
-  private static final Weights GROWING_FAR = new Weights(2.9, 0);
-  private static final Weights SHRINKING_NEAR = new Weights(0.65, 0.25);
-  private static final Weights SHRINKING_FAR = new Weights(1.7, 0.75);
+  private static final Weights GROWING_NEAR = new Weights(1.2, 0.2);
+  private static final Weights GROWING_FAR = new Weights(3.2, 0.45);
+  private static final Weights SHRINKING_NEAR = new Weights(0.75, 0.25);
+  private static final Weights SHRINKING_FAR = new Weights(3, 0.9);
 
   // Chance moves a count of n by about the root of n, so squares are compared with multiples of n.
-  private static final double TREND_CHANCE = 14;
+  private static final double TREND_CHANCE = 44;
   private static final double DAY_CHANCE = 5;
   private static final double LIKENESS_CHANCE = 2;
 
   /** Two days whose counts differ by this share, beyond chance, are half alike. */
   private static final double LIKENESS_SHARE = 0.06;
 
-  /** Vectors show a change before the trend does, but they are much noisier. */
-  private static final double FLOW_EVIDENCE = 0.05;
-
   /**
    * Straight lines empty any busy area a little. More than this share is a crowd on its way out.
    */
-  private static final double USUAL_OUTFLOW = 0.1;
+  private static final double USUAL_OUTFLOW = 0.17;
 
-  private static final double EXODUS_EVIDENCE = 0.1;
+  private static final double EXODUS_EVIDENCE = 10;
 
   // What the error grows by: a variance for each person, once people have had time to come and go;
   // a share of the change foreseen; and a share of the crowd, by the root of the trends ahead.
   private static final double CHURN = 1;
-  private static final double CHANGE_ERROR = 0.4;
-  private static final double DRIFT_ERROR = 0.01;
+  private static final double CHANGE_ERROR = 1;
+  private static final double DRIFT_ERROR = 0.018;
 
   /**
    * The change to expect for each person of the recent trend, and of the straight lines' change.
@@ -109,8 +106,7 @@ public final class Forecast {
     double flow = straight.applyAsDouble(newest + near);
     double farFlow = straight.applyAsDouble(newest + FAR * near);
     double exodus = trend > 0 ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
-    double evidence =
-        square(trend) + FLOW_EVIDENCE * square(flow) + EXODUS_EVIDENCE * square(exodus);
+    double evidence = square(trend) + EXODUS_EVIDENCE * square(exodus);
     double belief = share(square(evidence), square(TREND_CHANCE * now + 1));
     nearChange = belief * (trend > 0 ? GROWING_NEAR : SHRINKING_NEAR).change(trend, flow);
     farChange = belief * (trend > 0 ? GROWING_FAR : SHRINKING_FAR).change(trend, farFlow);

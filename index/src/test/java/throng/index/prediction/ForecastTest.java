@@ -43,8 +43,8 @@ class ForecastTest {
     Forecast forecast = forecast(epoch -> epoch == -30 ? 4000 : Double.NaN, epoch -> 5000);
 
     assertThat(forecast.count(1)).isBetween(5000.0, 5100.0);
-    assertThat(forecast.count(30)).isBetween(5900.0, 6100.0);
-    assertThat(forecast.count(90)).isBetween(7500.0, 8000.0).isEqualTo(forecast.count(360));
+    assertThat(forecast.count(30)).isBetween(5900.0, 6200.0);
+    assertThat(forecast.count(90)).isBetween(7500.0, 8100.0).isEqualTo(forecast.count(360));
   }
 
   @Test
@@ -59,7 +59,7 @@ class ForecastTest {
     Forecast forecast =
         forecast(epoch -> epoch == -30 ? 5000 : Double.NaN, epoch -> epoch < 90 ? 5000 : 2000);
 
-    assertThat(forecast.count(90)).isBetween(2500.0, 3000.0);
+    assertThat(forecast.count(90)).isBetween(2000.0, 2500.0);
   }
 
   @Test

@@ -1,0 +1,49 @@
+package throng.index.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import throng.index.counts.Counts;
+import throng.index.geometry.BoundaryFlux;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.Bounds;
+import throng.model.ClockSource;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
+import throng.model.Parameters;
+
+/** One tile, a sixteenth of whose mixed object would drift in each epoch. */
+class EntryEstimatorTest {
+  private static final long RATE = 1 << BoundaryFlux.RATE_BITS - 4;
+  private static final Parameters PARAMETERS =
+      Parameters.defaults(new Bounds(10, 45, 10.2, 45.1), ClockSource.FEED);
+  private static final ReferenceFrame FRAME =
+      new ReferenceFrame(PARAMETERS, PARAMETERS.initialRules());
+
+  @Test
+  void whatSleepersPassUpLetsNobodyIn() {
+    assertThat(entries(60, epoch -> epoch % 2 == 0 ? 220 : 300)).isZero();
+  }
+
+  @Test
+  void moversBeyondThatDoAndALaterQuietSpellTakesNoneAway() {
+    double busy = entries(31, epoch -> 428);
+
+    assertThat(busy).isCloseTo(1.75 * 30 * 160 / 16, withinPercentage(1));
+    assertThat(entries(300, epoch -> epoch < 30 ? 428 : 0)).isEqualTo(busy);
+  }
+
+  private static double entries(int epochs, IntUnaryOperator mixed) {
+    EpochTotals totals = new EpochTotals.V2(FRAME.rules(), 0, 100, 1, EpochCoverage.FULL);
+    EntryEstimator estimator = new EntryEstimator();
+    Counts counts = new Counts(0, epochs);
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      counts.addDrift(epoch, RATE * mixed.applyAsInt(epoch));
+      counts.addDriftRate(epoch, RATE);
+      estimator.add(FRAME, 40, counts, epoch, totals);
+    }
+    return estimator.entries().value();
+  }
+}
