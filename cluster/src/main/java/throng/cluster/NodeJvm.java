@@ -46,6 +46,12 @@ public final class NodeJvm {
           "-XX:+SuppressFatalErrorMessage",
           "-XX:+DisableAttachMechanism");
 
+  /** A storage server's most heap; under {@code serve}, up to a share of the machine's memory. */
+  private static final long MIN_STORAGE_BYTES = 288L << 20;
+
+  private static final long MAX_STORAGE_BYTES = 4L << 30;
+  private static final int STORAGE_SHARE = 2;
+
   /**
    * With code and metadata, this keeps a server under 512 MB. A server is so lightly used that the
    * optimizing compiler would cost more than it ever saved.
@@ -55,7 +61,7 @@ public final class NodeJvm {
           "-XX:+UseSerialGC",
           "-Xms64m",
           "-Xmn32m",
-          "-Xmx288m",
+          "-Xmx" + MIN_STORAGE_BYTES,
           "-XX:MaxDirectMemorySize=96m",
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1");
@@ -115,7 +121,20 @@ public final class NodeJvm {
         folder,
         role,
         LaunchOptions.USUAL,
-        role == Role.PROXY ? servingHeap() : List.of());
+        switch (role) {
+          case PROXY -> servingHeap();
+          case STORAGE -> List.of("-Xmx" + storageHeap());
+          default -> List.<String>of();
+        });
+  }
+
+  /** A server's indexes may take a part of its heap, which grows only as far as they need. */
+  private static long storageHeap() {
+    return Longs.constrainToRange(memory() / STORAGE_SHARE, MIN_STORAGE_BYTES, MAX_STORAGE_BYTES);
+  }
+
+  private static long memory() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /**
@@ -124,8 +143,7 @@ public final class NodeJvm {
    * As a percentage, that gives way to a smaller {@code -Xmx}. See {@code journal/large-epochs.md}.
    */
   private static List<String> servingHeap() {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long memory = memory();
     long heap = Longs.constrainToRange(memory / SERVING_SHARE, MIN_HEAP_BYTES, MAX_SERVING_BYTES);
     return List.of(
         String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.3f", 100.0 * heap / memory),

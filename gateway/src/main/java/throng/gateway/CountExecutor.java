@@ -14,7 +14,6 @@ import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.DistinctVisitors;
 import throng.gateway.answer.EpochEstimator;
-import throng.gateway.answer.Prediction;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
@@ -28,7 +27,7 @@ import throng.gateway.read.SpanCounts;
 import throng.gateway.read.StorageReaders;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrames;
-import throng.index.prediction.DualSpaceIndex;
+import throng.index.prediction.Prediction;
 import throng.protocol.ReplicaReader;
 
 /**
@@ -38,9 +37,6 @@ import throng.protocol.ReplicaReader;
 public final class CountExecutor {
   /** For so many outline cells and vertices, a cover takes less time than waking a thread. */
   private static final int MAX_QUICK_COVER = 1000;
-
-  /** One fewer than the threads that a key may use, so that its other questions go on. */
-  private static final int MAX_PARTS = 3;
 
   private static final long MIN_HEDGE_MILLIS = 25;
   private static final long MAX_HEDGE_MILLIS = 2000;
@@ -101,12 +97,8 @@ public final class CountExecutor {
         .thenCompose(Function.identity());
   }
 
-  /**
-   * Adds any predicted epochs to the timeline, and then takes the last step. A prediction's time
-   * follows the crowd that passes, which its cost can't know. So it never runs on the loop, and
-   * threads share a large one.
-   */
-  private static <T> CompletableFuture<T> predict(
+  /** Adds any predicted epochs to the timeline, and then takes the last step. */
+  private <T> CompletableFuture<T> predict(
       QuestionPlan plan,
       Optional<EpochSnapshot> newest,
       Consumer<Prediction> add,
@@ -115,23 +107,19 @@ public final class CountExecutor {
     if (newest.isEmpty()) {
       return worker.compute(last);
     }
-    Window window = plan.window();
-    QuestionPlan ahead = plan.predictedIn(newest.get().frame()).orElseThrow();
-    List<DualSpaceIndex> parts =
-        newest.get().index().split(ahead.area(), window.split(), window.predicted(), MAX_PARTS);
-    Function<Prediction, T> then =
-        whole -> {
-          add.accept(whole);
-          return last.get();
-        };
-    if (parts.size() == 1) {
-      return worker.offLoop().compute(() -> then.apply(Prediction.of(ahead, parts.get(0))));
-    }
-    return parts.stream()
-        .map(part -> worker.offLoop().compute(() -> Prediction.of(ahead, part)))
-        .reduce((some, more) -> some.thenCombine(more, Prediction::plus))
-        .orElseThrow()
-        .thenCompose(whole -> worker.compute(() -> then.apply(whole)));
+    Area area = plan.area().in(newest.get().frame()).orElseThrow();
+    return readers
+        .predictions()
+        .read(
+            newest.get(),
+            area,
+            plan.prediction(),
+            timeouts(plan),
+            worker,
+            whole -> {
+              add.accept(whole);
+              return last.get();
+            });
   }
 
   private QuestionPlan plan(Question question, Window window) {
@@ -197,7 +185,7 @@ public final class CountExecutor {
         ? completedFuture(Optional.empty())
         : readers
             .snapshots()
-            .read(window.newest())
+            .find(window.newest())
             .thenApply(found -> found.filter(newest -> plan.area().in(newest.frame()).isPresent()));
   }
 

@@ -1,13 +1,18 @@
 package throng.gateway;
 
+import com.google.common.collect.Lists;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.answer.GridAnswer;
+import throng.gateway.answer.GridSums;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Window;
+import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SnapshotCache;
 import throng.gateway.read.StorageReaders;
 import throng.model.Parameters;
 import throng.net.http.Request;
@@ -45,15 +50,36 @@ final class GridRoute implements RequestPipeline.Handler {
       GridQuestion question, Window window, QuestionWorker worker) {
     return readers
         .snapshots()
-        .read(Math.min(window.first(), window.newest()))
+        .find(Math.min(window.first(), window.newest()))
         .thenCompose(
             source ->
-                worker.compute(
-                    () ->
-                        AnswerJson.response(
-                            GridAnswer.of(
-                                source.map(found -> question.in(found.frame())).orElse(question),
-                                window,
-                                source))));
+                source.isEmpty()
+                    ? worker.compute(() -> AnswerJson.response(GridAnswer.ofGap(question, window)))
+                    : answer(question, window, source.get(), worker));
+  }
+
+  private CompletableFuture<Response> answer(
+      GridQuestion question, Window window, EpochSnapshot source, QuestionWorker worker) {
+    return worker
+        .compute(() -> new GridSums(question, source, window.first()))
+        .thenCompose(
+            sums ->
+                add(source, sums, worker)
+                    .thenCompose(
+                        done ->
+                            worker.compute(
+                                () -> AnswerJson.response(GridAnswer.of(window, sums)))));
+  }
+
+  /** Fetches the next few partitions only once the last have been added. */
+  private CompletableFuture<Void> add(EpochSnapshot source, GridSums sums, QuestionWorker worker) {
+    CompletableFuture<Void> added = CompletableFuture.completedFuture(null);
+    for (List<Integer> batch : Lists.partition(sums.partitions(), SnapshotCache.BATCH)) {
+      added =
+          added
+              .thenCompose(done -> readers.snapshots().read(source, batch))
+              .thenCompose(some -> worker.offLoop().run(() -> sums.add(some)));
+    }
+    return added;
   }
 }

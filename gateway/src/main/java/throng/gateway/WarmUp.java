@@ -7,9 +7,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.partner.Partners;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SnapshotCache;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.read.StoredRange;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.Partitions;
 import throng.model.PartnerKey;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -65,7 +67,7 @@ final class WarmUp {
     } else {
       untilMillis = loop.elapsedMillis() + MAX_MILLIS;
       loop.when(
-          readers.snapshots().read(readers.follower().range().newest()),
+          readers.snapshots().find(readers.follower().range().newest()).thenCompose(this::sample),
           this::begin,
           failure -> end());
     }
@@ -77,6 +79,20 @@ final class WarmUp {
 
   void end() {
     over = true;
+  }
+
+  /** A city's every partition, or as many of a country's. */
+  private CompletableFuture<Optional<EpochSnapshot>> sample(Optional<EpochSnapshot> newest) {
+    return newest
+        .map(
+            epoch ->
+                readers
+                    .snapshots()
+                    .read(
+                        epoch,
+                        Partitions.cells(epoch.frame().grid()).subList(0, SnapshotCache.BATCH))
+                    .thenApply(Optional::of))
+        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   private void begin(Optional<EpochSnapshot> newest) {

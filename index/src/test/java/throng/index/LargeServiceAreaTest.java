@@ -124,7 +124,7 @@ class LargeServiceAreaTest {
   void aDriverGoesItsOwnDistanceAtEveryLatitude(double latitude) {
     ReferenceFrame frame = frame(CONTINENT);
     Grid grid = frame.grid();
-    long cell = grid.nearestCell((int) grid.x(0), (int) grid.y(latitude));
+    long cell = grid.cellAt(0, (int) (latitude * Grid.UNITS_PER_DEGREE));
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     int eastAt24 = frame.motions().classify(2400, 9000);
     objects.add(CloakedObjects.key(grid.regionOfCell(cell, 0), eastAt24), K);

@@ -148,9 +148,9 @@ public final class Grid {
    * The finest cell that holds a position, as {@code tile << 2 * topLevel() | index}, or -1 if the
    * position is outside the service area.
    */
-  public int cellAt(int longitudeE7, int latitudeE7) {
+  public long cellAt(int longitudeE7, int latitudeE7) {
     return holds(longitudeE7, latitudeE7)
-        ? (int) nearestCell(longitudeE7 - eastward.origin(), latitudeE7 - northward.origin())
+        ? nearestCell(longitudeE7 - eastward.origin(), latitudeE7 - northward.origin())
         : -1;
   }
 
@@ -173,24 +173,9 @@ public final class Grid {
   }
 
   /** The cell so many columns and rows from the service area's south-west one, or the nearest. */
-  public int cell(int column, int row) {
+  public long cell(int column, int row) {
     int y = row * cellHeight();
-    return (int) nearestCell(column * cellWidth(nearestTile(0, y)), y);
-  }
-
-  /** For the version 1 proxy alone. */
-  public int columnAt(int x) {
-    return bands[0].columns().cellAt(eastward.nearest(x));
-  }
-
-  /** For the version 1 proxy alone. */
-  public int rowAt(int y) {
-    return rows.cellAt(northward.nearest(y));
-  }
-
-  /** For the version 1 proxy alone. */
-  public int tileAt(int column, int row) {
-    return tileOfCell(cell(column, row));
+    return nearestCell(column * cellWidth(nearestTile(0, y)), y);
   }
 
   /** The region of a level that holds {@link #cell}. */

@@ -132,7 +132,7 @@ class GridTest {
                       grid.cellAt(units(bounds.east()) + 1, units(bounds.north())),
                       grid.cellAt(units(bounds.east()), units(bounds.north()) + 1),
                       grid.cellAt(Integer.MIN_VALUE, Integer.MAX_VALUE)))
-              .containsOnly(-1);
+              .containsOnly(-1L);
         });
   }
 

@@ -20,7 +20,7 @@ public final class CountProtocol {
    */
   public record Question(byte[] area, List<Slice> slices) {}
 
-  private static final VarintCodec<Question> QUESTION =
+  static final VarintCodec<Question> QUESTION =
       new VarintCodec<>(
           (question, out) -> Slice.LIST.put(question.slices, out.bytes(question.area)),
           in -> new Question(in.bytes(), Slice.LIST.get(in)));

@@ -25,6 +25,7 @@ import throng.protocol.AdminProtocol;
 import throng.protocol.AnchoredRead;
 import throng.protocol.BackupProtocol;
 import throng.protocol.CountProtocol;
+import throng.protocol.PredictionProtocol;
 import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
 import throng.protocol.RepairProtocol;
@@ -35,6 +36,8 @@ import throng.storage.common.StorageErrors;
 import throng.storage.common.StorageMetrics;
 import throng.storage.disk.DamageListener;
 import throng.storage.disk.Device;
+import throng.storage.reads.AreaCache;
+import throng.storage.reads.PredictionHandler;
 import throng.storage.reads.ReadHandler;
 import throng.storage.reads.SumHandler;
 import throng.storage.reads.WatchHandler;
@@ -76,6 +79,7 @@ public final class StorageService implements Service {
   private final MaintenanceScheduler maintenance;
   private final ReadHandler reads;
   private final SumHandler sums;
+  private final PredictionHandler predictions;
   private ReplicaAssignment assignment;
   private boolean warmedUp;
 
@@ -101,7 +105,11 @@ public final class StorageService implements Service {
             new SpanMaintenance.Tools(context, store, writes, scrubber, metrics), () -> assignment);
     catchUp = new StartupCatchUp(context, store, forks, maintenance::takeStock);
     reads = new ReadHandler(context.loop(), store, assignment.replicas().placement(), scrubber);
-    sums = new SumHandler(context.loop(), frames.epochsPerSpan(), reads);
+    AreaCache areas = new AreaCache();
+    sums = new SumHandler(context.loop(), frames.epochsPerSpan(), reads, areas);
+    predictions =
+        new PredictionHandler(
+            context.loop(), frames.epochsPerSpan(), reads, areas, () -> store.chain().history());
   }
 
   /** Opens the data folder and starts to answer calls. Call it on the node's loop. */
@@ -208,6 +216,7 @@ public final class StorageService implements Service {
         (at, call) -> reads.summaries(at, call.range(), id -> id == call.place()));
     onRead(router, early, ReadProtocol.BLOCKS, reads::blocks);
     onRead(router, early, CountProtocol.COUNTS, sums::counts);
+    onRead(router, early, PredictionProtocol.PREDICT, predictions::predict);
     onRead(router, early, ReadProtocol.SEGMENTS, reads::segments);
     onRead(router, early, RepairProtocol.VOUCH, reads::vouch);
     router.answer(RepairProtocol.NEWS, forks::newsSince);

@@ -205,9 +205,8 @@ public final class Questions {
 
   /** A region of the grid itself, which its neighbours touch and do not overlap. */
   private ObjectNode alongCellEdges(List<Double> inside) {
-    int column = grid.columnAt(Math.max(0, (int) grid.x(inside.get(0))));
-    int row = grid.rowAt(Math.max(0, (int) grid.y(inside.get(1))));
-    Box box = grid.box(grid.regionAt(random.nextInt(grid.topLevel() + 1), column, row));
+    long cell = grid.nearestCell((int) grid.x(inside.get(0)), (int) grid.y(inside.get(1)));
+    Box box = grid.box(grid.regionOfCell(cell, random.nextInt(grid.topLevel() + 1)));
     return rectangle(box);
   }
 

@@ -21,6 +21,7 @@ import throng.index.counts.Total;
 import throng.index.counts.Visits;
 import throng.index.estimate.EntryEstimator;
 import throng.index.prediction.Forecast;
+import throng.index.prediction.Prediction;
 import throng.model.Durations;
 import throng.protocol.EpochSummary;
 
@@ -84,7 +85,7 @@ public final class AnswerBuilder {
       EpochSnapshot newest, Prediction prediction, Optional<List<SpanCounts>> history) {
     stored = whole().total();
     QuestionPlan ahead = plan.predictedIn(newest.frame()).orElseThrow();
-    forecast = new Forecaster(ahead, estimator, history).forecast(newest, prediction.counts());
+    forecast = new Forecaster(ahead, estimator, history).forecast(newest, prediction);
     for (long epoch = window.split(); epoch < window.end(); epoch++) {
       EpochEstimate estimate =
           forecast.isPresent()

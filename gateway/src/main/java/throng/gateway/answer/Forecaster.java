@@ -11,6 +11,7 @@ import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.estimate.AreaEstimator;
 import throng.index.prediction.Forecast;
+import throng.index.prediction.Prediction;
 import throng.protocol.EpochSummary;
 
 /**
@@ -25,11 +26,11 @@ record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<Spa
   /**
    * Nothing if the history was not to be had, or the newest epoch released too few.
    *
-   * @param predicted the epochs that the newest's objects have already been moved to
+   * @param predicted from the newest's objects
    */
-  Optional<Forecast> forecast(EpochSnapshot newest, Counts predicted) {
+  Optional<Forecast> forecast(EpochSnapshot newest, Prediction predicted) {
     long epoch = newest.summary().epoch();
-    Counts present = moved(newest, epoch);
+    Counts present = predicted.at(epoch);
     EpochEstimate now = estimator.estimate(plan.area(), present, newest.summary());
     if (history.isEmpty() || now.basis() == EpochEstimate.Basis.BLANK) {
       return Optional.empty();
@@ -42,9 +43,7 @@ record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<Spa
             epoch,
             now.present(),
             earlier -> stored.getOrDefault(earlier, Double.NaN) * coverage,
-            later ->
-                (predicted.covers(later) ? predicted : moved(newest, later)).count(later)
-                    - present.count(epoch)));
+            later -> predicted.at(later).count(later) - present.count(epoch)));
   }
 
   /** As if no report had been lost, or a loss would be taken for a trend. */
@@ -66,11 +65,5 @@ record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<Spa
   /** The coverage, but for shedding, which estimates make up for. */
   private static double reached(Area area, EpochSummary summary) {
     return area.coverage(summary.totals()) / AreaEstimator.admitted(summary.totals());
-  }
-
-  private Counts moved(EpochSnapshot newest, long epoch) {
-    Counts counts = new Counts(epoch, 1);
-    newest.index().count(plan.area(), counts);
-    return counts;
   }
 }

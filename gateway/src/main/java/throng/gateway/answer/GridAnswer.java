@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -48,9 +47,28 @@ public record GridAnswer(
       @JsonProperty("withheld_at_most") List<List<Long>> withheldAtMost,
       @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate) {}
 
-  /** {@code source} is the window's one epoch or, if that is predicted, the newest. */
-  public static GridAnswer of(
-      GridQuestion question, Window window, Optional<EpochSnapshot> source) {
+  /** The answer for an epoch that is a gap. */
+  public static GridAnswer ofGap(GridQuestion question, Window window) {
+    return of(question, window, null, null, question.regions() ? List.of() : null);
+  }
+
+  /** Takes sums that have all their partitions. */
+  public static GridAnswer of(Window window, GridSums sums) {
+    sums.addRest();
+    return of(
+        sums.question(),
+        window,
+        coverage(sums.question().raster(), sums.source()),
+        cells(sums),
+        sums.regions());
+  }
+
+  private static GridAnswer of(
+      GridQuestion question,
+      Window window,
+      @Nullable Double coverage,
+      @Nullable Cells cells,
+      @Nullable List<RegionList.Region> regions) {
     ReferenceFrame frame = question.frame();
     Raster raster = question.raster();
     long epoch = window.first();
@@ -59,16 +77,12 @@ public record GridAnswer(
         window.closed(),
         window.closed() ? null : frame.epochs().start(window.newest()),
         !window.closed(),
-        source.map(snapshot -> coverage(raster, snapshot)).orElse(null),
+        coverage,
         question.cell(),
         edges(raster.columns(), raster::longitude),
         edges(raster.rows(), raster::latitude),
-        source.map(snapshot -> cells(frame, raster, snapshot, epoch)).orElse(null),
-        question.regions()
-            ? source
-                .map(snapshot -> RegionList.of(frame, raster, snapshot, epoch))
-                .orElse(List.of())
-            : null);
+        cells,
+        regions);
   }
 
   /** That of the whole view. */
@@ -90,17 +104,16 @@ public record GridAnswer(
     return IntStream.rangeClosed(0, cells).mapToDouble(edge).mapToObj(Decimals::degrees).toList();
   }
 
-  private static Cells cells(
-      ReferenceFrame frame, Raster raster, EpochSnapshot snapshot, long epoch) {
-    HeatMap map = new HeatMap(raster);
-    snapshot.index().heat(epoch, map);
-    map.addRest(frame, snapshot.summary().totals());
+  private static Cells cells(GridSums sums) {
+    HeatMap map = sums.at(sums.epoch());
+    Raster raster = map.raster();
+
     return new Cells(
         rows(raster, (column, row) -> Decimals.of(map.count(column, row))),
         rows(raster, map::min),
         rows(raster, map::max),
         rows(raster, map::withheldAtMost),
-        GridEstimate.of(snapshot, map, epoch));
+        GridEstimate.of(sums));
   }
 
   private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {

@@ -23,16 +23,17 @@ public record GridEstimate(
     List<List<@Nullable Long>> high) {
   /** What a forecast with no history needs of the newest epoch's objects. */
   private record Moves(Epochs epochs, long newest, HeatMap now, HeatMap near, HeatMap far) {
-    static Moves of(EpochSnapshot source, Raster raster) {
+    static Moves of(GridSums sums) {
+      EpochSnapshot source = sums.source();
       Epochs epochs = source.frame().epochs();
       long newest = source.summary().epoch();
       long near = Forecast.trendEpochs(epochs);
       return new Moves(
           epochs,
           newest,
-          moved(source, raster, newest),
-          moved(source, raster, newest + near),
-          moved(source, raster, newest + Forecast.FAR * near));
+          sums.at(newest),
+          sums.at(newest + near),
+          sums.at(newest + Forecast.FAR * near));
     }
 
     Approximation forecast(int column, int row, Approximation present, long epoch) {
@@ -46,27 +47,19 @@ public record GridEstimate(
                   (later == nearEpoch ? near : far).count(column, row) - now.count(column, row))
           .estimate(epoch);
     }
-
-    private static HeatMap moved(EpochSnapshot source, Raster raster, long epoch) {
-      HeatMap map = new HeatMap(raster);
-      source.index().heat(epoch, map);
-      map.addRest(source.frame(), source.summary().totals());
-      return map;
-    }
   }
 
-  /**
-   * Nothing for an epoch of version 1. A later epoch is forecast from the source alone.
-   *
-   * @param map the source's objects, as moved to the epoch
-   */
-  static @Nullable GridEstimate of(EpochSnapshot source, HeatMap map, long epoch) {
+  /** Nothing for an epoch of version 1. A later epoch is forecast from the source alone. */
+  static @Nullable GridEstimate of(GridSums sums) {
+    EpochSnapshot source = sums.source();
+    long epoch = sums.epoch();
+    HeatMap map = sums.at(epoch);
     if (!(source.summary().totals() instanceof EpochTotals.V2 totals)) {
       return null;
     }
     Raster raster = map.raster();
     AreaEstimator estimator = new AreaEstimator(totals, source.frame().grid().tiles());
-    Moves moves = epoch == source.summary().epoch() ? null : Moves.of(source, raster);
+    Moves moves = epoch == source.summary().epoch() ? null : Moves.of(sums);
     HeatMap now = moves == null ? map : moves.now;
     List<Estimate> cells = new ArrayList<>();
     for (int row = 0; row < raster.rows(); row++) {

@@ -6,13 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
-import throng.gateway.read.EpochSnapshot;
 import throng.index.geometry.MotionZone;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Raster;
 import throng.model.Block;
 import throng.model.Box;
 import throng.model.CloakedObjects;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Rest;
@@ -35,31 +35,32 @@ public final class RegionList {
   private final long steps;
   private final List<Region> found = new ArrayList<>();
 
-  private RegionList(ReferenceFrame frame, Raster view, long steps) {
+  /** For those that overlap a raster once they are moved so many epochs. */
+  RegionList(ReferenceFrame frame, Raster view, long steps) {
     this.frame = frame;
     this.view = view;
     this.steps = steps;
   }
 
-  /** Those that overlap a raster once they are moved to {@code epoch}. */
-  static List<Region> of(ReferenceFrame frame, Raster view, EpochSnapshot snapshot, long epoch) {
-    RegionList regionList = new RegionList(frame, view, epoch - snapshot.summary().epoch());
-    for (Block block : snapshot.blocks()) {
-      CloakedObjects objects = block.objects();
-      for (int i = 0; i < objects.size(); i++) {
-        regionList.add(
-            frame.grid().box(objects.region(i)),
-            frame.zone(frame.grid().tile(objects.region(i))),
-            objects.motion(i),
-            objects.weight(i),
-            "cell");
-      }
+  void add(Block block) {
+    CloakedObjects objects = block.objects();
+    for (int i = 0; i < objects.size(); i++) {
+      add(
+          frame.grid().box(objects.region(i)),
+          frame.zone(frame.grid().tile(objects.region(i))),
+          objects.motion(i),
+          objects.weight(i),
+          "cell");
     }
-    Rest rest = snapshot.summary().totals().restOn(frame.grid());
+  }
+
+  /** Ends the list. */
+  List<Region> withRest(EpochTotals totals) {
+    Rest rest = totals.restOn(frame.grid());
     if (rest != null) {
-      regionList.add(rest.box(), frame.zone(0), Motions.STILL, rest.weight(), "rest");
+      add(rest.box(), frame.zone(0), Motions.STILL, rest.weight(), "rest");
     }
-    return regionList.found;
+    return found;
   }
 
   private void add(Box box, MotionZone zone, int motion, int weight, String kind) {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.prediction.Prediction;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Place;
@@ -81,6 +82,12 @@ public record QuestionPlan(
               moved.set(parts.size() - 1, new Part(last.first, last.end, area, last.place));
               return new QuestionPlan(epochs, moved, window, step, forecast);
             });
+  }
+
+  /** What to predict, for a window that is open. */
+  public Prediction.Query prediction() {
+    return new Prediction.Query(
+        window.newest(), Math.max(window.first(), window.newest()), window.end());
   }
 
   /** The named place, if it is the same one throughout. */

@@ -1,13 +1,14 @@
 package throng.gateway.read;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
@@ -16,19 +17,26 @@ import throng.model.Block;
 import throng.net.loop.Loop;
 import throng.protocol.Slice;
 
-/** The blocks of one span that {@link RecentCache} has. All but {@link #count} is for the loop. */
+/** The blocks of one span that {@link RecentCache} has. Use it on the loop. */
 final class CachedSpan {
-  /** A block that an index now has. */
-  private record Added(int partition, int offset, int newObjects) {}
+  /** One partition. Its epochs and size are kept here so that the loop need not wait for a lock. */
+  private static final class Held {
+    final LiveHistory index;
+    final BitSet epochs = new BitSet();
+    long objects;
+    long bytes;
+
+    Held(LiveHistory index) {
+      this.index = index;
+    }
+  }
+
+  /** Blocks that an index now has, and its size with them. */
+  private record Added(Held to, BitSet epochs, long newObjects, long bytes) {}
 
   private final long span;
   private final long firstEpoch;
-  private final Map<Integer, LiveHistory> indexes = new ConcurrentHashMap<>();
-
-  /** The epochs of each index, kept here so that the loop need not wait for an index's lock. */
-  private final Map<Integer, BitSet> held = new HashMap<>();
-
-  private long objects;
+  private final Map<Integer, Held> partitions = new HashMap<>();
 
   CachedSpan(long span, int epochsPerSpan) {
     this.span = span;
@@ -36,48 +44,72 @@ final class CachedSpan {
   }
 
   long objects() {
-    return objects;
+    return partitions.values().stream().mapToLong(held -> held.objects).sum();
+  }
+
+  long bytes(int partition) {
+    Held held = partitions.get(partition);
+    return held == null ? 0 : held.bytes;
+  }
+
+  void retain(IntPredicate wanted) {
+    partitions.keySet().removeIf(partition -> !wanted.test(partition));
   }
 
   /** Those of some epochs, counted from the span's first, that a partition lacks. */
   Slice missing(int partition, BitSet epochs) {
-    return new Slice(partition, span, epochs).without(held(partition));
+    Held held = partitions.get(partition);
+    Slice all = new Slice(partition, span, epochs);
+    return held == null ? all : all.without(held.epochs);
   }
 
-  boolean holds(List<Integer> partitions, BitSet epochs) {
-    return partitions.stream().allMatch(partition -> missing(partition, epochs).isEmpty());
+  /** A way to count {@code [from, to)} on any thread, if those of some epochs are all here. */
+  Optional<Supplier<Counts>> counter(Area area, long from, long to, BitSet epochs) {
+    List<LiveHistory> indexes = new ArrayList<>();
+    for (int partition : area.partitions()) {
+      Held held = partitions.get(partition);
+      if (held == null || !missing(partition, epochs).isEmpty()) {
+        return Optional.empty();
+      }
+      indexes.add(held.index);
+    }
+    return Optional.of(
+        () -> {
+          Counts counts = new Counts(from, (int) (to - from));
+          indexes.forEach(index -> index.count(area, counts));
+          return counts;
+        });
   }
 
-  /** Indexes blocks off the loop, reading each once. It is harmless to add one twice. */
-  CompletableFuture<Void> add(Loop loop, ReferenceFrame frame, List<Block> blocks) {
-    return loop.offload(() -> blocks.stream().map(block -> index(frame, block)).toList())
-        .thenAccept(all -> all.forEach(this::note));
+  /**
+   * Indexes some partitions' blocks off the loop, reading each once. Adding one twice is harmless.
+   */
+  CompletableFuture<Void> add(Loop loop, ReferenceFrame frame, Map<Integer, List<Block>> blocks) {
+    List<Supplier<Added>> work = new ArrayList<>();
+    blocks.forEach(
+        (partition, some) -> {
+          Held held =
+              partitions.computeIfAbsent(
+                  partition, absent -> new Held(new LiveHistory(frame, partition, span)));
+          work.add(() -> index(held, some));
+        });
+    return loop.offload(() -> work.stream().map(Supplier::get).toList())
+        .thenAccept(all -> all.forEach(CachedSpan::note));
   }
 
-  /** Whole only where this {@link #holds} every epoch that is not a gap. */
-  Counts count(Area area, long from, long to) {
-    Counts counts = new Counts(from, (int) (to - from));
-    area.partitions()
-        .forEach(partition -> requireNonNull(indexes.get(partition)).count(area, counts));
-    return counts;
+  private Added index(Held held, List<Block> blocks) {
+    BitSet epochs = new BitSet();
+    long objects = 0;
+    for (Block block : blocks) {
+      objects += held.index.add(block) ? block.objects().size() : 0;
+      epochs.set((int) (block.epoch() - firstEpoch));
+    }
+    return new Added(held, epochs, objects, held.index.bytes());
   }
 
-  private Added index(ReferenceFrame frame, Block block) {
-    boolean isNew =
-        indexes
-            .computeIfAbsent(
-                block.partition(), partition -> new LiveHistory(frame, partition, span))
-            .add(block);
-    return new Added(
-        block.partition(), (int) (block.epoch() - firstEpoch), isNew ? block.objects().size() : 0);
-  }
-
-  private BitSet held(int partition) {
-    return held.computeIfAbsent(partition, none -> new BitSet());
-  }
-
-  private void note(Added added) {
-    held(added.partition).set(added.offset);
-    objects += added.newObjects;
+  private static void note(Added added) {
+    added.to.epochs.or(added.epochs);
+    added.to.objects += added.newObjects;
+    added.to.bytes = Math.max(added.to.bytes, added.bytes);
   }
 }

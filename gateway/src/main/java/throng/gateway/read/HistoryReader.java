@@ -109,6 +109,11 @@ public final class HistoryReader {
     return recent.objects();
   }
 
+  /** About how much of the heap they take. */
+  public long heldBytes() {
+    return recent.bytes();
+  }
+
   /** How many segments this gateway has copies of. */
   public int heldSegments() {
     return segments.size();

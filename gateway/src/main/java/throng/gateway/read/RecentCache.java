@@ -3,8 +3,11 @@ package throng.gateway.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -14,6 +17,8 @@ import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Block;
+import throng.model.Grid;
+import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.protocol.EpochSummary;
 import throng.protocol.ReplicaReader;
@@ -21,18 +26,22 @@ import throng.protocol.Slice;
 
 /**
  * The last hour, in the index that storage uses, so that a busy gateway answers most questions with
- * no call at all. It is only a cache: whatever it lacks is asked of storage. {@code
- * journal/newest-epoch.md} has the measurements.
+ * no call at all. Of a country it keeps the partitions that are asked about most. It is only a
+ * cache: whatever it lacks is asked of storage. {@code journal/newest-epoch.md} has the
+ * measurements.
  */
 final class RecentCache {
-  /** At two or three bytes each. An hour of four million phones is 36 million. */
-  static final long MAX_OBJECTS = 80_000_000;
+  /** The last hour lies in two spans, so four million phones take up to 50 MB. */
+  static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   /** Fetching an hour is not worth it for fewer questions about it than this. */
   static final int QUESTIONS_TO_START = 100;
 
   /** After this long with no such question, the gateway stops fetching and frees what it holds. */
   static final long IDLE_MILLIS = 600_000;
+
+  /** Hours are fetched and weighed one partition at a time, so many may wait their turn. */
+  private static final int MAX_UNWEIGHED = 64;
 
   private static final long BACKFILL_RETRY_MILLIS = 5000;
   private static final ReplicaReader.Timeouts BACKFILL = new ReplicaReader.Timeouts(3000, 30_000);
@@ -43,11 +52,8 @@ final class RecentCache {
   private final SummaryCache summaries;
   private final SnapshotCache snapshots;
   private final NewestEpoch newestEpoch;
-  private final long maxObjects;
+  private final ResidentPartitions residents;
   private final NavigableMap<Long, CachedSpan> spans = new TreeMap<>();
-
-  /** Earlier spans were let go to make room. */
-  private long firstSpan = Long.MIN_VALUE;
 
   private long questions;
   private long askedAt;
@@ -59,16 +65,16 @@ final class RecentCache {
       SummaryCache summaries,
       SnapshotCache snapshots,
       NewestEpoch newestEpoch,
-      long maxObjects) {
+      long maxBytes) {
     this.loop = loop;
     this.epochsPerSpan = follower.frames().epochsPerSpan();
     this.follower = follower;
     this.summaries = summaries;
     this.snapshots = snapshots;
     this.newestEpoch = newestEpoch;
-    this.maxObjects = maxObjects;
+    residents = new ResidentPartitions(maxBytes, MAX_UNWEIGHED);
     follower.onManifest(manifest -> advance(manifest.previous()));
-    follower.onNewHistory(this::clear);
+    follower.onNewHistory(spans::clear);
   }
 
   /** Takes note of a question about epochs before {@code end}. */
@@ -86,23 +92,39 @@ final class RecentCache {
    */
   Optional<Supplier<Counts>> counter(Area area, long from, long to, BitSet present) {
     CachedSpan span = spans.get(spanOf(from));
-    if (span != null && span.holds(area.partitions(), present)) {
-      return Optional.of(() -> span.count(area, from, to));
+    Optional<Supplier<Counts>> here =
+        span == null ? Optional.empty() : span.counter(area, from, to, present);
+    if (from >= oldestWanted()) {
+      residents.asked(area.partitions());
+      if (here.isEmpty()) {
+        offerCity(area.frame().grid());
+      }
+      if (here.isEmpty()
+          && isBusy()
+          && !backfilling
+          && !newestEpoch.isFetching()
+          && area.partitions().stream().allMatch(residents::contains)) {
+        backfilling = true;
+        backfill();
+      }
     }
-    if (from >= oldestWanted() && isBusy() && !backfilling && !newestEpoch.isFetching()) {
-      backfilling = true;
-      backfill();
-    }
-    return Optional.empty();
+    return here;
+  }
+
+  long bytes() {
+    return residents.list().stream().mapToLong(this::bytes).sum();
   }
 
   long objects() {
     return spans.values().stream().mapToLong(CachedSpan::objects).sum();
   }
 
-  private void clear() {
-    spans.clear();
-    firstSpan = Long.MIN_VALUE;
+  /** A city's partitions are few, and the next question may be about any of them. */
+  private void offerCity(Grid grid) {
+    List<Integer> all = Partitions.cells(grid);
+    if (all.size() <= SnapshotCache.BATCH) {
+      residents.asked(all);
+    }
   }
 
   private boolean isBusy() {
@@ -126,21 +148,45 @@ final class RecentCache {
       questions = 0;
       spans.clear();
     }
+    weigh(residents.list().stream().filter(partition -> bytes(partition) > 0).toList());
+    residents.tick();
+    dropStrangers();
     long newest = follower.range().newest();
     if (isBusy() && !newestEpoch.isFetching()) {
       newestEpoch.fetch(
           previous,
           () ->
-              follower
-                  .inOneHistory(() -> snapshots.read(newest))
-                  .thenCompose(snapshot -> keep(spanOf(newest), snapshot)));
+              snapshots
+                  .find(newest)
+                  .thenCompose(
+                      found -> found.map(this::prefetch).orElseGet(() -> completedFuture(null))));
     }
   }
 
-  private CompletableFuture<Void> keep(long span, Optional<EpochSnapshot> snapshot) {
-    return snapshot.isPresent() && hasRoom(span)
-        ? span(span).add(loop, snapshot.get().frame(), snapshot.get().blocks())
-        : completedFuture(null);
+  /** Fetches the partitions that are resident here or for predictions. */
+  private CompletableFuture<Void> prefetch(EpochSnapshot epoch) {
+    List<Integer> wanted =
+        Partitions.cells(epoch.frame().grid()).stream()
+            .filter(
+                partition ->
+                    residents.contains(partition) || snapshots.residents().contains(partition))
+            .toList();
+    return CompletableFuture.allOf(
+        Lists.partition(wanted, SnapshotCache.BATCH).stream()
+            .map(
+                batch ->
+                    follower
+                        .inOneHistory(() -> snapshots.read(epoch, batch))
+                        .thenCompose(some -> keep(batch, some)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> keep(List<Integer> partitions, EpochSnapshot snapshot) {
+    Map<Integer, List<Block>> blocks = new TreeMap<>();
+    for (int i = 0; i < partitions.size(); i++) {
+      blocks.put(partitions.get(i), snapshot.blocks().subList(i, i + 1));
+    }
+    return add(span(spanOf(snapshot.summary().epoch())), snapshot.frame(), blocks);
   }
 
   /** Fetches what is missing, newest span first and one partition at a time. */
@@ -162,13 +208,13 @@ final class RecentCache {
   /** Says whether it found anything to fetch. */
   private CompletableFuture<Boolean> fetchSome(List<EpochSummary> found, long from, long to) {
     List<RulesRun> runs = Lists.reverse(RulesRun.split(follower.frames(), found));
-    for (long number = spanOf(to - 1); number >= spanOf(from) && hasRoom(number); number--) {
+    for (long number = spanOf(to - 1); number >= spanOf(from); number--) {
       CachedSpan span = span(number);
       for (RulesRun run : runs) {
         BitSet wanted = run.offsetsIn(number);
-        for (int partition : run.present().get(0).cellPartitions()) {
+        for (int partition : residents.list()) {
           Slice missing = span.missing(partition, wanted);
-          if (!missing.isEmpty()) {
+          if (!missing.isEmpty() && Partitions.isOf(run.frame().grid(), partition)) {
             return fetch(span, run.frame(), missing).thenApply(added -> true);
           }
         }
@@ -180,16 +226,36 @@ final class RecentCache {
   private CompletableFuture<Void> fetch(CachedSpan span, ReferenceFrame frame, Slice slice) {
     return snapshots
         .blocks(List.of(slice), BACKFILL)
-        .thenCompose(encoded -> span.add(loop, frame, Lists.transform(encoded, Block::decode)));
+        .thenCompose(
+            encoded ->
+                add(
+                    span,
+                    frame,
+                    Map.of(slice.partition(), Lists.transform(encoded, Block::decode))));
   }
 
-  /** Whether a span may grow, once any older one has made way for it. */
-  private boolean hasRoom(long span) {
-    if (objects() >= maxObjects && spans.firstKey() < span) {
-      firstSpan = span;
-      spans.headMap(span).clear();
+  private CompletableFuture<Void> add(
+      CachedSpan span, ReferenceFrame frame, Map<Integer, List<Block>> blocks) {
+    Map<Integer, List<Block>> wanted = new TreeMap<>(Maps.filterKeys(blocks, residents::contains));
+    return span.add(loop, frame, wanted).thenRun(() -> weigh(wanted.keySet()));
+  }
+
+  /** A partition that has been let go keeps the size that it had, so it is not taken in at once. */
+  private void weigh(Collection<Integer> partitions) {
+    for (int partition : partitions) {
+      if (residents.contains(partition)) {
+        residents.weigh(partition, bytes(partition));
+      }
     }
-    return span >= firstSpan && objects() < maxObjects;
+    dropStrangers();
+  }
+
+  private void dropStrangers() {
+    spans.values().forEach(span -> span.retain(residents::contains));
+  }
+
+  private long bytes(int partition) {
+    return spans.values().stream().mapToLong(span -> span.bytes(partition)).sum();
   }
 
   private CachedSpan span(long number) {

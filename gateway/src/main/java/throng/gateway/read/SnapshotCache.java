@@ -1,18 +1,24 @@
 package throng.gateway.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
+import throng.index.prediction.ObjectBuckets;
 import throng.model.Block;
-import throng.model.Placement;
+import throng.model.Grid;
+import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.protocol.EpochSummary;
 import throng.protocol.ReadProtocol;
@@ -20,38 +26,124 @@ import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
 
 /**
- * Whole epochs, fetched once and indexed here. In 15 minutes a vehicle crosses half the city, so a
- * prediction needs every partition, and asking for it would be a call for each.
+ * Blocks of single epochs, each fetched once and indexed here. In 15 minutes a vehicle crosses half
+ * a city, so a prediction needs many partitions, and asking for it is a call to most servers.
  */
 public final class SnapshotCache {
-  /** A few megabytes each. */
-  private static final int MAX_CACHED = 6;
+  /** For the resident partitions of one epoch. */
+  static final long RESIDENT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /** So many partitions are fetched together, and indexed by one thread. */
+  public static final int BATCH = 16;
+
+  /** The newest epoch, the one that it replaces, and as much again for heat maps. */
+  private static final int EPOCHS_CACHED = 3;
+
+  /** A city's epochs would fit by the hundred, and only load the collector. */
+  private static final int MAX_EPOCHS = 6;
 
   private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(40, 5000);
 
-  private final NodeContext context;
+  private record Key(long epoch, int partition) {}
 
-  private final ManifestFollower follower;
-  private final SummaryCache summaries;
-  private final Cache<Long, CompletableFuture<Optional<EpochSnapshot>>> cache =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED).build();
-
-  SnapshotCache(NodeContext context, ManifestFollower follower, SummaryCache summaries) {
-    this.context = context;
-
-    this.follower = follower;
-    this.summaries = summaries;
-    follower.onNewHistory(cache::invalidateAll);
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Indexed(byte[] encoded, ObjectBuckets buckets) {
+    int heapBytes() {
+      return encoded.length + buckets.heapBytes();
+    }
   }
 
-  /** A published epoch, or nothing if it is a gap. */
-  public CompletableFuture<Optional<EpochSnapshot>> read(long epoch) {
-    CompletableFuture<Optional<EpochSnapshot>> snapshot = cache.getIfPresent(epoch);
-    if (snapshot == null || snapshot.isCompletedExceptionally()) {
-      snapshot = follower.propagation().read(epoch, () -> find(epoch));
-      cache.put(epoch, snapshot);
+  private final NodeContext context;
+  private final ManifestFollower follower;
+  private final SummaryCache summaries;
+  private final ResidentPartitions residents;
+  private final Cache<Key, Indexed> indexed;
+  private final Cache<Long, CompletableFuture<Optional<EpochSnapshot>>> epochs;
+  private final Map<Key, CompletableFuture<Indexed>> arriving = new HashMap<>();
+
+  SnapshotCache(
+      NodeContext context, ManifestFollower follower, SummaryCache summaries, long residentBytes) {
+    this.context = context;
+    this.follower = follower;
+    this.summaries = summaries;
+    residents = new ResidentPartitions(residentBytes, BATCH);
+    indexed =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(EPOCHS_CACHED * residentBytes)
+            .weigher((Key key, Indexed block) -> block.heapBytes())
+            .build();
+    epochs =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_EPOCHS)
+            .<Long, CompletableFuture<Optional<EpochSnapshot>>>removalListener(
+                gone ->
+                    indexed
+                        .asMap()
+                        .keySet()
+                        .removeIf(key -> key.epoch == requireNonNull(gone.getKey())))
+            .build();
+    follower.onManifest(manifest -> residents.tick());
+    follower.onNewHistory(
+        () -> {
+          epochs.invalidateAll();
+          indexed.invalidateAll();
+          arriving.clear();
+        });
+  }
+
+  /** A published epoch with none of its partitions, or nothing if it is a gap. */
+  public CompletableFuture<Optional<EpochSnapshot>> find(long epoch) {
+    CompletableFuture<Optional<EpochSnapshot>> found = epochs.getIfPresent(epoch);
+    if (found == null || found.isCompletedExceptionally()) {
+      found =
+          follower
+              .propagation()
+              .read(epoch, () -> summaries.read(epoch, epoch + 1))
+              .thenApply(
+                  all ->
+                      all.stream()
+                          .filter(summary -> !summary.gap())
+                          .findAny()
+                          .map(summary -> snapshot(summary, List.of())));
+      epochs.put(epoch, found);
     }
-    return snapshot;
+    return found;
+  }
+
+  /** The same epoch, with just these partitions. */
+  public CompletableFuture<EpochSnapshot> read(EpochSnapshot of, List<Integer> partitions) {
+    long epoch = of.summary().epoch();
+    List<CompletableFuture<Indexed>> blocks = new ArrayList<>(partitions.size());
+    Map<Integer, CompletableFuture<Indexed>> missing = new HashMap<>();
+    for (int partition : partitions) {
+      Key key = new Key(epoch, partition);
+      Indexed here = indexed.getIfPresent(key);
+      blocks.add(
+          here != null
+              ? completedFuture(here)
+              : arriving.computeIfAbsent(
+                  key,
+                  absent -> missing.computeIfAbsent(partition, same -> new CompletableFuture<>())));
+    }
+    for (List<Integer> batch :
+        Lists.partition(partitions.stream().filter(missing::containsKey).toList(), BATCH)) {
+      fetch(of, batch, missing::get);
+    }
+    return CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            done -> snapshot(of.summary(), Lists.transform(blocks, CompletableFuture::join)));
+  }
+
+  /** The partitions that this gateway predicts from itself. */
+  ResidentPartitions residents() {
+    return residents;
+  }
+
+  /** About how much of the heap it takes. */
+  public long heapBytes() {
+    return indexed.asMap().values().stream().mapToLong(Indexed::heapBytes).sum();
   }
 
   /** The encoded blocks of some slices, in no order. */
@@ -74,31 +166,64 @@ public final class SnapshotCache {
         .thenApply(done -> encoded);
   }
 
-  private CompletableFuture<Optional<EpochSnapshot>> find(long epoch) {
-    return summaries
-        .read(epoch, epoch + 1)
-        .thenCompose(
-            found ->
-                found.isEmpty() || found.get(0).gap()
-                    ? completedFuture(Optional.empty())
-                    : fetch(found.get(0)).thenApply(Optional::of));
+  private void fetch(
+      EpochSnapshot of,
+      List<Integer> batch,
+      Function<Integer, CompletableFuture<Indexed>> waiting) {
+    long epoch = of.summary().epoch();
+    Grid grid = of.frame().grid();
+    context
+        .loop()
+        .when(
+            follower
+                .propagation()
+                .read(
+                    epoch,
+                    () ->
+                        blocks(
+                            Slice.covering(
+                                follower.replicas().placement(), batch, epoch, epoch + 1),
+                            TIMEOUTS))
+                .thenCompose(encoded -> context.loop().offload(() -> index(grid, batch, encoded))),
+            blocks ->
+                blocks.forEach(block -> arrived(block, waiting.apply(block.buckets.partition()))),
+            failure -> {
+              batch.forEach(
+                  partition ->
+                      arriving.remove(new Key(epoch, partition), waiting.apply(partition)));
+              batch.forEach(partition -> waiting.apply(partition).completeExceptionally(failure));
+            });
   }
 
-  private CompletableFuture<EpochSnapshot> fetch(EpochSummary summary) {
-    long epoch = summary.epoch();
-    Placement placement = follower.replicas().placement();
-    return blocks(Slice.covering(placement, summary.cellPartitions(), epoch, epoch + 1), TIMEOUTS)
-        .thenCompose(encoded -> context.loop().offload(() -> index(summary, encoded)));
+  /** A block of a history that has been left is no longer awaited, and is not kept. */
+  private void arrived(Indexed block, CompletableFuture<Indexed> waiting) {
+    Key key = new Key(block.buckets.epoch(), block.buckets.partition());
+    if (arriving.remove(key, waiting)) {
+      indexed.put(key, block);
+      residents.weigh(key.partition, block.heapBytes());
+    }
+    waiting.complete(block);
   }
 
-  private EpochSnapshot index(EpochSummary summary, List<byte[]> encoded) {
-    List<Block> blocks =
+  private static List<Indexed> index(Grid grid, List<Integer> batch, List<byte[]> encoded) {
+    List<Indexed> blocks =
         encoded.stream()
-            .map(Block::decode)
-            .sorted(Comparator.comparingInt(Block::partition))
+            .map(bytes -> new Indexed(bytes, new ObjectBuckets(grid, Block.decode(bytes))))
             .toList();
+    if (!Lists.transform(blocks, block -> block.buckets.partition()).containsAll(batch)) {
+      throw new CallException(
+          CallException.Code.UNAVAILABLE, "storage left out a block of that epoch");
+    }
+    return blocks;
+  }
+
+  /** Its blocks are decoded as they are read, since a prediction needs none. */
+  private EpochSnapshot snapshot(EpochSummary summary, List<Indexed> blocks) {
     ReferenceFrame frame = follower.frames().of(summary.totals());
     return new EpochSnapshot(
-        frame, summary, blocks, new DualSpaceIndex(frame, summary.epoch(), blocks));
+        frame,
+        summary,
+        Lists.transform(blocks, block -> Block.decode(block.encoded)),
+        DualSpaceIndex.of(frame, summary.epoch(), Lists.transform(blocks, Indexed::buckets)));
   }
 }

@@ -10,20 +10,21 @@ public record StorageReaders(
     PlaceCounts placeCounts,
     HistoryReader past,
     SnapshotCache snapshots,
+    PredictionReader predictions,
     ForecastInputs forecastInputs) {
 
   /** Starts following storage. */
   public static StorageReaders open(NodeContext context) {
-    return open(context, RecentCache.MAX_OBJECTS);
+    return open(context, RecentCache.MAX_BYTES, SnapshotCache.RESIDENT_BYTES);
   }
 
-  static StorageReaders open(NodeContext context, long maxHeldObjects) {
+  static StorageReaders open(NodeContext context, long historyBytes, long epochBytes) {
     ManifestFollower follower = new ManifestFollower(context);
     SummaryCache summaries = new SummaryCache(context.network(), follower);
-    SnapshotCache snapshots = new SnapshotCache(context, follower, summaries);
+    SnapshotCache snapshots = new SnapshotCache(context, follower, summaries, epochBytes);
     NewestEpoch newest = new NewestEpoch(context.loop(), follower);
     RecentCache recent =
-        new RecentCache(context.loop(), follower, summaries, snapshots, newest, maxHeldObjects);
+        new RecentCache(context.loop(), follower, summaries, snapshots, newest, historyBytes);
     HistoryReader past =
         new HistoryReader(
             context.network(),
@@ -39,6 +40,7 @@ public record StorageReaders(
         new PlaceCounts(context.network(), follower.frames().epochs(), follower),
         past,
         snapshots,
+        new PredictionReader(context.network(), follower, snapshots),
         new ForecastInputs(context.loop(), follower, past));
   }
 }

@@ -20,7 +20,7 @@ import throng.protocol.ReplicaReader;
 
 class HistoryReaderTest {
   /** Room for a little over three of the publisher's epochs. */
-  private static final int ROOM = 1000;
+  private static final int ROOM = 100_000;
 
   private static final QuestionWorker AT_ONCE =
       new QuestionWorker() {
@@ -34,7 +34,10 @@ class HistoryReaderTest {
   private final ReferenceFrame frame = new ReferenceFrame(cluster.world.parameters());
   private final Area everywhere = Area.circle(frame, 10.1, 45.07, 50_000, "area");
   private final StorageReaders readers =
-      StorageReaders.open(cluster.world.client("small", Role.GATEWAY).context(), ROOM);
+      StorageReaders.open(
+          cluster.world.client("small", Role.GATEWAY).context(),
+          ROOM,
+          SnapshotCache.RESIDENT_BYTES);
 
   @Test
   void aGatewayWithoutRoomForTheLastHourStaysWithinBoundsAndExact() {
@@ -45,7 +48,7 @@ class HistoryReaderTest {
         checkEveryoneIsCounted(newest - i % 8, newest + 1);
       }
 
-      assertThat(readers.past().heldObjects()).isLessThan(2 * ROOM);
+      assertThat(readers.past().heldBytes()).isLessThanOrEqualTo(ROOM);
     }
     assertThat(readers.past().heldObjects()).isPositive();
   }

@@ -69,6 +69,7 @@ public final class Area {
   private final Function<ReferenceFrame, Area> source;
   private final Map<Rules, Optional<Area>> inOtherFrames = new ConcurrentHashMap<>(1);
   private final Supplier<AreaCover> cover;
+  private final Supplier<OutlineBand[]> bands = Suppliers.memoize(this::findBands);
   private final int outlineCells;
   private final int innerCells;
 
@@ -267,8 +268,12 @@ public final class Area {
     return frame;
   }
 
-  /** Bands that hold the outline. */
+  /** Bands that hold the outline. The caller must not change the array. */
   public OutlineBand[] bands() {
+    return bands.get();
+  }
+
+  private OutlineBand[] findBands() {
     double tolerance = BAND_TOLERANCE * frame.grid().cellHeight();
     return shape instanceof Disc disc
         ? disc.bands(clipped, tolerance)

@@ -148,6 +148,12 @@ public final class Segment implements History, CompactedBlocks {
     return open(frame, Source.of(bytes), new Cache(0));
   }
 
+  /** About how much of the heap it takes, without the pieces in the cache. */
+  public int heapBytes() {
+    return head.occupancy().heapBytes()
+        + (Long.BYTES + Integer.BYTES) * (tileSums.size() + epochs.length + offsets.length);
+  }
+
   /** This segment, which is corrupt unless it is the one that was looked for. */
   @Override
   public Segment require(long span, int partition) {

@@ -1,10 +1,16 @@
 package throng.index.prediction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Maps;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import throng.index.area.Area;
 import throng.index.area.PartitionCover;
@@ -184,9 +190,31 @@ public final class DualSpaceIndex {
    */
   public Total people(Area area, long first, int length) {
     Counts sum = new Counts(first, 1);
+    addPeople(area, first, length, partition -> sum);
+    return sum.total(first);
+  }
+
+  /** As {@link #people}, for each partition. */
+  Map<Integer, Total> peopleByPartition(Area area, long first, int length) {
+    Map<Integer, Counts> sums = new TreeMap<>();
+    partitions.forEach(buckets -> sums.put(buckets.partition(), new Counts(first, 1)));
+    addPeople(area, first, length, partition -> requireNonNull(sums.get(partition)));
+    return Maps.transformValues(sums, sum -> sum.total(first));
+  }
+
+  /** This index, without its other partitions. */
+  DualSpaceIndex only(int partition) {
+    return new DualSpaceIndex(
+        frame,
+        epoch,
+        partitions.stream().filter(buckets -> buckets.partition() == partition).toList(),
+        motions);
+  }
+
+  private void addPeople(Area area, long first, int length, IntFunction<Counts> sums) {
     if (length == 1) {
-      count(area, sum);
-      return sum.total(first);
+      partitions.forEach(each -> only(each.partition()).count(area, sums.apply(each.partition())));
+      return;
     }
     double from = Math.max(0, step(first) - 0.5);
     double to = step(first) + length - 0.5;
@@ -200,10 +228,9 @@ public final class DualSpaceIndex {
             if (swept[motion] == null) {
               swept[motion] = area.swept(zone, motion, from, to);
             }
-            addSwept(bucket, overlap, swept[motion], sum);
+            addSwept(bucket, overlap, swept[motion], sums.apply(bucket.partition()));
           };
         });
-    return sum.total(first);
   }
 
   private static void addSwept(

@@ -53,6 +53,10 @@ public final class ObjectBuckets extends KeyedTable {
       return box;
     }
 
+    int partition() {
+      return partition;
+    }
+
     int size() {
       return starts[number + 1] - starts[number];
     }

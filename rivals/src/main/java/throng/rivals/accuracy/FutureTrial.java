@@ -15,12 +15,12 @@ import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.EpochEstimator;
 import throng.gateway.answer.Estimate;
-import throng.gateway.answer.Prediction;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.prediction.Forecast;
+import throng.index.prediction.Prediction;
 
 /**
  * Predicts people present through an afternoon, with the gateway's own classes, and compares each
@@ -153,7 +153,8 @@ final class FutureTrial {
     for (int minutes : MINUTES_AHEAD) {
       long then = now + (long) minutes * Population.EPOCHS_A_MINUTE;
       QuestionPlan plan = Pipeline.plan(areas.get(zone), then, then + 1, now);
-      Prediction prediction = Prediction.of(plan, newest.snapshot.index());
+      Prediction prediction =
+          Prediction.of(plan.area(), plan.prediction(), newest.snapshot.index());
       SpanCounts trend = like.apply(now - TREND).stored.get(zone);
       int truth = like.apply(then).truth[zone];
       double unchanged = (double) Math.abs(present - truth);

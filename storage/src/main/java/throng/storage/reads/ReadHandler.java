@@ -9,13 +9,16 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.FormatException;
 import throng.model.ManifestId;
+import throng.model.Partitions;
 import throng.model.Placement;
 import throng.net.loop.Loop;
 import throng.net.rpc.Empty;
@@ -70,6 +73,23 @@ public final class ReadHandler {
       parts.add(new Part(within(vouched, slice.within(copy.covered())), copy));
     }
     return parts;
+  }
+
+  /** The one frame of some parts, unless the server has the manifests of none of them. */
+  static Optional<ReferenceFrame> frameOf(List<Part> parts) {
+    ReferenceFrame found = null;
+    for (Part part : parts) {
+      if (Partitions.holdsPlaces(part.slice().partition())) {
+        throw StorageErrors.invalid("a partition of places has no cells to count");
+      }
+      ReferenceFrame frame = part.slice().isEmpty() ? null : part.copy().frame().orElse(null);
+      if (found == null) {
+        found = frame;
+      } else if (frame != null && !frame.rules().equals(found.rules())) {
+        throw StorageErrors.invalid("the slices of one question must have the same rules");
+      }
+    }
+    return Optional.ofNullable(found);
   }
 
   /** The part of a slice that is among some epochs. */

@@ -1,29 +1,21 @@
 package throng.storage.reads;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import throng.index.area.Area;
-import throng.index.area.AreaException;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.History;
 import throng.model.Bounds;
 import throng.model.ManifestId;
-import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.protocol.CountProtocol;
 import throng.protocol.Slice;
 import throng.protocol.SliceResult;
 import throng.storage.common.BoundedExecutor;
-import throng.storage.common.StorageErrors;
 
 /**
  * Sums stored blocks over an area. A small question about indexes that are in memory is answered on
@@ -38,32 +30,16 @@ public final class SumHandler {
   /** The most cells of outline times epochs that the loop takes on. */
   private static final int SMALL_WORK = 50_000;
 
-  /** Areas remember how they cut the grid, which takes about this much for a cell of outline. */
-  private static final int BYTES_PER_CELL = 400;
-
-  private static final int BYTES_PER_VERTEX = 8;
-  private static final long CACHED_AREA_BYTES = 16 << 20;
-
   /** Its outline crosses every partition of a city. */
   private static final double WARM_UP_METRES = 8000;
-
-  /** Weighing an area cuts the grid with it, which is too slow to do under the cache's lock. */
-  private record Weighed(Area area, int bytes) {}
-
-  /** The same bytes are another area in another frame. */
-  private record Encoded(ReferenceFrame frame, ByteBuffer bytes) {}
 
   private final int epochsPerSpan;
   private final ReadHandler reads;
   private final BoundedExecutor workers;
-  private final Cache<Encoded, Weighed> areas =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(CACHED_AREA_BYTES)
-          .weigher((Encoded key, Weighed area) -> area.bytes)
-          .build();
+  private final AreaCache areas;
 
-  public SumHandler(Loop loop, int epochsPerSpan, ReadHandler reads) {
+  public SumHandler(Loop loop, int epochsPerSpan, ReadHandler reads, AreaCache areas) {
+    this.areas = areas;
     this.epochsPerSpan = epochsPerSpan;
     this.reads = reads;
     this.workers = new BoundedExecutor(loop, 2);
@@ -74,7 +50,8 @@ public final class SumHandler {
    * otherwise wait while each loads the code for its first.
    */
   public void warmUp(ManifestId anchor, Slice slice) {
-    frameOf(reads.parts(anchor, List.of(slice))).ifPresent(frame -> warmUp(anchor, slice, frame));
+    ReadHandler.frameOf(reads.parts(anchor, List.of(slice)))
+        .ifPresent(frame -> warmUp(anchor, slice, frame));
   }
 
   private void warmUp(ManifestId anchor, Slice slice, ReferenceFrame frame) {
@@ -96,7 +73,7 @@ public final class SumHandler {
   public CompletableFuture<List<SliceResult<Counts>>> counts(
       ManifestId anchor, CountProtocol.Question question) {
     List<ReadHandler.Part> parts = reads.parts(anchor, question.slices());
-    ReferenceFrame frame = frameOf(parts).orElse(null);
+    ReferenceFrame frame = ReadHandler.frameOf(parts).orElse(null);
     if (frame == null) {
       return CompletableFuture.completedFuture(
           parts.stream()
@@ -107,34 +84,14 @@ public final class SumHandler {
         area ->
             reads.readEach(
                 parts, this::nothing, part -> new SliceResult<>(part.slice(), count(area, part)));
-    Encoded key = new Encoded(frame, ByteBuffer.wrap(question.area()));
-    Weighed cached = areas.getIfPresent(key);
-    if (cached == null && question.area().length > SMALL_AREA_BYTES) {
-      return workers.run(() -> work.apply(remember(key, decode(frame, question.area()))));
+    byte[] encoded = question.area();
+    if (encoded.length > SMALL_AREA_BYTES && areas.find(frame, encoded) == null) {
+      return workers.run(() -> work.apply(areas.get(frame, encoded)));
     }
-    Area area = cached != null ? cached.area : decode(frame, question.area());
-    Supplier<List<SliceResult<Counts>>> answer =
-        () -> work.apply(cached != null ? area : remember(key, area));
+    Area area = areas.get(frame, encoded);
     return isSmall(area, parts)
-        ? CompletableFuture.completedFuture(answer.get())
-        : workers.run(answer::get);
-  }
-
-  /** The one frame of some parts, unless the server has the manifests of none of them. */
-  private static Optional<ReferenceFrame> frameOf(List<ReadHandler.Part> parts) {
-    ReferenceFrame found = null;
-    for (ReadHandler.Part part : parts) {
-      if (Partitions.holdsPlaces(part.slice().partition())) {
-        throw StorageErrors.invalid("a partition of places has no cells to count");
-      }
-      ReferenceFrame frame = part.slice().isEmpty() ? null : part.copy().frame().orElse(null);
-      if (found == null) {
-        found = frame;
-      } else if (frame != null && !frame.rules().equals(found.rules())) {
-        throw StorageErrors.invalid("the slices of one question must have the same rules");
-      }
-    }
-    return Optional.ofNullable(found);
+        ? CompletableFuture.completedFuture(work.apply(area))
+        : workers.run(() -> work.apply(area));
   }
 
   private Counts nothing(Slice slice) {
@@ -152,20 +109,6 @@ public final class SumHandler {
     }
     int outline = area.outlineCells();
     return outline <= SMALL_OUTLINE_CELLS && outline * epochs <= SMALL_WORK;
-  }
-
-  private static Area decode(ReferenceFrame frame, byte[] encoded) {
-    try {
-      return Area.decode(frame, encoded);
-    } catch (AreaException e) {
-      throw StorageErrors.invalid(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private Area remember(Encoded key, Area area) {
-    int cells = area.outlineCells() + area.tiles() + key.bytes.capacity() / BYTES_PER_VERTEX;
-    areas.put(key, new Weighed(area, BYTES_PER_CELL * cells));
-    return area;
   }
 
   /** Goes run by run, because the index may hold epochs that another server is answering for. */

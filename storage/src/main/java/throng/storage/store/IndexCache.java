@@ -20,9 +20,15 @@ import throng.storage.disk.DiskWriter;
  * Thread-safe.
  */
 final class IndexCache {
-  private static final long LIVE_BYTES = 80 << 20;
-  private static final long SEGMENT_PIECE_BYTES = 32 << 20;
-  private static final int OPEN_SEGMENTS = 2048;
+  /** About 80 and 32 MB on the smallest heap. A country's servers have more. */
+  private static final long LIVE_BYTES = Runtime.getRuntime().maxMemory() * 2 / 7;
+
+  private static final long SEGMENT_PIECE_BYTES = Runtime.getRuntime().maxMemory() / 9;
+
+  /** The heads of some 2,000 segments of a city. A country's are larger. */
+  private static final long OPEN_SEGMENT_BYTES = Runtime.getRuntime().maxMemory() / 18;
+
+  private static final int MIN_HEAD_BYTES = 8 << 10;
 
   /**
    * Names the index of a log.
@@ -41,7 +47,14 @@ final class IndexCache {
           .weigher((Key key, LiveHistory history) -> Ints.saturatedCast(history.bytes()))
           .build();
   private final Cache<Object, CompactedBlocks> segments =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(OPEN_SEGMENTS).build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(OPEN_SEGMENT_BYTES)
+          .weigher(
+              (Object owner, CompactedBlocks blocks) ->
+                  Math.max(
+                      MIN_HEAD_BYTES, blocks instanceof Segment segment ? segment.heapBytes() : 0))
+          .build();
 
   IndexCache(ReferenceFrames frames) {
     this.frames = frames;

@@ -1,0 +1,41 @@
+package throng.protocol;
+
+import java.util.List;
+import java.util.Set;
+import throng.index.prediction.Prediction;
+import throng.model.Role;
+import throng.net.rpc.RpcMethod;
+
+/** A gateway's call for predictions from partitions that it does not hold itself. */
+public final class PredictionProtocol {
+  /**
+   * A window to predict.
+   *
+   * @param where the area, and slices that hold just the query's source
+   */
+  public record Question(CountProtocol.Question where, Prediction.Query query) {}
+
+  private static final VarintCodec<Question> QUESTION =
+      new VarintCodec<>(
+          (question, out) -> {
+            CountProtocol.QUESTION.put(question.where, out);
+            out.signed(question.query.source())
+                .signed(question.query.from())
+                .signed(question.query.to());
+          },
+          in ->
+              new Question(
+                  CountProtocol.QUESTION.get(in),
+                  new Prediction.Query(in.signed(), in.signed(), in.signed())));
+
+  /** For each slice, what its objects add. It is made through {@link ReplicaReader}. */
+  public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<Prediction>>> PREDICT =
+      new RpcMethod<>(
+          56,
+          "predict",
+          AnchoredRead.wire(QUESTION),
+          SliceResult.wire(new VarintCodec<>(Prediction::write, Prediction::read)),
+          Set.of(Role.GATEWAY));
+
+  private PredictionProtocol() {}
+}
