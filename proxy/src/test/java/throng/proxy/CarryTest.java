@@ -91,11 +91,17 @@ class CarryTest {
     cluster.world.runFor(12_000);
     cluster.proxies.forEach(SimMachine::restart);
     cluster.awaitReady();
-    cluster.sendCrowd(feed, 600, cluster.world.nowMillis());
+    for (int phones : List.of(600, 900, PHONES)) {
+      cluster.sendCrowd(feed, phones, cluster.world.nowMillis());
+      cluster.world.runFor(10_000);
+    }
     cluster.finish(feed);
 
-    assertThat(weights(cluster)).containsExactly(PHONES, 600);
-    assertThat(released(cluster).get(1).coverage()).isEqualTo(0.6);
+    assertThat(weights(cluster)).containsExactly(PHONES, 600, 900, PHONES);
+    assertThat(released(cluster))
+        .allMatch(
+            each ->
+                Math.abs(each.coverage() - cluster.archive.weight(each) / (double) PHONES) < 0.02);
   }
 
   /**

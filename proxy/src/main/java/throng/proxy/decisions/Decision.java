@@ -44,11 +44,18 @@ public record Decision(
    * @param table the name of the table that it made; in a gap, of the one that still stands
    * @param since the first epoch that this table has heard of
    * @param phones how many it counted
+   * @param forgotten about how many more it would have counted, had no table lost them
    * @param holders the proxy that made the table, and the standby that can make it too
    */
   public record Shard(
-      long parcels, long base, long table, long since, int phones, List<String> holders) {
-    public static final Shard EMPTY = new Shard(NONE, NONE, NONE, 0, 0, List.of());
+      long parcels,
+      long base,
+      long table,
+      long since,
+      int phones,
+      int forgotten,
+      List<String> holders) {
+    public static final Shard EMPTY = new Shard(NONE, NONE, NONE, 0, 0, 0, List.of());
   }
 
   /** A gap, which leaves the tables as they are. */
@@ -56,7 +63,7 @@ public record Decision(
     List<Shard> shards =
         IntStream.range(0, Shards.COUNT)
             .mapToObj(before::shard)
-            .map(last -> new Shard(NONE, last.table, last.table, last.since, 0, last.holders))
+            .map(last -> new Shard(NONE, last.table, last.table, last.since, 0, 0, last.holders))
             .toList();
     ImmutableIntArray failing = before.failing();
     return new Decision(manifest, shards, 0, failing, failing, ImmutableIntArray.of());
@@ -94,7 +101,8 @@ public record Decision(
           .signed(shard.base)
           .signed(shard.table)
           .signed(shard.since)
-          .unsigned(shard.phones);
+          .unsigned(shard.phones)
+          .unsigned(shard.forgotten);
       out.unsigned(shard.holders.size());
       shard.holders.forEach(name -> out.unsigned(names.indexOf(name)));
     }
@@ -120,11 +128,12 @@ public record Decision(
       long table = in.signed();
       long since = in.signed();
       int phones = in.upTo(Integer.MAX_VALUE);
+      int forgotten = in.upTo(Integer.MAX_VALUE);
       List<String> holders = new ArrayList<>();
       for (int left = in.length(); left > 0; left--) {
         holders.add(names.get(in.upTo(names.size() - 1)));
       }
-      shards.add(new Shard(parcels, base, table, since, phones, List.copyOf(holders)));
+      shards.add(new Shard(parcels, base, table, since, phones, forgotten, List.copyOf(holders)));
     }
     return new Decision(manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles);
   }
@@ -135,7 +144,7 @@ public record Decision(
     ImmutableIntArray tiles = ImmutableIntArray.copyOf(BitSet.valueOf(in.bytes()).stream());
     List<Shard> shards = new ArrayList<>();
     while (shards.size() < Shards.COUNT) {
-      shards.add(new Shard(in.signed(), NONE, NONE, 0, 0, List.of()));
+      shards.add(new Shard(in.signed(), NONE, NONE, 0, 0, 0, List.of()));
     }
     ImmutableIntArray none = ImmutableIntArray.of();
     return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles);

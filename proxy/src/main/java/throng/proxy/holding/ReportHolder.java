@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import throng.client.wire.Batch;
 import throng.client.wire.Parcel;
@@ -78,7 +79,13 @@ public final class ReportHolder {
     loop = context.loop();
     self = context.self().name();
     this.geography = geography;
-    buffers = new BufferPool(loop);
+    buffers =
+        new BufferPool(
+            task ->
+                loop.execute(
+                    () ->
+                        loop.when(
+                            loop.offload(Executors.callable(task)), done -> {}, failure -> {})));
     runner = new ScanRunner(context, geography, buffers);
     fetcher = new TableFetcher(context, peers, tables, buffers);
     startedAt = loop.elapsedMillis();

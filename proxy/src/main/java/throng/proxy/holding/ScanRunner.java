@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
-import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.phones.BufferPool;
@@ -20,7 +19,7 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 
 /** Runs scans off the loop, each once the tables that it starts from are there. */
 final class ScanRunner {
-  private final Loop loop;
+  private final ScanQueue queue;
   private final Epochs epochs;
   private final GeographyCache geography;
   private final EpochScanner scanner;
@@ -48,7 +47,7 @@ final class ScanRunner {
 
   ScanRunner(NodeContext context, GeographyCache geography, BufferPool pool) {
     this.geography = geography;
-    loop = context.loop();
+    queue = new ScanQueue(context.loop());
     epochs = context.settings().parameters().epochs();
     scanner = new EpochScanner(pool);
   }
@@ -68,7 +67,12 @@ final class ScanRunner {
                 inputs.add(new EpochScanner.Input(job.shard, base, job.sampled, job.parcels));
               }
               ScanContext context = new ScanContext(terms, epochs, known);
-              return loop.offload(() -> scanner.scan(context, inputs, tally));
+              long rows =
+                  jobs.stream()
+                      .flatMap(job -> job.parcels.stream())
+                      .mapToLong(HeldParcel::size)
+                      .sum();
+              return queue.run(rows, tally, () -> scanner.scan(context, inputs, tally));
             })
         .whenComplete((output, failure) -> bases.forEach(TableRef::release));
   }

@@ -102,9 +102,8 @@ final class Tallier {
         jobs.stream()
             .mapToInt(job -> decision.shards().get(job.shard()).phones())
             .reduce(1, Math::max);
-    // Halves at most, so that the standby's work leaves the cores to the next epoch's reports.
-    int some = Math.max(1 + ProxyProtocol.TASK_PHONES / largest, (jobs.size() + 1) / 2);
-    Lists.partition(jobs, some).forEach(batch -> start(terms, batch, false));
+    Lists.partition(jobs, 1 + ProxyProtocol.TASK_PHONES / largest)
+        .forEach(batch -> start(terms, batch, false));
 
     Map<Integer, CompletableFuture<RowOutcomes>> outcomes = new HashMap<>();
     for (int shard = 0; shard < Shards.COUNT; shard++) {

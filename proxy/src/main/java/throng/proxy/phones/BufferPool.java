@@ -5,9 +5,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import throng.net.loop.Loop;
 
 /**
  * Memory for held rows and phone tables, off the heap and used again and again. They live for an
@@ -26,13 +26,14 @@ public final class BufferPool {
 
   private static final int BATCH = 16;
 
-  private final Loop loop;
+  private final Executor background;
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private int used;
   private boolean growing;
 
-  public BufferPool(Loop loop) {
-    this.loop = loop;
+  /** Slabs are made ahead of need on {@code background}. */
+  public BufferPool(Executor background) {
+    this.background = background;
   }
 
   /** Memory that is all given back at once. */
@@ -88,12 +89,7 @@ public final class BufferPool {
   private synchronized void growAhead() {
     if (!growing && free.size() + BATCH <= Math.min(used, RESERVE)) {
       growing = true;
-      loop.execute(
-          () ->
-              loop.when(
-                  loop.offload(() -> Stream.generate(BufferPool::newSlab).limit(BATCH).toList()),
-                  this::grown,
-                  failure -> grown(List.of())));
+      background.execute(() -> grown(Stream.generate(BufferPool::newSlab).limit(BATCH).toList()));
     }
   }
 

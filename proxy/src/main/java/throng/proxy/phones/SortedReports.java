@@ -1,12 +1,13 @@
 package throng.proxy.phones;
 
+import static it.unimi.dsi.fastutil.Arrays.mergeSort;
 import static throng.proxy.phones.PhoneTable.MOTION;
 import static throng.proxy.phones.PhoneTable.POSITION;
 import static throng.proxy.phones.PhoneTable.RANK;
 import static throng.proxy.phones.PhoneTable.TIMES;
 import static throng.proxy.phones.PhoneTable.WORDS;
 
-import it.unimi.dsi.fastutil.Arrays;
+import java.util.Arrays;
 import java.util.List;
 import throng.client.Verdict;
 import throng.client.wire.Shards;
@@ -19,6 +20,9 @@ import throng.client.wire.Shards;
 final class SortedReports {
   private static final int RANK_BITS = Long.SIZE - Shards.BITS;
 
+  /** Reports are first dealt into runs of about this many, each of which is sorted in the cache. */
+  private static final int RUN_REPORTS = 4096;
+
   /** Ranks are hashes, so a bucket has a few reports unless some phone sent many. */
   private static final int MAX_INSERTED = 32;
 
@@ -26,6 +30,8 @@ final class SortedReports {
   long[] words = new long[WORDS];
 
   private int[] ends = new int[0];
+  private long[] run = new long[0];
+  private int[] bucketEnds = new int[0];
 
   /** A phone's place in its shard's order. No two phones of a shard have the same. */
   static long rank(long phone) {
@@ -34,20 +40,17 @@ final class SortedReports {
 
   /** Sorts the rows that may count, and notes why the others don't. */
   void sort(int shard, List<HeldParcel> parcels, ScanWindow window, RowOutcomes outcomes) {
-    int rows = outcomes.size();
-    int shift = RANK_BITS - (Integer.SIZE - Integer.numberOfLeadingZeros(rows >> 1));
-    int buckets = 1 << (RANK_BITS - shift);
-    ends = ends.length > buckets ? ends : new int[buckets + 1];
-    java.util.Arrays.fill(ends, 0, buckets + 1, 0);
+    int bits = bitsFor(outcomes.size() / RUN_REPORTS);
+    int shift = RANK_BITS - bits;
+    int runs = 1 << bits;
+    ends = cleared(ends, runs);
     int number = 0;
     for (HeldParcel parcel : parcels) {
       count(shard, parcel, number, shift, window, outcomes);
       number += parcel.size();
     }
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      ends[bucket + 1] += ends[bucket];
-    }
-    int size = ends[buckets];
+    accumulate(ends, runs);
+    int size = ends[runs];
     words = words.length > size * WORDS ? words : new long[(size + size / 8 + 1) * WORDS];
     words[size * WORDS + RANK] = PhoneTable.Cursor.END;
     number = 0;
@@ -55,8 +58,53 @@ final class SortedReports {
       scatter(parcel, number, shift, window, outcomes);
       number += parcel.size();
     }
-    for (int bucket = 0, from = 0; bucket < buckets; from = ends[bucket++]) {
-      sortBucket(from, ends[bucket]);
+    for (int each = 0, from = 0; each < runs; from = ends[each++]) {
+      sortRun(from, ends[each], shift);
+    }
+  }
+
+  /** Sorts reports whose ranks differ only below {@code runShift}. */
+  private void sortRun(int from, int to, int runShift) {
+    int bits = bitsFor(to - from);
+    int shift = runShift - bits;
+    int mask = (1 << bits) - 1;
+    int length = (to - from) * WORDS;
+    run = run.length >= length ? run : new long[2 * length];
+    System.arraycopy(words, from * WORDS, run, 0, length);
+    bucketEnds = cleared(bucketEnds, mask + 1);
+    for (int at = 0; at < length; at += WORDS) {
+      bucketEnds[((int) (run[at] >>> shift) & mask) + 1]++;
+    }
+    bucketEnds[0] = from;
+    accumulate(bucketEnds, mask + 1);
+    for (int at = 0; at < length; at += WORDS) {
+      int place = WORDS * bucketEnds[(int) (run[at] >>> shift) & mask]++;
+      for (int word = 0; word < WORDS; word++) {
+        words[place + word] = run[at + word];
+      }
+    }
+    for (int bucket = 0, first = from; bucket <= mask; first = bucketEnds[bucket++]) {
+      if (bucketEnds[bucket] - first > 1) {
+        sortBucket(first, bucketEnds[bucket]);
+      }
+    }
+  }
+
+  private static int bitsFor(int buckets) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(buckets);
+  }
+
+  private static int[] cleared(int[] counts, int buckets) {
+    if (counts.length <= buckets) {
+      return new int[buckets + 1];
+    }
+    Arrays.fill(counts, 0, buckets + 1, 0);
+    return counts;
+  }
+
+  private static void accumulate(int[] counts, int buckets) {
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      counts[bucket + 1] += counts[bucket];
     }
   }
 
@@ -102,8 +150,7 @@ final class SortedReports {
 
   private void sortBucket(int from, int to) {
     if (to - from > MAX_INSERTED) {
-      Arrays.mergeSort(
-          from, to, (a, b) -> Long.compare(words[a * WORDS], words[b * WORDS]), this::swap);
+      mergeSort(from, to, (a, b) -> Long.compare(words[a * WORDS], words[b * WORDS]), this::swap);
       return;
     }
     for (int next = from + 1; next < to; next++) {

@@ -44,7 +44,7 @@ final class MissingPhones {
     epoch = draft.epoch();
     carried = draft.rules().carryMillis() > 0;
     sampledShare = tallied.sampledShare();
-    unlocated = carried ? tallied.forgotten(draft) : 0;
+    unlocated = tallied.forgotten();
     for (Inventory inventory : inventories) {
       inventory.feeds().forEach(progress -> told.put(Parcel.source(progress.feed()), progress));
       turnedAway.addAll(inventory.turnedAway());

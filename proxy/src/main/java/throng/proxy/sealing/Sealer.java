@@ -147,7 +147,8 @@ public final class Sealer {
     long epoch = oldest == Epochs.NONE ? through : oldest;
     EpochDraft draft = draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories));
     HolderSurvey survey = new HolderSurvey(draft.epoch(), peers.all(), peers.shards(), inventories);
-    TallyPlan plan = new TallyPlan(draft, peers.shards(), inventories, current.suspect);
+    TallyPlan plan =
+        new TallyPlan(draft, peers.shards(), inventories, current.suspect, current.tasks);
     Set<String> silent = survey.silent();
     boolean needed = needs(survey, silent) || (plan.hasReports() && plan.needsTableOf(silent));
     if ((oldest != Epochs.NONE && survey.tooEarly())
@@ -176,6 +177,7 @@ public final class Sealer {
   private CompletableFuture<Boolean> seal(
       Attempts current, EpochDraft draft, HolderSurvey survey, TallyPlan plan) {
     List<Task> tasks = plan.tallies();
+    current.tasks = tasks;
     CompletableFuture<Void> united = unite(draft, plan);
     CompletableFuture<Geography> geography =
         geographies.get(draft.rules(), draft.catalog().version());
@@ -189,7 +191,7 @@ public final class Sealer {
               if (needs(survey, unheard) && worthWaiting(current, draft, unheard)) {
                 return CompletableFuture.completedFuture(false);
               }
-              TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
+              TalliedEpoch tallied = TalliedEpoch.of(draft, plan, tasks, replies);
               MissingPhones missing =
                   new MissingPhones(draft, survey.inventories(), tallied, survey.reach(unheard));
               return new ReleaseBuilder(peers, draft, geography.join(), tallied, missing, secret)
@@ -239,7 +241,10 @@ public final class Sealer {
         .call(task.proxy(), ProxyProtocol.TALLY, new TallyTask(draft.terms(), task.duties()))
         .whenComplete(
             (tallied, failure) -> {
-              if (failure != null || tallied.unreached().stream().anyMatch(peers::up)) {
+              // One that only seemed silent keeps its tasks, if it answers the next attempt.
+              if (failure == null
+                  ? tallied.unreached().stream().anyMatch(peers::up)
+                  : peers.up(task.proxy())) {
                 current.suspect = task.proxy();
               }
             });
@@ -269,6 +274,7 @@ public final class Sealer {
 
     long waitingSince = Long.MAX_VALUE;
     int failures;
+    List<Task> tasks = List.of();
 
     Attempts(long after) {
       this.after = after;

@@ -1,13 +1,14 @@
 package throng.proxy.sealing;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import throng.client.wire.Shards;
+import throng.model.EpochTotals;
 import throng.proxy.decisions.Decision;
-import throng.proxy.decisions.LedgerState;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.ShardTally;
@@ -25,7 +26,8 @@ record TalliedEpoch(
     Map<String, List<Long>> tallies,
     List<SourceCount> sources,
     double sampledShare) {
-  static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
+  static TalliedEpoch of(
+      EpochDraft draft, TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
     Map<String, List<Long>> tallies = new TreeMap<>();
     List<SourceCount> sources = new ArrayList<>();
@@ -44,6 +46,7 @@ record TalliedEpoch(
                 made.table(),
                 plan.since(duty.shard()),
                 made.phones(),
+                forgotten(draft, duty, made.phones()),
                 plan.holders(duty.shard()));
       }
     }
@@ -55,23 +58,31 @@ record TalliedEpoch(
     return shards.stream().mapToLong(Decision.Shard::phones).sum();
   }
 
+  long forgotten() {
+    return shards.stream().mapToLong(Decision.Shard::forgotten).sum();
+  }
+
   /**
-   * The phones that would have been carried, had the tables remembered them: those of shards that
-   * lost their table, or those that the epoch before shed.
+   * How far a shard falls short of the last released epoch, after its table was lost or lacked shed
+   * phones. Each reports again in its own time, so what is left at least halves with every epoch.
    */
-  long forgotten(EpochDraft draft) {
-    LedgerState before = draft.before();
-    if (before.lastEpoch() != draft.epoch() - 1) {
+  private static int forgotten(EpochDraft draft, Duty duty, int phones) {
+    long carried = draft.rules().carryMillis() / draft.parameters().epochMillis();
+    Decision last =
+        Lists.reverse(draft.before().recent()).stream()
+            .takeWhile(decision -> draft.epoch() - decision.epoch() <= carried)
+            .filter(decision -> !decision.manifest().gap())
+            .findFirst()
+            .orElse(null);
+    if (last == null || !(last.manifest().totals() instanceof EpochTotals.V2 totals)) {
       return 0;
     }
-    double growth = (double) draft.admitted() / before.lastDecision().orElseThrow().admitted();
-    double inLostTables = 0;
-    double inAll = 0;
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      double fewer = before.shard(shard).phones() * growth - shards.get(shard).phones();
-      inLostTables += shards.get(shard).base() == Decision.NONE ? Math.max(0, fewer) : 0;
-      inAll += fewer;
-    }
-    return (long) Math.max(inLostTables, growth > 1 ? inAll : 0);
+    Decision.Shard before = last.shards().get(duty.shard());
+    int admittedBefore = totals.coverage().admitted();
+    long expected =
+        (before.phones() + (long) before.forgotten()) * draft.admitted() / admittedBefore;
+    boolean anew = duty.base() == Decision.NONE || draft.admitted() > admittedBefore;
+    return (int)
+        Math.max(0, Math.min(expected - phones, anew ? Integer.MAX_VALUE : before.forgotten() / 2));
   }
 }

@@ -6,8 +6,10 @@ import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -30,11 +32,13 @@ final class TallyPlan {
   /** Some shards for one proxy to work on. */
   record Task(String proxy, List<Duty> duties) {}
 
-  private record Candidate(String proxy, boolean hasTable, boolean fit, long digest, int rows) {}
+  private record Candidate(
+      String proxy, boolean hasTable, boolean fit, boolean began, long digest, int rows) {}
 
   private final Shards shards;
   private final LedgerState state;
   private final long epoch;
+  private final Map<Integer, Task> earlierTasks = new HashMap<>();
 
   /** Tables that are this old know of every silent phone that any table knows of. */
   private final long sampledSince;
@@ -42,12 +46,20 @@ final class TallyPlan {
   /** For each shard, the proxies that answered, best first. */
   private final List<List<Candidate>> candidates = new ArrayList<>();
 
-  /** {@code lastChoice} tallies only what no other proxy can tally as well. */
+  /**
+   * Ranks the proxies for each shard.
+   *
+   * @param lastChoice tallies only what no other proxy can tally as well
+   * @param earlier the last attempt's tasks, which are kept where they can be, since their results
+   *     are ready or on their way
+   */
   TallyPlan(
       EpochDraft draft,
       Shards shards,
       Map<String, Inventory> inventories,
-      @Nullable String lastChoice) {
+      @Nullable String lastChoice,
+      List<Task> earlier) {
+    earlier.forEach(task -> task.duties().forEach(duty -> earlierTasks.put(duty.shard(), task)));
     this.shards = shards;
     state = draft.before();
     for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -62,6 +74,7 @@ final class TallyPlan {
                   proxy.name(),
                   table != Decision.NONE && held.tables()[shard] == table,
                   held.catalog() >= draft.catalog().version() && !proxy.name().equals(lastChoice),
+                  earlierTask(shard, proxy.name()).isPresent(),
                   holds ? held.digests()[shard] : Decision.NONE,
                   holds ? held.rows()[shard] : 0));
         }
@@ -69,6 +82,7 @@ final class TallyPlan {
       ranked.sort(
           Comparator.comparing(Candidate::hasTable)
               .thenComparing(Candidate::fit)
+              .thenComparing(Candidate::began)
               .thenComparingInt(Candidate::rows)
               .reversed());
       chooseStandby(ranked);
@@ -141,13 +155,13 @@ final class TallyPlan {
                 && (duty.base() == Decision.NONE || candidates.get(duty.shard()).get(1).hasTable));
   }
 
-  /**
-   * A proxy's own shards are kept apart from those that it takes over, so that a further attempt
-   * asks for the same tasks, and gets what is already done.
-   */
+  private Optional<Task> earlierTask(int shard, String proxy) {
+    return Optional.ofNullable(earlierTasks.get(shard)).filter(task -> task.proxy.equals(proxy));
+  }
+
   private List<Task> tasks(int rank, Predicate<Duty> wanted) {
-    ListMultimap<String, Duty> own = MultimapBuilder.treeKeys().arrayListValues().build();
-    ListMultimap<String, Duty> others = MultimapBuilder.treeKeys().arrayListValues().build();
+    ListMultimap<Task, Duty> again = MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    ListMultimap<String, Duty> fresh = MultimapBuilder.treeKeys().arrayListValues().build();
     int largest = 1;
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       List<Candidate> ranked = candidates.get(shard);
@@ -161,17 +175,16 @@ final class TallyPlan {
                 .toList();
         Duty duty = new Duty(shard, base(shard), since(shard) <= sampledSince, sources);
         if (wanted.test(duty)) {
-          boolean usual = shards.preference(shard).get(0).name().equals(chosen.proxy);
-          (usual ? own : others).put(chosen.proxy, duty);
+          earlierTask(shard, chosen.proxy)
+              .ifPresentOrElse(task -> again.put(task, duty), () -> fresh.put(chosen.proxy, duty));
         }
       }
     }
-    int size = Integer.highestOneBit(1 + ProxyProtocol.TASK_PHONES / largest);
     List<Task> tasks = new ArrayList<>();
-    for (ListMultimap<String, Duty> duties : List.of(own, others)) {
-      for (String proxy : duties.keySet()) {
-        Lists.partition(duties.get(proxy), size).forEach(some -> tasks.add(new Task(proxy, some)));
-      }
+    again.keySet().forEach(task -> tasks.add(new Task(task.proxy, List.copyOf(again.get(task)))));
+    for (String proxy : fresh.keySet()) {
+      Lists.partition(fresh.get(proxy), 1 + ProxyProtocol.TASK_PHONES / largest)
+          .forEach(some -> tasks.add(new Task(proxy, List.copyOf(some))));
     }
     return tasks;
   }

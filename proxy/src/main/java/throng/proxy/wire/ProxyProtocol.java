@@ -20,8 +20,8 @@ import throng.net.rpc.RpcMethod;
 /** The proxies' calls to each other. */
 @SuppressWarnings("ArrayRecordComponent")
 public final class ProxyProtocol {
-  /** A task is about this many phones, which one thread does in a fifth of a second. */
-  public static final int TASK_PHONES = 5_000_000;
+  /** A task is about this many phones, which one thread does in a third of a second. */
+  public static final int TASK_PHONES = 2_500_000;
 
   private static final Codec<Batch> HELD = Batch.codec(Rows.BYTES);
   private static final Set<Role> PROXIES = Set.of(Role.PROXY);

@@ -9,8 +9,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import throng.model.ClockSource;
-import throng.proxy.ProxyCluster;
 
 class BufferPoolTest {
   private record Epoch(BufferPool.Arena arena, List<ByteBuffer> given, List<ByteBuffer> kept) {}
@@ -18,8 +16,7 @@ class BufferPoolTest {
   @Test
   void bytesStayAsTheyWereWhileOtherArenasComeAndGo() {
     Random random = new Random(1);
-    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
-    BufferPool pool = new BufferPool(cluster.proxies.get(0).loop());
+    BufferPool pool = new BufferPool(Runnable::run);
     Deque<Epoch> open = new ArrayDeque<>();
     for (int round = 0; round < 50; round++) {
       open.add(new Epoch(pool.arena(), new ArrayList<>(), new ArrayList<>()));
@@ -32,7 +29,6 @@ class BufferPoolTest {
           epoch.kept.add(epoch.arena.allocate(bytes.length).put(0, bytes));
         }
       }
-      cluster.world.runFor(10);
       if (open.size() > 2) {
         Epoch oldest = open.remove();
         assertThat(oldest.kept).isEqualTo(oldest.given).anyMatch(ByteBuffer::isDirect);

@@ -27,9 +27,11 @@ class TallyPlanTest {
 
   @Test
   void aLargeEpochIsTalliedInSeveralTasksAProxyAndEachShardInOne() {
-    assertThat(tallies(30_000, "a", "b")).extracting(Task::proxy).containsExactly("a", "b");
+    assertThat(tallies(15_000, List.of(), "a", "b"))
+        .extracting(Task::proxy)
+        .containsExactly("a", "b");
 
-    List<Task> large = tallies(800_000, "a", "b");
+    List<Task> large = tallies(800_000, List.of(), "a", "b");
     assertThat(large).hasSizeGreaterThan(10);
     assertThat(large.stream().flatMap(task -> task.duties().stream()).map(Duty::shard))
         .containsExactlyInAnyOrderElementsOf(IntStream.range(0, Shards.COUNT).boxed().toList());
@@ -38,12 +40,14 @@ class TallyPlanTest {
   @Test
   void aProxyIsAskedForTheSameTasksAgainAfterAnotherFails() {
     List<Task> before =
-        tallies(800_000, "a", "b").stream().filter(task -> task.proxy().equals("a")).toList();
+        tallies(800_000, List.of(), "a", "b").stream()
+            .filter(task -> task.proxy().equals("a"))
+            .toList();
 
-    assertThat(tallies(800_000, "a")).containsAll(before).hasSize(2 * before.size());
+    assertThat(tallies(800_000, before, "a")).containsAll(before).hasSize(2 * before.size());
   }
 
-  private static List<Task> tallies(int rowsAShard, String... answering) {
+  private static List<Task> tallies(int rowsAShard, List<Task> earlier, String... answering) {
     int[] rows = new int[Shards.COUNT];
     Arrays.fill(rows, rowsAShard);
     long[] none = new long[Shards.COUNT];
@@ -55,7 +59,7 @@ class TallyPlanTest {
     EpochDraft draft =
         new EpochDraft(EPOCH, Shedding.ALL, parameters, catalog, LedgerState.NOTHING);
     Map<String, Inventory> inventories = Maps.toMap(List.of(answering), name -> held);
-    return new TallyPlan(draft, new Shards(PROXIES), inventories, null).tallies();
+    return new TallyPlan(draft, new Shards(PROXIES), inventories, null, earlier).tallies();
   }
 
   private static Node proxy(String name) {
