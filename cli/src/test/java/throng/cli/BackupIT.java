@@ -44,7 +44,7 @@ class BackupIT {
   @BeforeEach
   void up() throws Exception {
     throng = new Installed(home);
-    throng.ok("up", "--dir", DIR, "--clock", "feed", "--epoch", "5m", "--retention", "3h");
+    throng.ok("up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--clock", "feed", "--epoch", "5m", "--retention", "3h");
   }
 
   @AfterEach
@@ -62,8 +62,8 @@ class BackupIT {
     throng.ok("node", "stop", "storage-2", "--dir", DIR);
     throng.ok("backup", BACKUP, "--dir", OPERATOR);
     assertThat(files().keySet())
-        .contains((FIRST_HOUR + 1) + ".0.segment", (FIRST_HOUR + 2) + ".0.block-log")
-        .doesNotContain((FIRST_HOUR + 1) + ".0.block-log");
+        .contains((FIRST_HOUR + 1) + ".16.segment", (FIRST_HOUR + 2) + ".16.block-log")
+        .doesNotContain((FIRST_HOUR + 1) + ".16.block-log");
     JsonNode answer = count(0, 30);
     String dump = dump(0, 30);
     feed(30, 32);
@@ -113,7 +113,7 @@ class BackupIT {
     Map<String, Digest> good = files();
     String dump = dump(36, 66);
 
-    Path rotten = home.resolve(BACKUP).resolve((FIRST_HOUR + 3) + ".0.segment");
+    Path rotten = home.resolve(BACKUP).resolve((FIRST_HOUR + 3) + ".16.segment");
     FileTime written = Files.getLastModifiedTime(rotten);
     Files.write(rotten, new byte[(int) Files.size(rotten)]);
     Files.setLastModifiedTime(rotten, written);

@@ -30,7 +30,7 @@ class CommandsIT {
   @BeforeAll
   static void up() throws Exception {
     throng = new Installed(home);
-    throng.ok("up", "--dir", DIR, "--clock", "feed");
+    throng.ok("up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--clock", "feed");
     feed(1);
   }
 

@@ -62,7 +62,7 @@ class OperationsIT {
       }
       Files.writeString(
           home.resolve("cluster.yaml"),
-          "bbox: [9.62, 44.73, 10.38, 45.27]\nclock: feed\nproxies: %s\nstorage: %s\ngateways: %s"
+          "bbox: [9.62, 44.73, 10.38, 45.27]\nclock: feed\nholdback: 0\nproxies: %s\nstorage: %s\ngateways: %s"
               .formatted(nodes.subList(0, 3), nodes.subList(3, 7), nodes.subList(7, 8)));
       throng.ok("init", "cluster.yaml", "--dir", DIR);
       for (Path folder : MoreFiles.listFiles(home.resolve(DIR).resolve("nodes"))) {
@@ -113,7 +113,7 @@ class OperationsIT {
 
   @Test
   void restartAndReplaceNodesUnderLoad() throws Exception {
-    throng.ok("up", "--dir", DIR, "--epoch", "2s", "--grace", "3s");
+    throng.ok("up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--epoch", "2s", "--grace", "3s");
     Map<Verdict, Integer> verdicts = new ConcurrentHashMap<>();
     Instant start = Instant.now();
     ScheduledExecutorService phones = Executors.newSingleThreadScheduledExecutor();
@@ -163,7 +163,7 @@ class OperationsIT {
 
   @Test
   void backUpAndRestore() throws Exception {
-    throng.ok("up", "--dir", DIR, "--clock", "feed");
+    throng.ok("up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--clock", "feed");
     JsonNode before = feedAndCount(0);
     throng.ok("key", "create", "leaked", "--dir", DIR);
     copy(DIR, "backup");
@@ -195,7 +195,7 @@ class OperationsIT {
 
   @Test
   void recoverFromALostLedgerMajority() throws Exception {
-    throng.ok("up", "--dir", DIR, "--clock", "feed");
+    throng.ok("up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--clock", "feed");
     JsonNode before = feedAndCount(0);
     throng.ok("key", "create", "kept", "--dir", DIR);
     for (String name : List.of("proxy-1", "proxy-2", "proxy-3")) {

@@ -1,5 +1,7 @@
 package throng.cli;
 
+import java.util.stream.IntStream;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,6 +33,9 @@ import throng.net.node.NodeServer;
 class SavedDataIT {
   /** Stored manifests and catalogs are signed, so these must be saved. Certificates are new. */
   static final List<String> PUBLISHING_KEYS = List.of("publisher.pem", "signing.pem");
+
+  /** Enough to be released under the default holdback. */
+  private static final int NEW_PHONES = 600;
 
   @TempDir Path home;
 
@@ -64,10 +69,7 @@ class SavedDataIT {
           assertThat(partner.count(question)).as("%s", question).isEqualTo(each.get("answer"));
         }
 
-        throng.ok("feed", "--dir", dir, Crowd.write(home, Crowd.rows(6, 7)));
-        JsonNode next =
-            Json.MAPPER.valueToTree(Map.of("place", "Café Square", "from", "" + Fixture.TO));
-        assertThat(partner.count(next).at("/people/count").asDouble()).isEqualTo(Crowd.SIZE);
+        goesOnInTheSameHour(throng, dir, partner);
 
         // A proxy that can't read its ledger would set it aside, and go on from storage.
         for (NodeProcess proxy : cluster.nodes(Role.PROXY)) {
@@ -78,6 +80,34 @@ class SavedDataIT {
         cluster.stop();
       }
     }
+  }
+
+  /** The next epoch is of the current version, so its hour holds both. */
+  private void goesOnInTheSameHour(Installed throng, Path dir, GatewayClient partner) throws Exception {
+    JsonNode old = partner.count(around(Crowd.epoch(5), Fixture.TO)).at("/series/0");
+    List<String> rows =
+        IntStream.range(0, NEW_PHONES).mapToObj(i -> Crowd.row("n" + i, Fixture.TO)).toList();
+    throng.ok("feed", "--dir", dir, Crowd.write(home, rows));
+
+    JsonNode across = partner.count(around(Crowd.epoch(5), Crowd.epoch(7)));
+    assertThat(across.at("/series/0/count")).isEqualTo(old.get("count"));
+    assertThat(across.at("/series/1/count").asDouble()).isEqualTo(NEW_PHONES);
+
+    throng.ok("feed", "--dir", dir, Crowd.write(home, Crowd.rows(360, 361)));
+    Path log = Path.of(NodeServer.DATA, Fixture.TO.getEpochSecond() / 3600 + ".block-log");
+    for (Path node : MoreFiles.listFiles(dir.resolve("nodes"))) {
+      Installed.await("the hour is compacted", () -> Files.notExists(node.resolve(log)));
+    }
+    assertThat(partner.count(around(Crowd.epoch(5), Crowd.epoch(7)))).isEqualTo(across);
+    throng.ok("backup", home.resolve("backup"), "--dir", dir);
+  }
+
+  /** A question about each epoch of the ground that the crowd stands on. */
+  private static JsonNode around(Instant from, Instant to) {
+    Map<String, Object> circle =
+        Map.of("type", "Circle", "center", List.of(10.2004, 45.1004), "radius", 3000);
+    return Json.MAPPER.valueToTree(
+        Map.of("area", circle, "from", "" + from, "to", "" + to, "step", "10s"));
   }
 
   static String dump(Installed throng, Path dir, String... options) throws Exception {

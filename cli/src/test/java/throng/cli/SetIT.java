@@ -1,0 +1,94 @@
+package throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code throng set}, on a cluster that is fed before and after the hour from which it applies. */
+class SetIT {
+  private static final String DIR = "cluster";
+  private static final int HOUR = 360;
+
+  /** Outside the service area that the cluster is created with. */
+  private static final String FAR = "--circle=11.2004,45.1004,3000";
+
+  @TempDir Path home;
+  private Installed throng;
+
+  @AfterEach
+  void down() throws Exception {
+    throng.ok("down", "--dir", DIR);
+  }
+
+  @Test
+  void aHigherKAndAWiderAreaStartOnTheHourAndLeaveHistoryAsItWas() throws Exception {
+    throng = new Installed(home);
+    throng.ok("up", "--dir", DIR, "--clock", "feed", Crowd.NO_HOLDBACK);
+    assertThat(feedBothCrowds(0).get("counted").asInt()).isEqualTo(Crowd.SIZE);
+    JsonNode before = count(Crowd.CIRCLE, 0, 1);
+
+    assertThat(throng.refused("set", "k=10", "--dir", DIR)).contains("only be raised");
+    assertThat(throng.refused("set", "bbox=10,45,11,46", "--dir", DIR)).contains("widened");
+    assertThat(throng.refused("set", "holdback=1", "--dir", DIR)).contains("can't be set");
+    throng.ok("set", "k=300", "carry=0s", "--dir", DIR);
+    assertThat(throng.ok("set", "k=30", "bbox=9,44,12,46", "--dir", DIR).out())
+        .contains(Crowd.epoch(HOUR) + ": bbox=9,44,12,46 k=30 carry=0s retention=92d");
+    assertThat(status()).contains("holdback is 0", "k=30").doesNotContain("carry is");
+
+    assertThat(feedBothCrowds(HOUR - 1).get("counted").asInt()).isEqualTo(Crowd.SIZE);
+    assertThat(feedBothCrowds(HOUR).get("counted").asInt()).isEqualTo(2 * Crowd.SIZE);
+    assertThat(status()).contains("carry is 0").doesNotContain("k=30");
+    assertThat(throng.refused("set", "k=20", "--dir", DIR)).contains("k is 30");
+    assertThat(count(Crowd.CIRCLE, 0, 1)).isEqualTo(before);
+    assertThat(count(Crowd.CIRCLE, HOUR - 1, HOUR + 1).get("series"))
+        .map(point -> point.get("min").asInt())
+        .containsExactly(40, 30);
+    JsonNode far = count(FAR, HOUR - 1, HOUR + 1);
+    assertThat(far.get("series").findValuesAsText("count")).containsExactly("null", "40");
+    assertThat(throng.ok("dump", "--epochs", "--dir", DIR, from(HOUR - 1), to(HOUR + 1)).out())
+        .contains(
+            Crowd.epoch(HOUR - 1) + ",2,9.62,44.73,10.38,45.27,20,0,30,false,0,1,1,1,1",
+            Crowd.epoch(HOUR) + ",2,9,44,12,46,30,0,0,false,20,2,1,1,1");
+
+    throng.ok("backup", "backup", "--dir", DIR);
+    throng.ok("down", "--dir", DIR);
+    for (Path node : MoreFiles.listFiles(home.resolve(DIR).resolve("nodes"))) {
+      MoreFiles.deleteRecursively(node.resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    throng.ok("restore", "backup", "--dir", DIR);
+    throng.ok("up", "--dir", DIR, "--k", "20");
+    assertThat(count(Crowd.CIRCLE, 0, 1)).isEqualTo(before);
+    assertThat(count(FAR, HOUR - 1, HOUR + 1)).isEqualTo(far);
+  }
+
+  private JsonNode feedBothCrowds(int epoch) throws Exception {
+    List<String> near = Crowd.rows(epoch, epoch + 1);
+    Stream<String> far = near.stream().map(row -> "far-" + row.replace(",10.2", ",11.2"));
+    Path file = Crowd.write(home, Stream.concat(near.stream(), far).toList());
+    return throng.ok("feed", "--dir", DIR, file, "--json").json();
+  }
+
+  private JsonNode count(String area, int from, int to) throws Exception {
+    return throng.ok("count", "--dir", DIR, area, from(from), to(to), "--step=10s", "--json").json();
+  }
+
+  private String status() throws Exception {
+    return throng.ok("status", "--dir", DIR).out();
+  }
+
+  private static String from(int epoch) {
+    return "--from=" + Crowd.epoch(epoch);
+  }
+
+  private static String to(int epoch) {
+    return "--to=" + Crowd.epoch(epoch);
+  }
+}
