@@ -44,7 +44,18 @@ class BackupIT {
   @BeforeEach
   void up() throws Exception {
     throng = new Installed(home);
-    throng.ok("up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--clock", "feed", "--epoch", "5m", "--retention", "3h");
+    throng.ok(
+        "up",
+        "--dir",
+        DIR,
+        Crowd.NO_HOLDBACK,
+        Crowd.NO_CARRY,
+        "--clock",
+        "feed",
+        "--epoch",
+        "5m",
+        "--retention",
+        "3h");
   }
 
   @AfterEach

@@ -12,7 +12,7 @@ final class Crowd {
   static final String HEADER = "phone,time,lat,lon,speed,heading";
   static final int SIZE = 40;
   static final String CIRCLE = "--circle=10.2004,45.1004,3000";
-  
+
   /** Options of {@code up} under which so few phones are released, each in its own epoch. */
   static final String NO_HOLDBACK = "--holdback=0";
 

@@ -113,7 +113,8 @@ class OperationsIT {
 
   @Test
   void restartAndReplaceNodesUnderLoad() throws Exception {
-    throng.ok("up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--epoch", "2s", "--grace", "3s");
+    throng.ok(
+        "up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--epoch", "2s", "--grace", "3s");
     Map<Verdict, Integer> verdicts = new ConcurrentHashMap<>();
     Instant start = Instant.now();
     ScheduledExecutorService phones = Executors.newSingleThreadScheduledExecutor();

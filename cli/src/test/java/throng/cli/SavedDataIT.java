@@ -1,18 +1,19 @@
 package throng.cli;
 
-import java.util.stream.IntStream;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,7 +67,9 @@ class SavedDataIT {
         assertThat(answers).isNotEmpty();
         for (JsonNode each : answers) {
           JsonNode question = each.get("question");
-          assertThat(partner.count(question)).as("%s", question).isEqualTo(each.get("answer"));
+          assertThat(withoutEstimatesOfTheFuture(partner.count(question)))
+              .as("%s", question)
+              .isEqualTo(each.get("answer"));
         }
 
         goesOnInTheSameHour(throng, dir, partner);
@@ -82,8 +85,19 @@ class SavedDataIT {
     }
   }
 
+  /** An open window gains estimates, which no release promises to keep. A closed one gains none. */
+  private static JsonNode withoutEstimatesOfTheFuture(JsonNode answer) {
+    if (!answer.get("closed").asBoolean()) {
+      assertThat(answer.findParents("estimate"))
+          .isNotEmpty()
+          .allSatisfy(numbers -> ((ObjectNode) numbers).remove("estimate"));
+    }
+    return answer;
+  }
+
   /** The next epoch is of the current version, so its hour holds both. */
-  private void goesOnInTheSameHour(Installed throng, Path dir, GatewayClient partner) throws Exception {
+  private void goesOnInTheSameHour(Installed throng, Path dir, GatewayClient partner)
+      throws Exception {
     JsonNode old = partner.count(around(Crowd.epoch(5), Fixture.TO)).at("/series/0");
     List<String> rows =
         IntStream.range(0, NEW_PHONES).mapToObj(i -> Crowd.row("n" + i, Fixture.TO)).toList();

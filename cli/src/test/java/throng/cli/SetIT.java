@@ -39,24 +39,24 @@ class SetIT {
     assertThat(throng.refused("set", "bbox=10,45,11,46", "--dir", DIR)).contains("widened");
     assertThat(throng.refused("set", "holdback=1", "--dir", DIR)).contains("can't be set");
     throng.ok("set", "k=300", "carry=0s", "--dir", DIR);
-    assertThat(throng.ok("set", "k=30", "bbox=9,44,12,46", "--dir", DIR).out())
-        .contains(Crowd.epoch(HOUR) + ": bbox=9,44,12,46 k=30 carry=0s retention=92d");
-    assertThat(status()).contains("holdback is 0", "k=30").doesNotContain("carry is");
+    assertThat(throng.ok("set", "k=25", "bbox=9,44,12,46", "--dir", DIR).out())
+        .contains(Crowd.epoch(HOUR) + ": bbox=9,44,12,46 k=25 carry=0s retention=92d");
+    assertThat(status()).contains("holdback is 0", "k=25").doesNotContain("carry is");
 
     assertThat(feedBothCrowds(HOUR - 1).get("counted").asInt()).isEqualTo(Crowd.SIZE);
     assertThat(feedBothCrowds(HOUR).get("counted").asInt()).isEqualTo(2 * Crowd.SIZE);
-    assertThat(status()).contains("carry is 0").doesNotContain("k=30");
-    assertThat(throng.refused("set", "k=20", "--dir", DIR)).contains("k is 30");
+    assertThat(status()).contains("carry is 0").doesNotContain("k=25");
+    assertThat(throng.refused("set", "k=20", "--dir", DIR)).contains("k is 25");
     assertThat(count(Crowd.CIRCLE, 0, 1)).isEqualTo(before);
     assertThat(count(Crowd.CIRCLE, HOUR - 1, HOUR + 1).get("series"))
         .map(point -> point.get("min").asInt())
-        .containsExactly(40, 30);
+        .containsExactly(40, 25);
     JsonNode far = count(FAR, HOUR - 1, HOUR + 1);
     assertThat(far.get("series").findValuesAsText("count")).containsExactly("null", "40");
     assertThat(throng.ok("dump", "--epochs", "--dir", DIR, from(HOUR - 1), to(HOUR + 1)).out())
         .contains(
             Crowd.epoch(HOUR - 1) + ",2,9.62,44.73,10.38,45.27,20,0,30,false,0,1,1,1,1",
-            Crowd.epoch(HOUR) + ",2,9,44,12,46,30,0,0,false,20,2,1,1,1");
+            Crowd.epoch(HOUR) + ",2,9,44,12,46,25,0,0,false,30,2,1,1,1");
 
     throng.ok("backup", "backup", "--dir", DIR);
     throng.ok("down", "--dir", DIR);
@@ -77,7 +77,9 @@ class SetIT {
   }
 
   private JsonNode count(String area, int from, int to) throws Exception {
-    return throng.ok("count", "--dir", DIR, area, from(from), to(to), "--step=10s", "--json").json();
+    return throng
+        .ok("count", "--dir", DIR, area, from(from), to(to), "--step=10s", "--json")
+        .json();
   }
 
   private String status() throws Exception {

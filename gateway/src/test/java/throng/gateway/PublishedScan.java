@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -206,17 +205,14 @@ final class PublishedScan {
         0,
         most,
         blank == 0 ? 0 : left.applyAsInt(blank),
-        coverage(totals.coverage(), grid, overlapped));
+        coverage(totals.coverage(), grid));
   }
 
-  private static double coverage(EpochCoverage coverage, Grid grid, List<Integer> overlapped) {
+  private double coverage(EpochCoverage coverage, Grid grid) {
     double present = 0;
     double all = 0;
     for (EpochCoverage.District district : coverage.districts()) {
-      IntPredicate inIt = tile -> grid.district(tile) == district.district();
-      double weight =
-          (double) overlapped.stream().filter(inIt::test).count()
-              / IntStream.range(0, grid.tiles()).filter(inIt).count();
+      double weight = share(grid, grid.districtBox(district.district()));
       present += weight * district.present();
       all += weight * (district.present() + district.missing());
     }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
@@ -138,22 +137,17 @@ class LargeServiceAreaTest {
   }
 
   @Test
-  void aDistrictsShareIsThatOfItsTiles() {
+  void aDistrictsShareIsThePartOfItInTheArea() {
     IndexSamples.forSeeds(
         100,
         samples -> {
           Area area = samples.area();
           Grid grid = samples.grid;
-          IntStream.range(0, grid.tiles())
-              .boxed()
-              .collect(
-                  Collectors.groupingBy(
-                      grid::district,
-                      Collectors.averagingInt(
-                          tile -> Share.max(area.shape().share(grid.servedTileBox(tile))))))
-              .forEach(
-                  (district, share) ->
-                      assertThat(area.cover().shareOfDistrict(district)).isEqualTo(share));
+          for (int district = 0; district < grid.districts(); district++) {
+            long share = area.shape().share(grid.districtBox(district));
+            assertThat(area.cover().shareOfDistrict(district) * Share.WHOLE)
+                .isEqualTo((double) Math.max(Share.count(share), Share.max(share)));
+          }
         });
   }
 

@@ -32,7 +32,7 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     }
   }
 
-  /** The coverage of an area that overlaps {@code share} of each district's tiles. */
+  /** The coverage of an area that holds a {@code share} of each district. */
   public double of(IntToDoubleFunction share) {
     double present = 0;
     double missing = 0;

@@ -1,8 +1,12 @@
 package throng.index.area;
 
+import com.google.common.base.Suppliers;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.List;
+import java.util.function.Supplier;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.Share;
 import throng.model.Box;
@@ -20,10 +24,10 @@ public final class AreaCover {
   private final Area area;
   private final Grid grid;
   private final TileRuns whole = new TileRuns();
-  private final TileRuns overlapped = new TileRuns();
+  private final Supplier<Int2DoubleMap> districtShares = Suppliers.memoize(this::measureDistricts);
   private final Int2ObjectSortedMap<PartitionCover> byPartition = new Int2ObjectAVLTreeMap<>();
   private final List<Integer> partitions;
-  private final int overlappedTiles;
+  private int overlappedTiles;
   private long tileShares;
 
   AreaCover(Area area) {
@@ -35,23 +39,33 @@ public final class AreaCover {
       add(grid.tileInRow(row, around.west() - 1), grid.tileInRow(row, around.east()) + 1);
     }
     partitions = List.copyOf(byPartition.keySet());
-    overlappedTiles = overlapped.count(0, grid.tiles());
   }
 
   public PartitionCover of(int partition) {
     return byPartition.getOrDefault(partition, NONE);
   }
 
-  /** The share of a district's tiles that the area overlaps. */
+  /** The part of a district that is in the area; at least 2<sup>-32</sup> if they overlap. */
   public double shareOfDistrict(int district) {
-    Box box = grid.districtBox(district);
-    int tiles = 0;
-    for (int row = grid.tileRowAt(box.south()); row <= grid.tileRowAt(box.north() - 1); row++) {
-      tiles +=
-          overlapped.count(
-              grid.tileInRow(row, box.west()), grid.tileInRow(row, box.east() - 1) + 1);
+    return districtShares.get().get(district);
+  }
+
+  private Int2DoubleMap measureDistricts() {
+    Int2DoubleMap shares = new Int2DoubleOpenHashMap();
+    Rectangle around = area.shape().envelope();
+    for (int row = grid.tileRowAt(around.south()); row <= grid.tileRowAt(around.north()); row++) {
+      // A row's districts are numbered in order.
+      int last = grid.district(grid.tileInRow(row, around.east()));
+      for (int at = grid.district(grid.tileInRow(row, around.west())); at <= last; at++) {
+        shares.computeIfAbsent(at, this::measure);
+      }
     }
-    return (double) tiles / grid.tilesIn(box);
+    return shares;
+  }
+
+  private double measure(int district) {
+    long share = area.shape().share(grid.districtBox(district));
+    return (double) Math.max(Share.count(share), Share.max(share)) / Share.WHOLE;
   }
 
   /** The sum of the area's shares of all tiles, as {@link Share#count}. */
@@ -74,7 +88,7 @@ public final class AreaCover {
     if (share == Share.WHOLE) {
       whole.add(from, to);
       tileShares += (to - from) * Share.WHOLE;
-      overlapped.add(from, to);
+      overlappedTiles += to - from;
       Partitions.count(grid, from, to, (partition, tiles) -> part(partition).addWhole(tiles));
     } else if (share != Share.OUTSIDE || area.flux(from, box).open()) {
       if (to - from > 1) {
@@ -84,7 +98,7 @@ public final class AreaCover {
         return;
       }
       if (share != Share.OUTSIDE) {
-        overlapped.add(from, to);
+        overlappedTiles += to - from;
       }
       tileShares += Share.count(share);
       part(Partitions.ofTile(grid, from)).addOutline(new TileCover(area, from, share));

@@ -20,15 +20,6 @@ final class TileRuns {
     bounds.add(to);
   }
 
-  /** How many of the tiles {@code [from, to)} it holds. */
-  int count(int from, int to) {
-    int tiles = 0;
-    for (int run = runAfter(from); run < bounds.size() && bounds.getInt(run) < to; run += 2) {
-      tiles += Math.min(to, bounds.getInt(run + 1)) - Math.max(from, bounds.getInt(run));
-    }
-    return tiles;
-  }
-
   /** Visits the entries of a table whose keys it holds, skipping ahead in each by the other. */
   void forEach(KeyedTable byTile, IntConsumer visitor) {
     int run = 0;

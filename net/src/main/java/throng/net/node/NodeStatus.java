@@ -1,5 +1,7 @@
 package throng.net.node;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import throng.model.Role;
 import throng.net.rpc.Empty;
@@ -14,7 +16,8 @@ import throng.net.rpc.RpcMethod;
  * @param catalog the version of its catalog
  * @param drained whether it is draining and nothing depends on it any more
  * @param problems what is wrong, in words for an operator
- * @param notes what an operator should know, though the node is well
+ * @param notes what an operator should know, though the node is well. A node that has yet to be
+ *     upgraded sends none.
  */
 public record NodeStatus(
     boolean ready,
@@ -23,7 +26,7 @@ public record NodeStatus(
     long catalog,
     boolean drained,
     List<String> problems,
-    List<String> notes) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> notes) {
   /** Every node answers this. */
   public static final RpcMethod<Empty, NodeStatus> METHOD =
       RpcMethod.of(1, "status", Empty.class, NodeStatus.class, Role.OPERATOR);
