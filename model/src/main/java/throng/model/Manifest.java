@@ -1,9 +1,7 @@
 package throng.model;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -83,35 +81,6 @@ public record Manifest(
     return decode(FORMAT.wrap(out.signed(expiredBefore).toByteArray()));
   }
 
-  /** A new manifest of version 1. */
-  public Manifest(
-      long epoch,
-      long previous,
-      Digest previousDigest,
-      List<Digest> blocks,
-      @Nullable Rest rest,
-      int wholeShards,
-      int shards,
-      long expiredBefore,
-      List<PlaceCount> places) {
-    this(
-        epoch,
-        previous,
-        previousDigest,
-        new TreeMap<>(Maps.toMap(ContiguousSet.closedOpen(0, blocks.size()), blocks::get)),
-        new EpochTotals.V1(rest, wholeShards, shards, places),
-        expiredBefore,
-        write(
-            new ManifestId(previous, previousDigest),
-            epoch,
-            blocks,
-            rest,
-            wholeShards,
-            shards,
-            expiredBefore,
-            places));
-  }
-
   public ManifestId id() {
     return new ManifestId(epoch, encoding.digest.get());
   }
@@ -135,21 +104,6 @@ public record Manifest(
     return totals.overallCoverage();
   }
 
-  /** Of version 1 alone. */
-  public @Nullable Rest rest() {
-    return ((EpochTotals.V1) totals).rest();
-  }
-
-  /** Of version 1 alone. */
-  public int wholeShards() {
-    return ((EpochTotals.V1) totals).wholeShards();
-  }
-
-  /** Of version 1 alone. */
-  public int shards() {
-    return ((EpochTotals.V1) totals).shards();
-  }
-
   /** Version 1's place counts. Later versions have theirs in blocks. */
   public List<PlaceCount> places() {
     return totals instanceof EpochTotals.V1 first ? first.places() : List.of();
@@ -158,28 +112,6 @@ public record Manifest(
   /** Its original bytes, in whatever version they are. The caller must not change them. */
   public byte[] encode() {
     return encoding.bytes;
-  }
-
-  private static Encoding write(
-      ManifestId parent,
-      long epoch,
-      List<Digest> blocks,
-      @Nullable Rest rest,
-      int wholeShards,
-      int shards,
-      long expiredBefore,
-      List<PlaceCount> places) {
-    Output out = new Output().signed(epoch);
-    parent.write(out);
-    out.unsigned(blocks.size());
-    blocks.forEach(block -> block.write(out));
-    out.unsigned(rest == null ? 0 : rest.weight());
-    if (rest != null) {
-      rest.box().write(out);
-    }
-    out.unsigned(wholeShards).unsigned(shards).signed(expiredBefore);
-    PlaceCount.writeAll(places, out);
-    return new Encoding(FORMAT.wrap(out.toByteArray(), 1));
   }
 
   /** It keeps {@code bytes}, so the caller must not change them. */

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Random values of the stored formats, with numbers of every length. */
 final class FormatSamples {
@@ -25,9 +24,7 @@ final class FormatSamples {
   }
 
   static Manifest manifest(RandomGenerator random) {
-    if (random.nextBoolean()) {
-      return firstManifest(random);
-    }
+
     Map<Integer, Digest> blocks = new HashMap<>();
     random.ints(random.nextInt(20), 16, 1100).forEach(each -> blocks.put(each, digest(random)));
     List<EpochCoverage.District> districts =
@@ -59,21 +56,6 @@ final class FormatSamples {
     return new Bounds(-random.nextDouble(), 0, random.nextInt(180), random.nextDouble(85));
   }
 
-  private static Manifest firstManifest(RandomGenerator random) {
-    Box box = new Box(number(random), number(random), number(random), number(random));
-    int blocks = random.nextBoolean() ? 0 : Partitions.COUNT;
-    return new Manifest(
-        epoch(random),
-        random.nextBoolean() ? Epochs.NONE : epoch(random),
-        digest(random),
-        Stream.generate(() -> digest(random)).limit(blocks).toList(),
-        random.nextBoolean() ? null : new Rest(box, K + number(random) / 2),
-        random.nextInt(257),
-        256,
-        epoch(random),
-        Stream.generate(() -> placeCount(random)).limit(random.nextInt(4)).toList());
-  }
-
   static Catalog catalog(RandomGenerator random) {
     Role role = Role.values()[random.nextInt(Role.values().length)];
     return new Catalog(
@@ -84,12 +66,6 @@ final class FormatSamples {
         List.of("feed-" + number(random)),
         List.of(new Gap(5, 6L + number(random), 3, digest(random))),
         List.of(new RuleChange(epoch(random), bounds(random), K, number(random), number(random))));
-  }
-
-  private static PlaceCount placeCount(RandomGenerator random) {
-    int slots = random.nextInt(PlaceCount.SLOTS + 1);
-    return new PlaceCount(
-        number(random), Stream.generate(() -> number(random)).limit(slots).toList());
   }
 
   private static Digest digest(RandomGenerator random) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import java.util.Arrays;
+import com.google.common.primitives.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.model.FormatException.Kind;
@@ -35,13 +35,19 @@ class FormatVersionsTest {
 
   @Test
   void aManifestKeepsTheBytesThatItCameIn() {
-    byte[] usual = new Manifest(1, 0, Digest.NONE, List.of(), null, 1, 1, 0, List.of()).encode();
-    // The same fields, with the epoch's number spread over two bytes.
-    byte[] body = Arrays.copyOfRange(usual, Integer.BYTES, usual.length - Integer.BYTES);
-    body[0] = (byte) (body[1] | 0x80);
-    body[1] = 0;
+    // As 0.3.0 laid it out, but with the epoch's number spread over two bytes.
+    Output out = new Output();
+    ManifestId.NONE.write(out);
+    Digest.NONE.write(out.unsigned(1));
+    new Box(1, 2, 3, 4).write(out.unsigned(25));
+    PlaceCount.writeAll(List.of(), out.unsigned(7).unsigned(8).signed(-9));
+    byte[] body = Bytes.concat(new byte[] {(byte) 0x82, 0}, out.toByteArray());
     byte[] unusual = new Format("manifest", "THMA", 1).wrap(body);
     Manifest manifest = Manifest.decode(unusual);
+    assertThat(manifest.blocks()).containsOnlyKeys(0);
+    assertThat(manifest.totals())
+        .isEqualTo(new EpochTotals.V1(new Rest(new Box(1, 2, 3, 4), 25), 7, 8, List.of()));
+    assertThat(manifest.expiredBefore()).isEqualTo(-9);
     assertThat(manifest.encode()).isEqualTo(unusual);
     assertThat(manifest.id()).isEqualTo(new ManifestId(1, Digest.of(unusual)));
   }

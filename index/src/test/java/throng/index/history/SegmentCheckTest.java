@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import throng.index.geometry.ReferenceFrame;
@@ -15,9 +16,11 @@ import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Digest;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.FormatException;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Parameters;
 import throng.model.Partitions;
 
@@ -69,7 +72,12 @@ class SegmentCheckTest {
   private static Manifest manifest(int groups, long previous) {
     List<Digest> blocks =
         Collections.nCopies(Partitions.COUNT, Digest.of(block(groups).encode(FRAME.k())));
-    return new Manifest(7, previous, Digest.NONE, blocks, null, 1, 1, Epochs.NONE, List.of());
+    return Manifest.of(
+        7,
+        new ManifestId(previous, Digest.NONE),
+        Map.of(0, blocks.get(0)),
+        EpochTotals.V2.ofGap(FRAME.rules()),
+        Epochs.NONE);
   }
 
   private static byte[] segment(int groups, Manifest last, int blockVersion) {

@@ -18,9 +18,11 @@ import throng.client.wire.FeedProtocol;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Digest;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.FormatException;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Role;
 import throng.model.Signed;
@@ -37,9 +39,12 @@ import throng.proxy.ProxyService;
 import throng.proxy.publishing.LedgerReconciler;
 import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
+import throng.testkit.VersionOne;
 
 /** What a starting proxy makes of storage's word on what is newest. */
 class ReconcilingTest {
+  private static final EpochTotals.V1 TOTALS = new EpochTotals.V1(null, 1, 1, List.of());
+
   private static final long EPOCH = 180_000_000;
 
   @Test
@@ -54,7 +59,8 @@ class ReconcilingTest {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
     long later = cluster.world.nowMillis() / 10_000 + 1000;
     byte[] forked =
-        new Manifest(later, later - 1, Digest.NONE, List.of(), null, 1, 1, 0, List.of()).encode();
+        VersionOne.manifest(later, new ManifestId(later - 1, Digest.NONE), List.of(), TOTALS, 0)
+            .encode();
     Tip tip = new Tip(Signed.sign(forked, cluster.world.signingKey()), null, null, true);
     cluster.archive.claim(cluster.storage.get(0).name(), tip);
     cluster.proxies.forEach(SimMachine::restart);
@@ -316,8 +322,7 @@ class ReconcilingTest {
   @Test
   void aReleaseThatWasDraftedBeforeARecoveryLoses() {
     Manifest manifest =
-        new Manifest(
-            EPOCH, Epochs.NONE, Digest.NONE, List.of(Digest.NONE), null, 1, 1, 0, List.of());
+        VersionOne.manifest(EPOCH, ManifestId.NONE, List.of(Digest.NONE), TOTALS, 0);
     LedgerEntry release =
         new LedgerEntry.Release(Decision.gap(manifest, LedgerState.NOTHING), List.of());
 
