@@ -21,12 +21,13 @@ public final class PlaceIndex {
   /** The bits of an id in the result of {@link #at}. */
   static final int ID_BITS = 16;
 
-  /** Phones are watched at least this far outside a place: further than GPS error takes them. */
-  private static final double WATCHED_METRES = 120;
+  /** Phones are watched at least this far outside a place: GPS error seldom takes them further. */
+  private static final double WATCHED_METRES = 80;
 
   private final Epochs epochs;
   private final PlaceShapes shapes;
   private final SquareSet watched;
+  private final SquareSet boxes;
   private final long[] minStayMillis;
   private final ImmutableListMultimap<Integer, Place> byPartition;
   private final ImmutableListMultimap<Integer, Depth> depths;
@@ -38,6 +39,7 @@ public final class PlaceIndex {
     this.epochs = epochs;
     shapes = new PlaceShapes(places);
     watched = new SquareSet(shapes.all().stream().map(PlaceIndex::surroundings).toList());
+    boxes = new SquareSet(shapes.all().stream().map(PlaceShapes.Shape::box).toList());
     minStayMillis = new long[places.stream().mapToInt(Place::id).max().orElse(0) + 1];
     places.forEach(place -> minStayMillis[place.id()] = place.minStayMillis());
     byPartition =
@@ -91,6 +93,9 @@ public final class PlaceIndex {
 
   /** The ids of the places that hold a position during a slot, the lowest in the lowest bits. */
   long at(int longitudeE7, int latitudeE7, long slot) {
+    if (!boxes.holds(longitudeE7, latitudeE7)) {
+      return 0;
+    }
     // The feed rounded the position down, so the middle of its unit is the best guess.
     Coordinate position =
         new Coordinate(
@@ -107,7 +112,7 @@ public final class PlaceIndex {
   }
 
   private static Envelope surroundings(PlaceShapes.Shape shape) {
-    Envelope box = new Envelope(shape.outline().getEnvelopeInternal());
+    Envelope box = shape.box();
     double latitude = (box.getMinY() + box.getMaxY()) / 2;
     box.expandBy(
         WATCHED_METRES / Wgs84.metresPerDegreeOfLongitude(latitude),

@@ -26,6 +26,11 @@ public final class PlaceShapes {
 
   /** A place, with its outline in degrees. */
   public record Shape(Place place, Geometry outline, IndexedPointInAreaLocator locator) {
+    /** A new copy. */
+    Envelope box() {
+      return new Envelope(outline.getEnvelopeInternal());
+    }
+
     /** The outline itself is outside, so places that only touch share no point. */
     boolean holds(Coordinate point) {
       return locator.locate(point) == Location.INTERIOR;

@@ -7,11 +7,11 @@ import org.locationtech.jts.geom.Envelope;
 import throng.model.Grid;
 
 /**
- * The squares of 2<sup>14</sup> × 10<sup>-7</sup> degree (180 m or less) that some boxes touch, as
- * a bitmap in pages of 64 × 64 squares. Empty pages take no memory, and full ones share theirs.
+ * The squares of 2<sup>12</sup> × 10<sup>-7</sup> degree (46 m or less) that some boxes touch, as a
+ * bitmap in pages of 64 × 64 squares. Empty pages take no memory, and full ones share theirs.
  */
 final class SquareSet {
-  private static final int SQUARE_BITS = 14;
+  private static final int SQUARE_BITS = 12;
   private static final int PAGE_BITS = 6;
   private static final int PAGE_MASK = Long.SIZE - 1;
   private static final long[] FULL = new long[Long.SIZE];

@@ -11,7 +11,7 @@ import throng.model.VisitorLadder;
 /**
  * What one shard remembers of named places after an epoch: the phones in or near one, and who has
  * visited in the last 25 hours. It never changes, and the same steps give the same bytes on every
- * proxy. It takes 32 bytes for each watched phone, and 16 for each visitor of each place.
+ * proxy. It takes 16 to 32 bytes for each watched phone, and 16 for each visitor of each place.
  */
 public final class Visits {
   /** A new shard, or one whose memory was lost. It counts from its first step. */
@@ -116,7 +116,7 @@ public final class Visits {
     /** The first of the watched phones that the scan has yet to reach, and its row. */
     private long nextPhone;
 
-    private int nextRow = -WatchedPhone.LONGS;
+    private int nextRow;
 
     private Step(Visits before, long epoch, PlaceIndex index, long carryMillis) {
       this.before = before;
@@ -135,7 +135,7 @@ public final class Visits {
               slot != epochs.slot(previous),
               (epoch - previous) * epochs.lengthMillis() / 1000);
       watched = new LongArrayList(before.watched.length + before.watched.length / 16);
-      advance();
+      reach(0);
     }
 
     /**
@@ -171,15 +171,12 @@ public final class Visits {
       if (phone == nextPhone) {
         current.load(before.watched, nextRow);
         advance();
-        if (near) {
-          current.see(longitudeE7, latitudeE7, moving, fresh);
-        } else {
-          current.leave();
+        current.see(longitudeE7, latitudeE7, moving, fresh);
+        if (near || current.inPlace()) {
+          current.save(watched);
         }
       } else if (near) {
         current.appear(phone, longitudeE7, latitudeE7, moving);
-      }
-      if (near) {
         current.save(watched);
       }
     }
@@ -194,7 +191,11 @@ public final class Visits {
     }
 
     private void advance() {
-      nextRow += WatchedPhone.LONGS;
+      reach(nextRow + WatchedPhone.length(before.watched, nextRow));
+    }
+
+    private void reach(int row) {
+      nextRow = row;
       nextPhone =
           nextRow < before.watched.length
               ? WatchedPhone.phone(before.watched, nextRow)

@@ -1,24 +1,24 @@
 package throng.proxy.places;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.IntStream;
 import throng.model.Grid;
 import throng.model.Place;
 import throng.model.Wgs84;
 
 /**
- * One phone in or near a place, loaded from and saved to {@link #LONGS} longs. It is in the places
+ * One phone in or near a place, loaded from and saved to two to four longs. It is in the places
  * that hold its <em>anchor</em>, which follows its position only when it has really moved.
  * Otherwise GPS error would flick someone who lives on an outline in and out, and give them away.
  *
  * <pre>
- * phone (57 bits) | whether each of its last three reports was away (3)
+ * phone (57 bits) | the longs after the second (2) | whether its last three reports were away (3)
  * the anchor's longitude (32) | latitude (32)
- * seconds of silence (16) | three places (16 each)
- * their stays (21 each)
+ * seconds of silence (16) | three places (16 each), unless all are 0
+ * their stays (21 each), unless all are counted
  * </pre>
  */
 final class WatchedPhone {
-  static final int LONGS = 4;
 
   /** A report is away if it is moving, or further than this from the anchor. */
   private static final double AWAY_METRES = 30;
@@ -32,14 +32,24 @@ final class WatchedPhone {
   private static final double METRES_PER_UNIT =
       Math.toRadians(Wgs84.EQUATORIAL_RADIUS) / Grid.UNITS_PER_DEGREE;
 
+  /** The cosines of latitudes, in steps of about a tenth of a degree. */
+  private static final int COSINE_SHIFT = 20;
+
+  private static final double[] COSINES =
+      IntStream.range(0, 1 << Integer.SIZE - COSINE_SHIFT - 1)
+          .mapToDouble(i -> (i << COSINE_SHIFT) / Grid.UNITS_PER_DEGREE)
+          .map(degrees -> StrictMath.cos(Math.toRadians(degrees)))
+          .toArray();
+
   private static final int AWAY_BITS = 3;
   private static final int AWAY_MASK = (1 << AWAY_BITS) - 1;
+  private static final int PHONE_SHIFT = AWAY_BITS + 2;
   private static final int SILENCE_SHIFT = Place.MAX_DEPTH * PlaceIndex.ID_BITS;
   private static final int STAY_BITS = 21;
 
   // A stay is the seconds that it has lasted, until it is long enough to be one of these.
   private static final int COUNTED = (1 << STAY_BITS) - 1;
-  private static final int IGNORED = COUNTED - 1;
+  private static final int RATIONED = COUNTED - 1;
 
   private final PlaceIndex index;
   private final VisitCounter counter;
@@ -64,11 +74,16 @@ final class WatchedPhone {
     this.counter = counter;
     this.slot = slot;
     this.newSlot = newSlot;
-    this.elapsedSeconds = (int) Math.min(IGNORED, elapsedSeconds);
+    this.elapsedSeconds = (int) Math.min(RATIONED, elapsedSeconds);
   }
 
   static long phone(long[] rows, int at) {
-    return rows[at] >>> AWAY_BITS;
+    return rows[at] >>> PHONE_SHIFT;
+  }
+
+  /** In longs. */
+  static int length(long[] rows, int at) {
+    return 2 + ((int) rows[at] >>> AWAY_BITS & 3);
   }
 
   void load(long[] rows, int at) {
@@ -76,17 +91,29 @@ final class WatchedPhone {
     away = (int) rows[at] & AWAY_MASK;
     longitude = (int) (rows[at + 1] >> Integer.SIZE);
     latitude = (int) rows[at + 1];
-    silentSeconds = rows[at + 2] >>> SILENCE_SHIFT;
-    places = rows[at + 2] & (1L << SILENCE_SHIFT) - 1;
-    stays = rows[at + 3];
+    int length = length(rows, at);
+    long third = length > 2 ? rows[at + 2] : 0;
+    silentSeconds = third >>> SILENCE_SHIFT;
+    places = third & (1L << SILENCE_SHIFT) - 1;
+    stays = length > 3 ? rows[at + 3] : allCounted();
     driven = false;
   }
 
   void save(LongArrayList rows) {
-    rows.add(phone << AWAY_BITS | away);
+    long third = silentSeconds << SILENCE_SHIFT | places;
+    int more = stays != allCounted() ? 2 : third != 0 ? 1 : 0;
+    rows.add(phone << PHONE_SHIFT | more << AWAY_BITS | away);
     rows.add((long) longitude << Integer.SIZE | Integer.toUnsignedLong(latitude));
-    rows.add(silentSeconds << SILENCE_SHIFT | places);
-    rows.add(stays);
+    if (more > 0) {
+      rows.add(third);
+    }
+    if (more > 1) {
+      rows.add(stays);
+    }
+  }
+
+  boolean inPlace() {
+    return places != 0;
   }
 
   /** Becomes a phone that was not watched before. */
@@ -122,15 +149,17 @@ final class WatchedPhone {
   boolean miss(long limitSeconds) {
     silentSeconds += elapsedSeconds;
     if ((away & 1) != 0 || silentSeconds > limitSeconds) {
-      leave();
+      moveTo(0, false);
       return false;
     }
     moveTo(newSlot ? index.at(longitude, latitude, slot) : places, false);
     return true;
   }
 
-  void leave() {
-    moveTo(0, false);
+  /** The stays, if each is a visit. */
+  private long allCounted() {
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(places);
+    return (1L << (bits + PlaceIndex.ID_BITS - 1) / PlaceIndex.ID_BITS * STAY_BITS) - 1;
   }
 
   /**
@@ -139,6 +168,9 @@ final class WatchedPhone {
    * @param shown whether a new report or a vector puts the phone there now. Silence proves no stay.
    */
   private void moveTo(long now, boolean shown) {
+    if (now == places && stays == allCounted()) {
+      return;
+    }
     long before = places;
     long beforeStays = stays;
     places = now;
@@ -163,15 +195,15 @@ final class WatchedPhone {
 
   /** A stay after this step, from what it was; -1 if it is new. */
   private int continued(int place, int stay, boolean shown) {
-    if (stay >= IGNORED) {
-      return stay;
+    if (stay >= RATIONED) {
+      return stay == COUNTED || (newSlot && counter.enter(phone, place, false)) ? COUNTED : stay;
     }
-    int seconds = stay < 0 ? 0 : Math.min(IGNORED - 1, stay + elapsedSeconds);
+    int seconds = stay < 0 ? 0 : Math.min(RATIONED - 1, stay + elapsedSeconds);
     long needed = index.minStayMillis(place);
     if (needed > 0 && (!shown || seconds * 1000L < needed)) {
       return seconds;
     }
-    return counter.enter(phone, place, driven) ? COUNTED : IGNORED;
+    return counter.enter(phone, place, driven) ? COUNTED : RATIONED;
   }
 
   private static int first(long ids) {
@@ -181,11 +213,7 @@ final class WatchedPhone {
   private boolean furtherThan(double metres, int longitudeE7, int latitudeE7) {
     double north = ((double) latitudeE7 - latitude) * METRES_PER_UNIT;
     double east = ((double) longitudeE7 - longitude) * METRES_PER_UNIT;
-    // A degree of longitude is longest at the equator, so most phones need no cosine.
-    if (north * north + east * east <= metres * metres) {
-      return false;
-    }
-    east *= StrictMath.cos(Math.toRadians(latitude / Grid.UNITS_PER_DEGREE));
+    east *= COSINES[Math.abs(latitude) >> COSINE_SHIFT];
     return north * north + east * east > metres * metres;
   }
 }

@@ -57,13 +57,13 @@ class PlaceIndexTest {
             .limit(6)
             .toList();
     SquareSet squares = new SquareSet(boxes);
-    double side = 16_384 / 1e7;
+    double side = 4096 / 1e7;
     for (int i = 0; i < 20_000; i++) {
       int x = random.nextInt(-10_000_000, 10_000_000);
       int y = random.nextInt(-10_000_000, 10_000_000);
       Envelope square =
           new Envelope(
-              (x >> 14) * side, ((x >> 14) + 1) * side, (y >> 14) * side, ((y >> 14) + 1) * side);
+              (x >> 12) * side, ((x >> 12) + 1) * side, (y >> 12) * side, ((y >> 12) + 1) * side);
       assertThat(squares.holds(x, y)).isEqualTo(boxes.stream().anyMatch(square::intersects));
     }
   }

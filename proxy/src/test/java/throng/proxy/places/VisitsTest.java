@@ -206,8 +206,9 @@ class VisitsTest {
 
     void see(long epoch, boolean now) {
       ration = Math.min(6 * 48, ration + epoch / 3 - slot);
+      boolean again = !counted && slot != epoch / 3;
       slot = epoch / 3;
-      if (now && !inside) {
+      if (now && (!inside || again)) {
         counted = ration >= 48;
         ration -= counted ? 48 : 0;
       } else if (now && counted) {
