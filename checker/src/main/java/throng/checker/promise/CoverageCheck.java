@@ -72,16 +72,18 @@ public final class CoverageCheck {
         .forEach(
             area -> {
               Scan scan = new Scan(history, area.getValue());
-              for (long epoch : phones.keySet()) {
-                double coverage = scan.coverage(epoch);
+              List<String> wrong = new ArrayList<>();
+for (long epoch : phones.keySet()) {
+double coverage = scan.coverage(epoch);
                 if (!Double.isNaN(coverage)) {
-                  check(area.getKey(), area.getValue(), epoch, coverage);
-                }
-              }
+                  flaw(area.getValue(), epoch, coverage).ifPresent(wrong::add); } }
+if (!wrong.isEmpty()) {
+findings.add(Promise.P3, "coverage is %s, in %s", wrong, area.getKey());
+}
             });
   }
 
-  private void check(String name, ScanArea area, long epoch, double coverage) {
+  private Optional<String> flaw(ScanArea area, long epoch, double coverage) {
     EpochPhones rows = Objects.requireNonNull(phones.get(epoch));
     Tally in = new Tally();
     Tally out = new Tally();
@@ -101,18 +103,10 @@ public final class CoverageCheck {
         in.all >= FEWEST_PHONES
             && (fewest > (1 - coverage + DOUBT) * in.all || most < (1 - coverage - DOUBT) * in.all);
     findings.count("coverages_checked_under_1", in.all >= FEWEST_PHONES && coverage < 1 ? 1 : 0);
-    if (wrong || (nobody && coverage < 1 && !recent(times.carryAtRisk(), epoch))) {
-      findings.add(
-          Promise.P3,
-          "epoch %d missed %d to %d of %d phones, and its coverage is %.4f, in %s",
-          epoch,
-          fewest,
-          most,
-          in.all,
-          coverage,
-          name);
-    }
-  }
+return wrong || (nobody && coverage < 1 && !recent(times.carryAtRisk(), epoch))
+? Optional.of("%.4f for %.4f to %.4f in epoch %d".formatted(coverage, 1 - (double) most / in.all, 1 - (double) fewest / in.all, epoch))
+: Optional.empty();
+}
 
   /** Within the budget, and once the run is as old as the carry. */
   public void checkCounted(Population population) {
