@@ -78,7 +78,7 @@ public final class Population {
     city = new RoughPhones(new Simulation(City.HALVERN, scenario, seed, phones, now), epochs);
     elsewhere =
         new RoughPhones(
-            new Simulation(City.HALVERN, scenario, ~seed, phones + twice + surgePhones, now),
+            new Simulation(City.HALVERN, scenario, ~seed, phones + twice, now),
             epochs);
     Landmark station = City.HALVERN.station();
     westernDistrict = district(station.longitude() - WEST_DEGREES, station.latitude());
@@ -252,18 +252,13 @@ public final class Population {
       if (repeats(phone)) {
         return Population.this.reading(phone, tick);
       }
-      Fix fix = new Fix();
-      elsewhere.report(phone, tick, fix);
-      Reading read = read(fix);
       if (phone >= phones + twice) {
-        return new Reading(
-            epochs.startMillis(tick),
-            read.longitude(),
-            read.latitude(),
-            read.speed(),
-            read.heading(),
-            false);
-      }
+// A surge is as large in every area. Its phones are beside regular ones, and punctual.
+Reading beside = Population.this.reading(phone % phones, tick);
+return new Reading(epochs.startMillis(tick), beside.longitude(), beside.latitude(), beside.speed(), beside.heading(), false);
+}
+Fix fix = new Fix(); elsewhere.report(phone, tick, fix);
+      Reading read = read(fix);
       boolean last = !isRegular(phone) && tickOfCycle(phone, tick) == BURST_TICKS - 1;
       return new Reading(
           read.timeMillis(),

@@ -1,9 +1,11 @@
 package throng.checker.promise;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Location;
 import throng.checker.evidence.EpochPhones;
@@ -73,13 +75,15 @@ public final class CoverageCheck {
             area -> {
               Scan scan = new Scan(history, area.getValue());
               List<String> wrong = new ArrayList<>();
-for (long epoch : phones.keySet()) {
-double coverage = scan.coverage(epoch);
+              for (long epoch : phones.keySet()) {
+                double coverage = scan.coverage(epoch);
                 if (!Double.isNaN(coverage)) {
-                  flaw(area.getValue(), epoch, coverage).ifPresent(wrong::add); } }
-if (!wrong.isEmpty()) {
-findings.add(Promise.P3, "coverage is %s, in %s", wrong, area.getKey());
-}
+                  flaw(area.getValue(), epoch, coverage).ifPresent(wrong::add);
+                }
+              }
+              if (!wrong.isEmpty()) {
+                findings.add(Promise.P3, "coverage is %s, in %s", wrong, area.getKey());
+              }
             });
   }
 
@@ -103,10 +107,13 @@ findings.add(Promise.P3, "coverage is %s, in %s", wrong, area.getKey());
         in.all >= FEWEST_PHONES
             && (fewest > (1 - coverage + DOUBT) * in.all || most < (1 - coverage - DOUBT) * in.all);
     findings.count("coverages_checked_under_1", in.all >= FEWEST_PHONES && coverage < 1 ? 1 : 0);
-return wrong || (nobody && coverage < 1 && !recent(times.carryAtRisk(), epoch))
-? Optional.of("%.4f for %.4f to %.4f in epoch %d".formatted(coverage, 1 - (double) most / in.all, 1 - (double) fewest / in.all, epoch))
-: Optional.empty();
-}
+    return wrong || (nobody && coverage < 1 && !recent(times.carryAtRisk(), epoch))
+        ? Optional.of(
+            "%.4f for %.4f to %.4f in epoch %d"
+                .formatted(
+                    coverage, 1 - (double) most / in.all, 1 - (double) fewest / in.all, epoch))
+        : Optional.empty();
+  }
 
   /** Within the budget, and once the run is as old as the carry. */
   public void checkCounted(Population population) {
