@@ -77,9 +77,7 @@ public final class Population {
     jsonPhones = Math.min(MAX_JSON_PHONES, phones / UNRULY_ONE_IN);
     city = new RoughPhones(new Simulation(City.HALVERN, scenario, seed, phones, now), epochs);
     elsewhere =
-        new RoughPhones(
-            new Simulation(City.HALVERN, scenario, ~seed, phones + twice, now),
-            epochs);
+        new RoughPhones(new Simulation(City.HALVERN, scenario, ~seed, phones + twice, now), epochs);
     Landmark station = City.HALVERN.station();
     westernDistrict = district(station.longitude() - WEST_DEGREES, station.latitude());
   }
@@ -253,11 +251,18 @@ public final class Population {
         return Population.this.reading(phone, tick);
       }
       if (phone >= phones + twice) {
-// A surge is as large in every area. Its phones are beside regular ones, and punctual.
-Reading beside = Population.this.reading(phone % phones, tick);
-return new Reading(epochs.startMillis(tick), beside.longitude(), beside.latitude(), beside.speed(), beside.heading(), false);
-}
-Fix fix = new Fix(); elsewhere.report(phone, tick, fix);
+        // A surge is as large in every area. Its phones are beside regular ones, and punctual.
+        Reading beside = Population.this.reading(phone % phones, tick);
+        return new Reading(
+            epochs.startMillis(tick),
+            beside.longitude(),
+            beside.latitude(),
+            beside.speed(),
+            beside.heading(),
+            false);
+      }
+      Fix fix = new Fix();
+      elsewhere.report(phone, tick, fix);
       Reading read = read(fix);
       boolean last = !isRegular(phone) && tickOfCycle(phone, tick) == BURST_TICKS - 1;
       return new Reading(

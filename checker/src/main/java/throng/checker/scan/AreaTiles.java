@@ -1,7 +1,5 @@
 package throng.checker.scan;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,13 +20,14 @@ final class AreaTiles {
   private final int k;
   private final Overlap ofServiceArea;
   private final Map<Integer, Double> shares = new HashMap<>();
-  private final Multiset<Integer> byDistrict = HashMultiset.create();
+  private final ScanArea area;
 
   /** The most that one tile adds to the rest object. */
   private final long leftOver;
 
   AreaTiles(Parameters parameters, Frame frame, ScanArea area) {
     this.frame = frame;
+    this.area = area;
     Rules rules = frame.rules();
     k = rules.k();
     leftOver =
@@ -42,7 +41,6 @@ final class AreaTiles {
       Overlap overlap = area.overlap(frame.tiles().get(tile));
       if (overlap.any()) {
         shares.put(tile, overlap.share());
-        byDistrict.add(frame.grid().district(tile));
       }
     }
   }
@@ -91,8 +89,11 @@ final class AreaTiles {
     double present = 0;
     double missing = 0;
     for (EpochCoverage.District each : current.coverage().districts()) {
-      double weight =
-          (double) byDistrict.count(each.district()) / frame.districtSizes().count(each.district());
+      Overlap overlap =
+          area.overlap(
+              ScanArea.units(
+                  Frame.degrees(frame.grid(), frame.grid().districtBox(each.district()))));
+      double weight = overlap.any() ? Math.max(1, Math.floor(overlap.share() * SHARE_STEPS)) : 0;
       present += weight * each.present();
       missing += weight * each.missing();
     }

@@ -1,7 +1,5 @@
 package throng.checker.scan;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
 import org.locationtech.jts.geom.Coordinate;
@@ -17,18 +15,16 @@ import throng.model.Wgs84;
  * What the epochs of one set of rules share.
  *
  * @param tiles the served part of each, in the units of a {@link ScanArea}
- * @param districtSizes how many tiles each district has
  */
-record Frame(Rules rules, Grid grid, List<Envelope> tiles, Multiset<Integer> districtSizes) {
+record Frame(Rules rules, Grid grid, List<Envelope> tiles) {
   static Frame of(Parameters parameters, Rules rules) {
     Grid grid = parameters.grid(rules);
     List<Envelope> tiles = new ArrayList<>();
-    Multiset<Integer> districtSizes = HashMultiset.create();
+
     for (int tile = 0; tile < grid.tiles(); tile++) {
       tiles.add(ScanArea.units(degrees(grid, grid.servedTileBox(tile))));
-      districtSizes.add(grid.district(tile));
     }
-    return new Frame(rules, grid, tiles, districtSizes);
+    return new Frame(rules, grid, tiles);
   }
 
   static Bounds degrees(Grid grid, Box box) {
