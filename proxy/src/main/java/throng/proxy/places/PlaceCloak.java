@@ -64,7 +64,7 @@ public final class PlaceCloak {
 
   private PlaceBlock.Entry entry(int place, int depth) {
     // The same noise at two sizes could be solved for, so each depth has its own.
-    int key = depth << PlaceIndex.ID_BITS | place;
+    int key = depth << PlaceLocator.ID_BITS | place;
     int here = released(tally.present(place), present.get(depth - 1), key, 0);
     // A few phones can make k visits. So those stay blank until the day's different phones pass a
     // secret threshold of k or more, which is fixed for the day. Each day has noise of its own.

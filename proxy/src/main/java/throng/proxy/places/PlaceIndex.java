@@ -5,10 +5,8 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import java.util.Comparator;
 import java.util.List;
-import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import throng.model.Epochs;
-import throng.model.Grid;
 import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.Wgs84;
@@ -18,16 +16,13 @@ import throng.model.Wgs84;
  * bit tells that a position is near no place, which settles nearly every phone.
  */
 public final class PlaceIndex {
-  /** The bits of an id in the result of {@link #at}. */
-  static final int ID_BITS = 16;
-
   /** Phones are watched at least this far outside a place: GPS error seldom takes them further. */
   private static final double WATCHED_METRES = 80;
 
   private final Epochs epochs;
-  private final PlaceShapes shapes;
+  private final PlaceLocator locator;
   private final SquareSet watched;
-  private final SquareSet boxes;
+
   private final long[] minStayMillis;
   private final ImmutableListMultimap<Integer, Place> byPartition;
   private final ImmutableListMultimap<Integer, Depth> depths;
@@ -37,9 +32,10 @@ public final class PlaceIndex {
   /** Takes a moment for thousands of places, so keep it for as long as they are the same. */
   public PlaceIndex(Epochs epochs, List<Place> places) {
     this.epochs = epochs;
-    shapes = new PlaceShapes(places);
+    PlaceShapes shapes = new PlaceShapes(places);
+    locator = new PlaceLocator(shapes.all());
     watched = new SquareSet(shapes.all().stream().map(PlaceIndex::surroundings).toList());
-    boxes = new SquareSet(shapes.all().stream().map(PlaceShapes.Shape::box).toList());
+
     minStayMillis = new long[places.stream().mapToInt(Place::id).max().orElse(0) + 1];
     places.forEach(place -> minStayMillis[place.id()] = place.minStayMillis());
     byPartition =
@@ -91,28 +87,13 @@ public final class PlaceIndex {
     return watched.holds(longitudeE7, latitudeE7);
   }
 
-  /** The ids of the places that hold a position during a slot, the lowest in the lowest bits. */
+  /** See {@link PlaceLocator#at}. */
   long at(int longitudeE7, int latitudeE7, long slot) {
-    if (!boxes.holds(longitudeE7, latitudeE7)) {
-      return 0;
-    }
-    // The feed rounded the position down, so the middle of its unit is the best guess.
-    Coordinate position =
-        new Coordinate(
-            (longitudeE7 + 0.5) / Grid.UNITS_PER_DEGREE,
-            (latitudeE7 + 0.5) / Grid.UNITS_PER_DEGREE);
-    long ids = 0;
-    int found = 0;
-    for (PlaceShapes.Shape shape : shapes.near(new Envelope(position))) {
-      if (found < Place.MAX_DEPTH && shape.place().countedIn(slot) && shape.holds(position)) {
-        ids |= (long) shape.place().id() << ID_BITS * found++;
-      }
-    }
-    return ids;
+    return locator.at(longitudeE7, latitudeE7, slot);
   }
 
   private static Envelope surroundings(PlaceShapes.Shape shape) {
-    Envelope box = shape.box();
+    Envelope box = new Envelope(shape.outline().getEnvelopeInternal());
     double latitude = (box.getMinY() + box.getMaxY()) / 2;
     box.expandBy(
         WATCHED_METRES / Wgs84.metresPerDegreeOfLongitude(latitude),

@@ -26,11 +26,6 @@ public final class PlaceShapes {
 
   /** A place, with its outline in degrees. */
   public record Shape(Place place, Geometry outline, IndexedPointInAreaLocator locator) {
-    /** A new copy. */
-    Envelope box() {
-      return new Envelope(outline.getEnvelopeInternal());
-    }
-
     /** The outline itself is outside, so places that only touch share no point. */
     boolean holds(Coordinate point) {
       return locator.locate(point) == Location.INTERIOR;
@@ -65,7 +60,7 @@ public final class PlaceShapes {
   }
 
   /** The shapes whose boxes meet a box, by rising id. */
-  List<Shape> near(Envelope box) {
+  private List<Shape> near(Envelope box) {
     List<Shape> found = new ArrayList<>();
     tree.query(box, shape -> found.add((Shape) shape));
     found.sort(Comparator.comparingInt(shape -> shape.place.id()));

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
-import throng.model.Grid;
 
 /**
  * The squares of 2<sup>12</sup> × 10<sup>-7</sup> degree (46 m or less) that some boxes touch, as a
@@ -73,6 +72,6 @@ final class SquareSet {
   }
 
   private static int square(double degrees) {
-    return (int) ((long) Math.floor(degrees * Grid.UNITS_PER_DEGREE) >> SQUARE_BITS);
+    return PlaceLocator.square(degrees, SQUARE_BITS);
   }
 }

@@ -44,7 +44,7 @@ final class WatchedPhone {
   private static final int AWAY_BITS = 3;
   private static final int AWAY_MASK = (1 << AWAY_BITS) - 1;
   private static final int PHONE_SHIFT = AWAY_BITS + 2;
-  private static final int SILENCE_SHIFT = Place.MAX_DEPTH * PlaceIndex.ID_BITS;
+  private static final int SILENCE_SHIFT = Place.MAX_DEPTH * PlaceLocator.ID_BITS;
   private static final int STAY_BITS = 21;
 
   // A stay is the seconds that it has lasted, until it is long enough to be one of these.
@@ -136,7 +136,10 @@ final class WatchedPhone {
       away = (away << 1 | (left ? 1 : 0)) & AWAY_MASK;
     }
     // On the move, or just stopped: two reports in a row were away.
-    boolean moved = (away & away >> 1) != 0 || furtherThan(JUMP_METRES, longitudeE7, latitudeE7);
+    boolean moved =
+        (away & away >> 1) != 0
+            ? longitudeE7 != longitude || latitudeE7 != latitude
+            : furtherThan(JUMP_METRES, longitudeE7, latitudeE7);
     if (moved) {
       driven = moving && furtherThan(DRIVEN_METRES, longitudeE7, latitudeE7);
       longitude = longitudeE7;
@@ -159,7 +162,7 @@ final class WatchedPhone {
   /** The stays, if each is a visit. */
   private long allCounted() {
     int bits = Long.SIZE - Long.numberOfLeadingZeros(places);
-    return (1L << (bits + PlaceIndex.ID_BITS - 1) / PlaceIndex.ID_BITS * STAY_BITS) - 1;
+    return (1L << (bits + PlaceLocator.ID_BITS - 1) / PlaceLocator.ID_BITS * STAY_BITS) - 1;
   }
 
   /**
@@ -181,12 +184,12 @@ final class WatchedPhone {
       int stay = -1;
       if (first(before) == place) {
         stay = (int) beforeStays & COUNTED;
-        before >>>= PlaceIndex.ID_BITS;
+        before >>>= PlaceLocator.ID_BITS;
         beforeStays >>>= STAY_BITS;
       }
       if (first(after) == place) {
         stays |= (long) continued(place, stay, shown) << STAY_BITS * kept++;
-        after >>>= PlaceIndex.ID_BITS;
+        after >>>= PlaceLocator.ID_BITS;
       } else if (stay == COUNTED) {
         counter.leave(phone, place);
       }

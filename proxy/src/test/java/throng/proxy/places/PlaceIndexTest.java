@@ -1,9 +1,11 @@
 package throng.proxy.places;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator.isContained;
 import static throng.proxy.places.VisitsTest.place;
 import static throng.proxy.places.VisitsTest.units;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -11,7 +13,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.Point;
 import throng.model.Epochs;
 import throng.model.Place;
 
@@ -36,6 +42,38 @@ class PlaceIndexTest {
     assertThat(index.at(units(420), 0, 10)).isEqualTo(3 << 16 | 1);
     assertThat(index.partitions(299)).containsExactly(1024, 1025);
     assertThat(index.partitions(300)).containsExactly(1024);
+  }
+
+  /** Rings with holes, in two parts, from 10 m to 1,000 km across, with few points or many. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aPositionIsInThePlacesThatJtsPutsItIn(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Geometry> outlines = new ArrayList<>();
+    List<Place> places = new ArrayList<>();
+    for (int id = 1; id <= 12; id++) {
+      double size = Math.pow(10, random.nextDouble(-4, 1));
+      Point middle = point(random.nextDouble(-size, size), random.nextDouble(-size, size));
+      Geometry ring = middle.buffer(size, id * id / 4 + 1).difference(middle.buffer(size / 2, 1));
+      outlines.add(ring.union(middle.buffer(size / 5, 1)));
+      places.add(new Place(id, "" + id, outlines.get(id - 1).toText(), 0, 1));
+    }
+    PlaceLocator locator = new PlaceLocator(new PlaceShapes(places).all());
+    for (int i = 0; i < 5000; i++) {
+      int reach = (int) Math.pow(10, random.nextDouble(3, 8));
+      int x = random.nextInt(-reach, reach);
+      int y = random.nextInt(-reach, reach);
+      Coordinate position = new Coordinate((x + 0.5) / 1e7, (y + 0.5) / 1e7);
+      long ids = 0;
+      for (int id = outlines.size(); id >= 1; id--) {
+        ids = isContained(position, outlines.get(id - 1)) ? ids << 16 | id : ids;
+      }
+      assertThat(locator.at(x, y, 0)).isEqualTo(ids & 0xffff_ffff_ffffL);
+    }
+  }
+
+  private static Point point(double x, double y) {
+    return new GeometryFactory().createPoint(new Coordinate(x, y));
   }
 
   @Test
