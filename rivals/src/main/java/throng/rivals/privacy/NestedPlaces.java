@@ -38,6 +38,8 @@ final class NestedPlaces {
     HOUR(360, 1),
     NIGHT(2880, 1),
     PACING(24, 60),
+    /** Away for long enough that its entries are not rationed. */
+    TAXI(60, 24),
     /** Against two different visitors. All others are against none. */
     RETURN(30, 2);
 

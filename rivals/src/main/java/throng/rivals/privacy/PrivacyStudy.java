@@ -29,6 +29,10 @@ public final class PrivacyStudy {
       List.of("halvern/400000", "halvern/4000000", "port-ansel/400000", "port-ansel/4000000");
 
   private static final int NIGHTS = 12;
+
+  /** From so many phones on, there are half as many nights. */
+  private static final int LARGE = 1_000_000;
+
   private static final int STAY_RUNS = 64;
   private static final int TILES = 32;
   private static final int NESTS_A_VISIT = 8;
@@ -92,7 +96,7 @@ public final class PrivacyStudy {
   private void run(List<String> parts) {
     // The driver's observer has a map of Halvern's roads only.
     if (parts.contains("night") && city == City.HALVERN) {
-      for (int night = 0; night < NIGHTS / thinning; night++) {
+      for (int night = 0; night < (phones < LARGE ? NIGHTS : NIGHTS / 2) / thinning; night++) {
         observe(new Night(FIRST_SEED + night, phones), columns);
       }
     }
@@ -121,7 +125,7 @@ public final class PrivacyStudy {
         trials.scoreStays(runs, scores);
         trials.scoreOwnPhones(Math.max(1, runs / 2), scores);
       }
-      if (parts.contains("habits") && scores.holdback == 1) {
+      if (parts.contains("habits") && city == City.HALVERN && scores.holdback == 1) {
         trials.scoreHabit(PrivacyMeasure.HABIT_WEEK, 7, runs / 8, scores);
         trials.scoreHabit(PrivacyMeasure.HABIT_MONTH, 30, runs / 16, scores);
       }
