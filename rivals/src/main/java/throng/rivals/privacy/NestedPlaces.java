@@ -29,24 +29,31 @@ final class NestedPlaces {
   /** Half the side of the innermost place, in degrees: about 100 m. */
   private static final double HALF_SIDE = 0.001;
 
+  /** A visitor comes from {@link #HALF_SIDE} to the east, which takes so many steps on foot. */
+  private static final int ON_FOOT = 8;
+
   /** From one nest to the next, in degrees. */
   private static final double APART = 0.02;
 
   /** What is claimed of a visitor, which comes {@code times} for {@code steps}, as long apart. */
   enum Visit {
-    MINUTES(30, 1),
-    HOUR(360, 1),
-    NIGHT(2880, 1),
-    PACING(24, 60),
+    MINUTES(30, 1, ON_FOOT),
+    HOUR(360, 1, ON_FOOT),
+    NIGHT(2880, 1, ON_FOOT),
+    PACING(24, 60, ON_FOOT),
     /** Away for long enough that its entries are not rationed. */
-    TAXI(60, 24),
+    TAXI(60, 24, 1),
     /** Against two different visitors. All others are against none. */
-    RETURN(30, 2);
+    RETURN(30, 2, ON_FOOT);
 
     final int steps;
     private final int times;
 
-    Visit(int steps, int times) {
+    /** The steps that the way in takes, and the way out. */
+    private final int way;
+
+    Visit(int steps, int times, int way) {
+      this.way = way;
       this.steps = steps;
       this.times = times;
     }
@@ -86,7 +93,7 @@ final class NestedPlaces {
           new Visitor(
               phone,
               FIRST_START + random.nextInt(STARTS),
-              longitude(nest) + random.nextDouble(-HALF_SIDE, HALF_SIDE) - fix.longitude(),
+              longitude(nest) + random.nextDouble(HALF_SIDE / 2, HALF_SIDE) - fix.longitude(),
               random.nextDouble(-HALF_SIDE, HALF_SIDE) - fix.latitude()));
     }
     record(residents, this::seeResidents);
@@ -128,12 +135,13 @@ final class NestedPlaces {
       RoughPhones.Standing standing =
           phones.standing(visitor.phone, since % Visit.NIGHT.steps, fix);
       if (standing.positioned()) {
-        boolean inside = spell % 2 == 0;
+        double gone = Math.min(1, (double) (since % visit.steps) / visit.way);
+        double out = spell % 2 == 0 ? 1 - gone : gone;
         scan.see(
             name,
-            Phones.units(fix.longitude() + visitor.east + (inside ? 0 : APART / 2)),
+            Phones.units(fix.longitude() + visitor.east + out * HALF_SIDE),
             Phones.units(fix.latitude() + visitor.north),
-            !inside || since % visit.steps < 2,
+            since % visit.steps <= visit.way,
             standing == RoughPhones.Standing.FRESH);
       }
     }
@@ -144,7 +152,7 @@ final class NestedPlaces {
   }
 
   private static Place place(int number) {
-    double half = HALF_SIDE * (1 + number % Place.MAX_DEPTH);
+    double half = HALF_SIDE * (1 + 0.1 * (number % Place.MAX_DEPTH));
     double middle = longitude(number / Place.MAX_DEPTH);
     String shape =
         new GeometryFactory()
