@@ -128,3 +128,33 @@ four missed freshness or availability. Seeds with unrelated faults failed in the
 which gave the cause away. The first guess was the disk, so the run timed a sync five times a second;
 in five such failures the longest took 0.9 s, and it was the nodes that got no CPU. The run now also notes when every core
 is busy. It still fails such a seed: a rule that excuses slow runs would excuse a server that spins.
+
+## The runs of release 0.3.0
+
+Release 0.3.0 (commit `af02e1a`) passed every run below, and all 14 planted bugs were caught.
+
+| Run | Where | Seeds | Faults | Acknowledged within the budget | Slowest from sending to counting |
+|---|---|---|---|---|---|
+| `--full-size` | One machine, 16 cores | 7170 | 8 kills and 12 pauses, as epochs close | 100% of 127.9 million | 12.6 s |
+| `--full-size --dir`, 4 minutes | 48 machines | 7300 | A power cut, a pause, a partition, a one-way partition and a lost disk, each to a proxy and a storage server together | 100% of 108.0 million | 11.8 s |
+| The same with `--safety-only`, 4.5 minutes | 48 machines | 7301 | Two splits of the proxies, two from three; a power cut of two proxies; then of every node | Not promised | Not promised |
+| `--duration 3m`, 31 times, and `7m` | Four cores each | 7101 to 7103, 7150, 7400 to 7411, and four from each of 7200, 7205, 7210 and 7215 | 374 rounds, of every kind | 100% of 43.1 million | 5.6 s, of 7 s allowed |
+| 0.2.0's `chaos --dir`, on a 0.2.0 cluster | Four cores | 7160 | Each proxy and storage server is restarted as 0.3.0 | 100% of 2.8 million | 4.1 s, of 7 s allowed |
+
+Shares are of the reports that were not sparse. Sixteen of the short runs had `--proxies 5 --storage 6`. Three had only some `--faults`: 7101
+`split,kill`; 7102 `kill,isolate,mute,deafen,flap,split`; 7103 `empty-disk,old-disk,kill`.
+
+On separate machines each node has its own: one core for a storage server, two for a gateway or proxy, and eight for the phones and the
+checker. They are virtual, on a tunnelled network, and their power cuts lose unsynced writes. There the checker can't see storage's
+traffic or the servers' files, so P5 and P6 rest on what storage serves.
+
+| | Evidence |
+|---|---|
+| P1 | Each of 443 million acknowledged reports fits a stored object, including the 108 million of the run that cut all power. |
+| P2 | The last column above. No answer about "now" was stale, under any fault. |
+| P3 | 285,000 counts equal the scan, 33,000 of them at full size, and so do 13,600 heat maps, CSV files and CAMARA answers. No `coverage` was too high. |
+| | With the proxies split on 48 machines, `coverage` was 0.766 in the first epoch, when 77.3% of reports got through, and then 0.594 for 59.4%. With the feeds on the smaller side, it was an estimate of 0.594 for 79%, and then the epochs were gaps. With two proxies down and nothing lost it was 0.992, since some reports came as JSON. |
+| P4 | 234,000 closed answers were the same when asked again. Upgraded gateways gave the same answers as 0.2.0's to 935 closed questions. |
+| P5 | Every frame that storage received on one machine was a release and nothing else, with k users in each region. Nothing about a phone is in 910 MB of frames, files, logs and metrics. |
+| P6 | Each of 49,776 blocks was the only one of its partition and epoch, and followed its notice, through twelve losses of the whole ledger. |
+| P7 | Each of 9.5 million sparse reports was refused after its epoch's end, and no tile under k was counted. |
