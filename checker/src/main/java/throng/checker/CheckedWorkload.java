@@ -209,7 +209,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
     oldHours.epochs().forEach(history::add);
     stored.values().forEach(history::add);
     NavigableMap<Long, EpochPhones> phones =
-        new CarryModel(parameters, reports, times.carryAtRisk(), shed(), findings)
+        new CarryModel(parameters, reports, times, shed(), findings)
             .phones(stored.isEmpty() ? firstEpoch : stored.lastKey());
     new ReportCheck(parameters, findings).check(reports, phones, stored);
     CountCheck counts = new CountCheck(history, catalog.places(), phones, findings);

@@ -71,6 +71,7 @@ final class ClusterAudit implements Closeable {
       awaitCopies(firstEpoch, parameters().epochs().at(healed) + 1);
       workload.stop();
       FaultTimes times = new FaultTimes();
+      times.all().add(TimeInterval.ALWAYS);
       if (safetyOnly) {
         times.addBeyondBudget(TimeInterval.ALWAYS);
       }

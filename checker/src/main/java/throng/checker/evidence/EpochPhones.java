@@ -35,7 +35,9 @@ public final class EpochPhones {
     /** Its last position may be outside the service area, so no fault is needed to lose it. */
     OPTIONAL,
     /** It would be, but for a fault or overload. Its row says where it is missed. */
-    KEPT_OUT
+    KEPT_OUT,
+    /** It was shed, and has switched off since. Coverage may miss it or not. */
+    GONE
   }
 
   /** The phone's first row. */
@@ -165,7 +167,9 @@ public final class EpochPhones {
 
   /** Whether the phone may be counted at this row's position. */
   public boolean positioned(int row) {
-    return !is(NOWHERE, row) && presence(row) != Presence.KEPT_OUT;
+    return !is(NOWHERE, row)
+        && presence(row) != Presence.KEPT_OUT
+        && presence(row) != Presence.GONE;
   }
 
   /** The number of phones with a presence. */

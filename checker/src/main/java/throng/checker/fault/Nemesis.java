@@ -80,6 +80,7 @@ public final class Nemesis {
         findings.add(promise, "%s", ErrorMessages.describe(e));
         recovered = false;
       }
+      times.all().add(new TimeInterval(started, clock.now()));
       if (round.lossless()) {
         times.lossless().add(new TimeInterval(started, clock.now()));
       }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Position;
 import throng.checker.evidence.EpochPhones.Presence;
+import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.TimeInterval;
@@ -41,7 +42,7 @@ public final class CarryModel {
   private final Epochs epochs;
   private final Grid grid;
   private final Reports reports;
-  private final List<TimeInterval> carryAtRisk;
+  private final FaultTimes times;
   private final Shed shed;
   private final Findings findings;
 
@@ -53,7 +54,12 @@ public final class CarryModel {
 
   /** One report of a phone. */
   private record Row(
-      ReportSheet sheet, int phone, long time, @Nullable Verdict verdict, boolean taken) {
+      ReportSheet sheet,
+      int phone,
+      long time,
+      @Nullable Verdict verdict,
+      boolean taken,
+      boolean unknown) {
     /** The newest first. Of equals, a duplicate is the last. */
     static final Comparator<Row> ORDER =
         Comparator.comparingLong((Row row) -> -row.time)
@@ -67,10 +73,6 @@ public final class CarryModel {
       return sheet.epoch(phone);
     }
 
-    boolean unknown() {
-      return verdict == null || verdict == Verdict.UNKNOWN;
-    }
-
     boolean takenBy(long epoch) {
       return taken && epoch() <= epoch;
     }
@@ -80,22 +82,14 @@ public final class CarryModel {
     }
   }
 
-  /**
-   * A model of a run that has ended.
-   *
-   * @param carryAtRisk when the proxies may have forgotten phones
-   */
+  /** A model of a run that has ended. */
   public CarryModel(
-      Parameters parameters,
-      Reports reports,
-      List<TimeInterval> carryAtRisk,
-      Shed shed,
-      Findings findings) {
+      Parameters parameters, Reports reports, FaultTimes times, Shed shed, Findings findings) {
     this.parameters = parameters;
     this.epochs = parameters.epochs();
     this.grid = parameters.grid(parameters.initialRules());
     this.reports = reports;
-    this.carryAtRisk = carryAtRisk;
+    this.times = times;
     this.shed = shed;
     this.findings = findings;
   }
@@ -120,6 +114,7 @@ public final class CarryModel {
     private final long epoch;
     private final long oldest;
     private final long closeMillis;
+    private final List<ReportSheet> later;
 
     /** What the proxies took before this epoch may have been forgotten. */
     private final long rememberedFrom;
@@ -133,9 +128,12 @@ public final class CarryModel {
       oldest = oldestMillis(parameters, epoch);
       closeMillis = epochs.endMillis(epoch) + parameters.graceMillis();
 
+      later =
+          reports.takenBetween(
+              epochs.endMillis(epoch), epochs.endMillis(epoch) + parameters.carryMillis());
       // An epoch is sealed during the next, or later if a fault is quick to follow.
       rememberedFrom =
-          carryAtRisk.stream()
+          times.carryAtRisk().stream()
               .filter(risk -> risk.overlaps(oldest, epochs.endMillis(epoch + 1)))
               .mapToLong(risk -> epochs.at(Math.min(risk.toMillis(), epochs.startMillis(epoch))))
               .max()
@@ -165,8 +163,9 @@ public final class CarryModel {
         if (sheet.sent(phone)) {
           long time = sheet.timeMillis(phone);
           if (time >= oldest && time < epochs.endMillis(epoch)) {
-            boolean taken = taken(sheet, phone) && sheet.epoch(phone) > lastShed;
-            rows.add(new Row(sheet, phone, time, sheet.verdict(phone), taken));
+            boolean unknown = isUnknown(sheet, phone);
+            boolean taken = !unknown && taken(sheet, phone) && sheet.epoch(phone) > lastShed;
+            rows.add(new Row(sheet, phone, time, sheet.verdict(phone), taken, unknown));
           }
         }
       }
@@ -244,7 +243,10 @@ public final class CarryModel {
           .filter(row -> !row.taken || row.sheet.sentMillis(row.phone) < epochs.endMillis(epoch))
           .limit(1)
           .forEach(this::offer);
-      return Presence.KEPT_OUT;
+      boolean wasShed = lastShed != Epochs.NONE && lastShed < epoch && !rows.isEmpty();
+      return wasShed && later.stream().noneMatch(sheet -> sheet.sent(rows.get(0).phone))
+          ? Presence.GONE
+          : Presence.KEPT_OUT;
     }
 
     /** Adds where a report puts its phone, unless that is outside the service area. */
@@ -299,6 +301,20 @@ public final class CarryModel {
           && sheet.sentMillis(phone) < end + parameters.graceMillis();
     }
     return verdict == Verdict.COUNTED || verdict == Verdict.SPARSE || verdict == Verdict.DUPLICATE;
+  }
+
+  /**
+   * That includes a report which a fault may have made too old, since it keeps these two reasons.
+   */
+  private boolean isUnknown(ReportSheet sheet, int phone) {
+    Verdict verdict = sheet.verdict(phone);
+    if (verdict == Verdict.INACCURATE || verdict == Verdict.OUTSIDE) {
+      long answered = sheet.answeredMillis(phone);
+      return taken(sheet, phone)
+          && sheet.timeMillis(phone) < oldestMillis(parameters, epochs.at(answered) + 1)
+          && TimeInterval.anyOverlaps(times.all(), sheet.sentMillis(phone), answered);
+    }
+    return verdict == null || verdict == Verdict.UNKNOWN;
   }
 
   private boolean serves(int longitudeE7, int latitudeE7, int margin) {

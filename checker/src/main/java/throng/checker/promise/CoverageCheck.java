@@ -44,9 +44,11 @@ public final class CoverageCheck {
     int keptOut;
     int unknown;
     int optional;
+    int gone;
 
     void add(Presence presence) {
-      all++;
+      gone += presence == Presence.GONE ? 1 : 0;
+      all += presence == Presence.GONE ? 0 : 1;
       keptOut += presence == Presence.KEPT_OUT ? 1 : 0;
       unknown += presence == Presence.UNKNOWN ? 1 : 0;
       optional += presence == Presence.OPTIONAL ? 1 : 0;
@@ -102,16 +104,16 @@ public final class CoverageCheck {
     long fewest = in.keptOut + Math.max(0, missing - out.unknown - in.optional - out.optional);
     long most = in.keptOut + Math.max(0, Math.min(in.unknown, missing));
     boolean nobody =
-        in.keptOut + out.keptOut == 0 && (missing <= 0 || in.unknown + out.unknown == 0);
+        in.keptOut + out.keptOut + in.gone + out.gone == 0
+            && (missing <= 0 || in.unknown + out.unknown == 0);
+    double lowest = (double) (in.all - most) / (in.all + in.gone);
+    double highest = (double) (in.all - fewest) / in.all;
     boolean wrong =
-        in.all >= FEWEST_PHONES
-            && (fewest > (1 - coverage + DOUBT) * in.all || most < (1 - coverage - DOUBT) * in.all);
+        in.all >= FEWEST_PHONES && (coverage < lowest - DOUBT || coverage > highest + DOUBT);
     findings.count("coverages_checked_under_1", in.all >= FEWEST_PHONES && coverage < 1 ? 1 : 0);
     return wrong || (nobody && coverage < 1 && !recent(times.carryAtRisk(), epoch))
         ? Optional.of(
-            "%.4f for %.4f to %.4f in epoch %d"
-                .formatted(
-                    coverage, 1 - (double) most / in.all, 1 - (double) fewest / in.all, epoch))
+            "%.4f for %.4f to %.4f in epoch %d".formatted(coverage, lowest, highest, epoch))
         : Optional.empty();
   }
 

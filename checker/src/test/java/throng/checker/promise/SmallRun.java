@@ -109,8 +109,7 @@ final class SmallRun {
   }
 
   NavigableMap<Long, EpochPhones> phones(Findings findings) {
-    return new CarryModel(
-            parameters, reports, times.carryAtRisk(), (phone, epoch) -> Epochs.NONE, findings)
+    return new CarryModel(parameters, reports, times, (phone, epoch) -> Epochs.NONE, findings)
         .phones(0);
   }
 }
