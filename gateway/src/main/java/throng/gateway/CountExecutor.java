@@ -2,9 +2,7 @@ package throng.gateway;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static throng.gateway.question.Footprint.PAGE_EPOCHS;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -13,7 +11,6 @@ import java.util.function.Supplier;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.DistinctVisitors;
-import throng.gateway.answer.EpochEstimator;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
@@ -23,7 +20,7 @@ import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Where;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
-import throng.gateway.read.SpanCounts;
+import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.StorageReaders;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrames;
@@ -35,9 +32,6 @@ import throng.protocol.ReplicaReader;
  * throng.gateway.question.Problem#of(Throwable) problem} for the partner, never a partial answer.
  */
 public final class CountExecutor {
-  /** For so many outline cells and vertices, a cover takes less time than waking a thread. */
-  private static final int MAX_QUICK_COVER = 1000;
-
   private static final long MIN_HEDGE_MILLIS = 25;
   private static final long MAX_HEDGE_MILLIS = 2000;
   private static final long MIN_DEADLINE_MILLIS = 4000;
@@ -79,12 +73,13 @@ public final class CountExecutor {
   /** Answers a plan, for work that has already been charged and has its turn. */
   public <T> CompletableFuture<T> answer(
       QuestionPlan plan, QuestionWorker worker, Function<Answer, T> finish) {
-    AnswerBuilder builder = new AnswerBuilder(plan, EpochEstimator.FROM_CELLS);
-    return readPast(plan, builder, worker)
+    AnswerBuilder builder = new AnswerBuilder(plan);
+    return new StoredEpochReader(readers, builder, timeouts(plan), worker)
+        .read(plan)
         .thenCompose(done -> newest(plan))
         .thenCompose(
             newest ->
-                distinct(plan)
+                distinct(plan, builder)
                     .thenCombine(
                         history(plan, worker, newest),
                         (distinct, history) ->
@@ -133,45 +128,6 @@ public final class CountExecutor {
         frames.epochs(), places.parts(name, window), window, question.stepMillis());
   }
 
-  private CompletableFuture<Void> readPast(
-      QuestionPlan plan, AnswerBuilder builder, QuestionWorker worker) {
-    CompletableFuture<Void> read = completedFuture(null);
-    for (QuestionPlan.Part part : plan.parts()) {
-      if (part.first() < plan.window().split()) {
-        read =
-            read.thenCompose(done -> cover(part.area(), worker))
-                .thenCompose(done -> readPages(plan, part, part.first(), builder, worker));
-      }
-    }
-    return read;
-  }
-
-  /** The first use of an area works out its cover, which for a long outline is a worker's job. */
-  private static CompletableFuture<Void> cover(Area area, QuestionWorker worker) {
-    return area.outlineCells() + area.vertices() <= MAX_QUICK_COVER
-        ? completedFuture(null)
-        : worker.run(area::partitions);
-  }
-
-  private CompletableFuture<Void> readPages(
-      QuestionPlan plan,
-      QuestionPlan.Part part,
-      long from,
-      AnswerBuilder builder,
-      QuestionWorker worker) {
-    long end = Math.min(part.end(), plan.window().split());
-    if (from == end) {
-      return completedFuture(null);
-    }
-    long pageEnd = from + PAGE_EPOCHS - Math.floorMod(from + PAGE_EPOCHS, frames.epochsPerSpan());
-    long to = Math.min(end, pageEnd);
-    return readers
-        .past()
-        .read(part.area(), from, to, timeouts(plan), worker)
-        .thenCompose(spanCountses -> worker.run(() -> spanCountses.forEach(builder::add)))
-        .thenCompose(done -> readPages(plan, part, to, builder, worker));
-  }
-
   /** A heavy question is slow on any server, and asking a second would only double the work. */
   private static ReplicaReader.Timeouts timeouts(QuestionPlan plan) {
     long hedge = Math.min(MAX_HEDGE_MILLIS, MIN_HEDGE_MILLIS + (long) Cost.ofCount(plan));
@@ -190,16 +146,19 @@ public final class CountExecutor {
   }
 
   /** What a forecast needs of the past, if there is a newest epoch to make one from. */
-  private CompletableFuture<Optional<List<SpanCounts>>> history(
+  private CompletableFuture<Optional<ForecastInputs.Past>> history(
       QuestionPlan plan, QuestionWorker worker, Optional<EpochSnapshot> newest) {
     return newest.isEmpty()
         ? completedFuture(Optional.empty())
-        : cover(plan.area(), worker)
-            .thenCompose(done -> readers.forecastInputs().read(plan, worker));
+        : StoredEpochReader.cover(plan.area(), worker)
+            .thenCompose(
+                done -> readers.forecastInputs().read(plan, newest.get().summary(), worker));
   }
 
-  private CompletableFuture<Optional<Answer.People>> distinct(QuestionPlan plan) {
-    if (!DistinctVisitors.suits(plan)) {
+  /** Version 1's different visitors, once the stored epochs have been read. */
+  private CompletableFuture<Optional<Answer.People>> distinct(
+      QuestionPlan plan, AnswerBuilder builder) {
+    if (builder.hasOwnCounts() || !DistinctVisitors.suits(plan)) {
       return completedFuture(Optional.empty());
     }
     Window window = plan.window();

@@ -120,6 +120,11 @@ public final class GatewayService implements Service {
   private void registerMetrics(StorageReaders readers) {
     gauge("held_objects", "Recent objects that are kept in memory.", readers.past()::heldObjects);
     gauge("held_segments", "Segments that are copied to its disk.", readers.past()::heldSegments);
+    CounterWithCallback.builder()
+        .name("throng_gateway_place_hours_fetched_total")
+        .help("Hours of one named place's counts that were asked of storage.")
+        .callback(counter -> counter.call((double) readers.places().fetchedHours()))
+        .register(context.metrics());
     gauge("requests_in_flight", "Partners' requests that are under way.", partners::inFlight);
     gauge("heavy_waiting", "Heavy questions that wait for their turn.", partners::waiting);
     gauge(

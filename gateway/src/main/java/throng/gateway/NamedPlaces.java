@@ -5,6 +5,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Equivalence;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +23,7 @@ import throng.index.area.Area;
 import throng.index.area.GeoJson;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Catalog;
+import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Place;
 import throng.net.MemoryBudget;
@@ -38,6 +42,7 @@ final class NamedPlaces {
   /** Its different visitors are counted from one time until the other; null is for ever. */
   record Properties(
       String name,
+      @JsonProperty("min_stay") String minStay,
       @JsonProperty("distinct_from") @Nullable Instant from,
       @JsonProperty("distinct_until") @Nullable Instant until) {}
 
@@ -56,6 +61,11 @@ final class NamedPlaces {
 
   private @Nullable Catalog listed;
 
+  /** By {@link Place#normalName}. */
+  private ListMultimap<String, Place> byName = ImmutableListMultimap.of();
+
+  private @Nullable Catalog indexed;
+
   NamedPlaces(ManifestFollower follower) {
 
     this.follower = follower;
@@ -68,9 +78,9 @@ final class NamedPlaces {
    * place.
    */
   List<QuestionPlan.Part> parts(String name, Window window) {
-    List<Place> all = follower.catalog().places();
-    String spelled = Place.spelling(name, all);
-    List<Place> named = all.stream().filter(place -> place.name().equals(spelled)).toList();
+    List<Place> alike = byName().get(Place.normalName(name));
+    String spelled = Place.spelling(name, alike);
+    List<Place> named = alike.stream().filter(place -> place.name().equals(spelled)).toList();
     if (named.isEmpty()) {
       throw unknown(name);
     }
@@ -89,6 +99,14 @@ final class NamedPlaces {
       }
     }
     return parts;
+  }
+
+  private ListMultimap<String, Place> byName() {
+    if (!Equivalence.identity().equivalent(indexed, follower.catalog())) {
+      indexed = follower.catalog();
+      byName = Multimaps.index(indexed.places(), place -> Place.normalName(place.name()));
+    }
+    return byName;
   }
 
   private Area area(Place place) {
@@ -113,6 +131,7 @@ final class NamedPlaces {
     Properties properties =
         new Properties(
             place.name(),
+            Durations.text(place.minStayMillis()),
             place.fromSlot() == Place.ALWAYS ? null : start(place.fromSlot()),
             place.untilSlot() == Place.FOREVER ? null : start(place.untilSlot()));
     return new Feature("Feature", properties, GeoJson.write(area(place).geometry()));

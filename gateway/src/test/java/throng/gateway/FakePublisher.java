@@ -6,10 +6,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import throng.model.Block;
+import throng.model.BlockId;
 import throng.model.Box;
 import throng.model.Catalog;
 import throng.model.CloakedObjects;
@@ -28,6 +29,7 @@ import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.PartnerKey;
 import throng.model.Place;
+import throng.model.PlaceBlock;
 import throng.model.PlaceCount;
 import throng.model.Placement;
 import throng.model.Rest;
@@ -70,6 +72,9 @@ public final class FakePublisher {
   public List<EpochCoverage.District> districts = List.of();
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
+
+  /** The blocks of places for an epoch of version 2. */
+  LongFunction<List<PlaceBlock>> placeBlocks = epoch -> List.of();
 
   /** Runs when an epoch's blocks are stored and its manifest is not. */
   Runnable beforeManifest = () -> {};
@@ -130,11 +135,16 @@ public final class FakePublisher {
   void publish(long epoch, CloakedObjects objects, Supplier<Rest> rest) {
     Placement placement = new Placement(catalog, parameters.epochs());
     SortedMap<Integer, Digest> digests = new TreeMap<>();
-    for (Block block : Partitions.split(grid, epoch, objects)) {
-      byte[] bytes = block.encode(rules.k());
-      digests.put(block.partition(), Digest.of(bytes));
+    List<byte[]> blocks = new ArrayList<>();
+    Partitions.split(grid, epoch, objects).forEach(block -> blocks.add(block.encode(rules.k())));
+    if (rules.version() > 1) {
+      placeBlocks.apply(epoch).forEach(block -> blocks.add(block.encode()));
+    }
+    for (byte[] bytes : blocks) {
+      int partition = BlockId.of(bytes).partition();
+      digests.put(partition, Digest.of(bytes));
       deliver(
-          placement.rank(block.partition(), placement.span(epoch)),
+          placement.rank(partition, placement.span(epoch)),
           PublishProtocol.BLOCKS,
           new PublishProtocol.Blocks(List.of(bytes)),
           Placement.COPIES);

@@ -37,6 +37,11 @@ public final class Output {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** The bytes of memory that it holds. */
+  public int capacity() {
+    return bytes.length;
+  }
+
   private void reserve(int more) {
     if (bytes.length - size < more) {
       bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));

@@ -1,5 +1,6 @@
 package throng.protocol;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import throng.model.EpochTotals;
@@ -23,6 +24,11 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
 
   public boolean gap() {
     return partitions.isEmpty();
+  }
+
+  /** Whether a partition has a block. */
+  public boolean has(int partition) {
+    return Collections.binarySearch(partitions, partition) >= 0;
   }
 
   public List<Integer> cellPartitions() {

@@ -25,6 +25,7 @@ import throng.protocol.AdminProtocol;
 import throng.protocol.AnchoredRead;
 import throng.protocol.BackupProtocol;
 import throng.protocol.CountProtocol;
+import throng.protocol.PlaceProtocol;
 import throng.protocol.PredictionProtocol;
 import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
@@ -217,6 +218,7 @@ public final class StorageService implements Service {
     onRead(router, early, ReadProtocol.BLOCKS, reads::blocks);
     onRead(router, early, CountProtocol.COUNTS, sums::counts);
     onRead(router, early, PredictionProtocol.PREDICT, predictions::predict);
+    onRead(router, early, PlaceProtocol.COLUMNS, reads::columns);
     onRead(router, early, ReadProtocol.SEGMENTS, reads::segments);
     onRead(router, early, RepairProtocol.VOUCH, reads::vouch);
     router.answer(RepairProtocol.NEWS, forks::newsSince);

@@ -12,17 +12,21 @@ import throng.gateway.answer.EpochEstimate.Basis;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.ForecastInputs;
+import throng.gateway.read.PlaceHours;
+import throng.gateway.read.RulesRun;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
 import throng.index.counts.Total;
-import throng.index.counts.Visits;
-import throng.index.estimate.EntryEstimator;
-import throng.index.prediction.Forecast;
+import throng.index.geometry.ReferenceFrames;
+import throng.index.places.PlaceSample;
+import throng.index.places.PresenceSum;
 import throng.index.prediction.Prediction;
 import throng.model.Durations;
+import throng.model.EpochTotals;
 import throng.protocol.EpochSummary;
 
 /**
@@ -36,26 +40,19 @@ public final class AnswerBuilder {
   private final QuestionPlan plan;
   private final Window window;
 
-  private final EpochEstimator estimator;
-  private final EntryEstimator entries = new EntryEstimator();
+  private final PeopleSum people;
   private final PartialSum[] steps;
   private final List<Answer.Gap> gaps = new ArrayList<>();
   private long next;
   private boolean clipped;
-  private @Nullable Total firstEpoch;
-  private Total lastStoredEpoch = Total.ZERO;
-  private Approximation firstEstimate = NOBODY;
-  private Optional<Forecast> forecast = Optional.empty();
-
-  /** The sum of the stored epochs, if predicted ones have followed them. */
-  private @Nullable Total stored;
+  private Optional<Projection> forecast = Optional.empty();
 
   /** Those who meet the area in the predicted part; in a mixed window, from the newest epoch on. */
   private @Nullable Total passing;
 
-  public AnswerBuilder(QuestionPlan plan, EpochEstimator estimator) {
-    this.estimator = estimator;
+  public AnswerBuilder(QuestionPlan plan) {
     this.plan = plan;
+    people = new PeopleSum(plan);
     clipped = plan.clipped();
     window = plan.window();
     next = window.first();
@@ -69,38 +66,72 @@ public final class AnswerBuilder {
     Area area = spanCounts.area();
     clipped |= area.clipped();
     for (EpochSummary summary : spanCounts.present()) {
-      EpochEstimate estimate = estimator.estimate(area, counts, summary);
-      lastStoredEpoch = addEpoch(summary.epoch(), counts, estimate, area, summary);
-      entries.add(area.frame(), area.outlineCells(), counts, summary.epoch(), summary.totals());
+      EpochEstimate estimate = CellEstimator.estimate(area, counts, summary);
+      Total total = addCells(summary.epoch(), counts, estimate, area, summary);
+      people.addCells(area, counts, summary, total);
     }
+  }
+
+  /** Adds stored epochs in which a named place, with this outline, has counts of its own. */
+  public void add(
+      ReferenceFrames frames, Area outline, PlaceHours hours, List<EpochSummary> present) {
+    for (RulesRun run : RulesRun.split(frames, present)) {
+      Area area = outline.in(run.frame()).orElseThrow();
+      clipped |= area.clipped();
+      for (EpochSummary summary : run.present()) {
+        PlaceSample sample = requireNonNull(hours.at(summary.epoch()));
+        PresenceSum own = PresenceSum.of(sample);
+        addEpoch(
+            summary.epoch(),
+            Total.atLeast(sample.entry().present(), own.most()),
+            new EpochEstimate(own),
+            area.coverage(summary.totals()),
+            own.isBlank() ? own.most() : 0);
+      }
+    }
+  }
+
+  /** Adds a place's different visitors in {@code [from, to)}, once those epochs have been read. */
+  public void addVisitors(PlaceHours hours, long from, long to) {
+    people.addPlace(hours, from, to);
+  }
+
+  /** Whether any stored epoch was counted by a named place's own outline. */
+  public boolean hasOwnCounts() {
+    return people.hasPlace();
   }
 
   /**
    * Adds the epochs after the {@code newest}.
    *
    * @param prediction from all its objects but the rest object
-   * @param history what {@link throng.gateway.read.ForecastInputs} read for the plan
+   * @param past for the forecast, if it was to be had
    */
   public AnswerBuilder add(
-      EpochSnapshot newest, Prediction prediction, Optional<List<SpanCounts>> history) {
-    stored = whole().total();
+      EpochSnapshot newest, Prediction prediction, Optional<ForecastInputs.Past> past) {
     QuestionPlan ahead = plan.predictedIn(newest.frame()).orElseThrow();
-    forecast = new Forecaster(ahead, estimator, history).forecast(newest, prediction);
-    for (long epoch = window.split(); epoch < window.end(); epoch++) {
+    Area area = ahead.area();
+    EpochTotals totals = newest.summary().totals();
+    forecast = past.flatMap(read -> new Forecaster(ahead, read).forecast(newest, prediction));
+    long max = 0;
+    for (int at = 0; at < window.predicted(); at++) {
       EpochEstimate estimate =
           forecast.isPresent()
-              ? new EpochEstimate(forecast.get().estimate(epoch), Basis.RELEASED)
+              ? new EpochEstimate(forecast.get().present().get(at), Basis.RELEASED)
               : new EpochEstimate(NOBODY, Basis.UNFORESEEN);
-      addEpoch(epoch, prediction.counts(), estimate, ahead.area(), newest.summary());
+      max +=
+          addCells(window.split() + at, prediction.counts(), estimate, area, newest.summary())
+              .max();
     }
     passing =
-        prediction
-            .passing()
-            .plus(
-                ahead
-                    .area()
-                    .rest(newest.summary().totals(), prediction.counts(), window.split())
-                    .total());
+        prediction.passing().plus(area.rest(totals, prediction.counts(), window.split()).total());
+    long from = Math.max(window.first(), window.newest());
+    Counts atFirst = prediction.at(from);
+    people.addPredicted(
+        passing,
+        atFirst.total(from).plus(area.rest(totals, atFirst, from).total()),
+        max,
+        forecast.map(Projection::coming).orElse(null));
     return this;
   }
 
@@ -127,19 +158,20 @@ public final class AnswerBuilder {
     return plan.forecast() ? new ForecastFields(plan).addTo(answer, forecast) : answer;
   }
 
-  private Total addEpoch(
+  private Total addCells(
       long epoch, Counts counts, EpochEstimate estimate, Area area, EpochSummary source) {
-    skipTo(epoch);
-    next = epoch + 1;
     RestShare rest = area.rest(source.totals(), counts, epoch);
     Total total = counts.total(epoch).plus(rest.total());
-    if (firstEpoch == null) {
-      firstEpoch = total;
-      firstEstimate = estimate.present();
-    }
-    steps[(int) plan.pointOf(epoch)].add(
-        epoch, total, estimate, area.coverage(source.totals()), rest.withheldAtMost());
+    addEpoch(epoch, total, estimate, area.coverage(source.totals()), rest.withheldAtMost());
     return total;
+  }
+
+  private void addEpoch(
+      long epoch, Total total, EpochEstimate estimate, double coverage, long withheld) {
+    skipTo(epoch);
+    next = epoch + 1;
+    people.see(estimate.present());
+    steps[(int) plan.pointOf(epoch)].add(epoch, total, estimate, coverage, withheld);
   }
 
   private void skipTo(long epoch) {
@@ -163,52 +195,24 @@ public final class AnswerBuilder {
     } else if (window.length() == 1) {
       method = Answer.Method.SNAPSHOT;
     } else {
-      method = distinct.isPresent() ? Answer.Method.DISTINCT : Answer.Method.VISITS;
+      method =
+          distinct.isPresent() || people.isDistinct()
+              ? Answer.Method.DISTINCT
+              : Answer.Method.VISITS;
     }
     if (whole.isEmpty()) {
       return new Answer.People(null, null, null, method, null);
     }
     return switch (method) {
       case SNAPSHOT -> people(whole.total(), method).with(whole.estimates().statedPeak());
-      case PREDICTED -> people(requireNonNull(passing), method).with(visitors(whole));
-      case DISTINCT -> distinct.orElseThrow();
-      case VISITS -> visits(whole).with(visitors(whole));
+      case PREDICTED -> people(requireNonNull(passing), method).with(people.estimate(whole));
+      case DISTINCT -> distinct.orElseGet(() -> people.people(whole, method));
+      case VISITS -> people.people(whole, method);
     };
   }
 
   private static Answer.People people(Total total, Answer.Method method) {
     return Answer.People.of(total.count(), total.min(), total.max(), method);
-  }
-
-  private Answer.People visits(PartialSum whole) {
-    double count =
-        Visits.estimate(
-            requireNonNull(firstEpoch), lastStoredEpoch, stored == null ? whole.total() : stored);
-    if (passing != null) {
-      count += Math.max(0, passing.count() - lastStoredEpoch.count());
-    }
-    // Vectors miss those who arrive without one, but all who were there at once had come.
-    count = Math.max(count, whole.peak());
-    long max = whole.total().max();
-    return Answer.People.of(
-        Math.min((double) max, count), whole.peakMin(), max, Answer.Method.VISITS);
-  }
-
-  /** Those at the start and those who enter, and no fewer than were there at once. */
-  private @Nullable Estimate visitors(PartialSum whole) {
-    Approximation visits = firstEstimate.plus(entries.entries());
-    if (passing != null) {
-      Total before =
-          window.first() <= window.newest() ? lastStoredEpoch : requireNonNull(firstEpoch);
-      visits = visits.plus(EntryEstimator.coming(passing.count() - before.count()));
-    }
-    Approximation peak = whole.estimates().peak();
-    return whole
-        .estimates()
-        .basis()
-        .state(
-            new Approximation(
-                Math.max(visits.value(), peak.value()), Math.max(visits.sd(), peak.sd())));
   }
 
   private Answer.Peak peak(PartialSum whole) {

@@ -2,9 +2,22 @@ package throng.gateway.answer;
 
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
+import throng.index.places.PresenceSum;
 
-/** The phones present in one epoch, as far as can be told, and what that rests on. */
-public record EpochEstimate(Approximation present, Basis basis) {
+/**
+ * The phones present in one epoch, as far as can be told, and what that rests on.
+ *
+ * @param own there if it is from a named place's own count
+ */
+public record EpochEstimate(Approximation present, Basis basis, @Nullable PresenceSum own) {
+  public EpochEstimate(Approximation present, Basis basis) {
+    this(present, basis, null);
+  }
+
+  EpochEstimate(PresenceSum own) {
+    this(own.estimate(), own.isBlank() ? Basis.BLANK : Basis.RELEASED, own);
+  }
+
   /** Several epochs together have the last in this order that any of them has. */
   public enum Basis {
     /** Version 1's count, which answers give with no estimate. */

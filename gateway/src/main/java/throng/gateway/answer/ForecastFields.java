@@ -5,29 +5,25 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.QuestionPlan;
-import throng.gateway.question.Window;
-import throng.index.prediction.Forecast;
+import throng.index.counts.Approximation;
 
 /**
  * An answer's {@code forecast} fields, which restate the estimate of its predicted epochs alone.
  */
 record ForecastFields(QuestionPlan plan) {
   /** Their numbers are null unless the forecast has a trend to go on. */
-  Answer addTo(Answer answer, Optional<Forecast> forecast) {
+  Answer addTo(Answer answer, Optional<Projection> forecast) {
     return forecast
-        .filter(Forecast::hasTrend)
+        .filter(Projection::hasTrend)
         .map(known -> addTo(answer, known))
         .orElseGet(
             () -> answer.with(new Answer.Outlook(time(0), null, null, null, 0), answer.series()));
   }
 
-  private Answer addTo(Answer answer, Forecast forecast) {
-    Window window = plan.window();
-    double[] counts =
-        LongStream.range(window.split(), window.end()).mapToDouble(forecast::count).toArray();
+  private Answer addTo(Answer answer, Projection forecast) {
+    double[] counts = forecast.present().stream().mapToDouble(Approximation::value).toArray();
     int peak = 0;
     for (int i = 1; i < counts.length; i++) {
       peak = counts[i] > counts[peak] ? i : peak;

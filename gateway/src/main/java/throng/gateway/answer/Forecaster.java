@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
@@ -14,29 +15,31 @@ import throng.index.prediction.Forecast;
 import throng.index.prediction.Prediction;
 import throng.protocol.EpochSummary;
 
-/**
- * Makes the {@link Forecast} that is the estimate of an open window's predicted epochs.
- *
- * @param history what {@link throng.gateway.read.ForecastInputs} read for the plan
- */
-record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<SpanCounts>> history) {
+/** Makes the forecast that is the estimate of an open window's predicted epochs. */
+record Forecaster(QuestionPlan plan, ForecastInputs.Past past) {
   /** A larger loss may have fallen far more on some areas than on others. */
   private static final double MIN_COVERAGE = 0.875;
 
   /**
-   * Nothing if the history was not to be had, or the newest epoch released too few.
+   * Nothing if the newest epoch released too few.
    *
    * @param predicted from the newest's objects
    */
-  Optional<Forecast> forecast(EpochSnapshot newest, Prediction predicted) {
+  Optional<Projection> forecast(EpochSnapshot newest, Prediction predicted) {
+    return past.place() == null
+        ? fromCells(newest, predicted).map(forecast -> Projection.of(forecast, plan.window()))
+        : Projection.of(plan.epochs(), past.place(), plan.window());
+  }
+
+  private Optional<Forecast> fromCells(EpochSnapshot newest, Prediction predicted) {
     long epoch = newest.summary().epoch();
     Counts present = predicted.at(epoch);
-    EpochEstimate now = estimator.estimate(plan.area(), present, newest.summary());
-    if (history.isEmpty() || now.basis() == EpochEstimate.Basis.BLANK) {
+    EpochEstimate now = CellEstimator.estimate(plan.area(), present, newest.summary());
+    if (now.basis() == EpochEstimate.Basis.BLANK) {
       return Optional.empty();
     }
     double coverage = reached(plan.area(), newest.summary());
-    Map<Long, Double> stored = coverage < MIN_COVERAGE ? Map.of() : stored(history.get());
+    Map<Long, Double> stored = coverage < MIN_COVERAGE ? Map.of() : stored(past.cells());
     return Optional.of(
         new Forecast(
             plan.epochs(),
@@ -54,7 +57,7 @@ record Forecaster(QuestionPlan plan, EpochEstimator estimator, Optional<List<Spa
       for (EpochSummary summary : span.present()) {
         double coverage = reached(span.area(), summary);
         if (coverage >= MIN_COVERAGE) {
-          EpochEstimate estimate = estimator.estimate(span.area(), counts, summary);
+          EpochEstimate estimate = CellEstimator.estimate(span.area(), counts, summary);
           stored.put(summary.epoch(), estimate.present().value() / coverage);
         }
       }

@@ -12,9 +12,9 @@ import throng.protocol.EpochSummary;
  *
  * @param present their summaries, in order; there is at least one, and none is a gap
  */
-record RulesRun(ReferenceFrame frame, List<EpochSummary> present) {
+public record RulesRun(ReferenceFrame frame, List<EpochSummary> present) {
   /** Cuts summaries, which are in order, wherever the rules change, and leaves out the gaps. */
-  static List<RulesRun> split(ReferenceFrames frames, List<EpochSummary> summaries) {
+  public static List<RulesRun> split(ReferenceFrames frames, List<EpochSummary> summaries) {
     List<RulesRun> runs = new ArrayList<>(1);
     List<EpochSummary> run = List.of();
     for (EpochSummary summary : summaries) {

@@ -9,6 +9,7 @@ public record StorageReaders(
     SummaryCache summaries,
     PlaceCounts placeCounts,
     HistoryReader past,
+    PlaceReader places,
     SnapshotCache snapshots,
     PredictionReader predictions,
     ForecastInputs forecastInputs) {
@@ -33,14 +34,21 @@ public record StorageReaders(
             newest,
             recent,
             new SegmentCache(context, follower));
+    PlaceReader places =
+        new PlaceReader(
+            context.network(),
+            follower,
+            summaries,
+            new RecentPlaces(context.loop(), follower, snapshots));
     return new StorageReaders(
         follower,
         new WindowResolver(context.settings().parameters(), follower, newest, recent::asked),
         summaries,
         new PlaceCounts(context.network(), follower.frames().epochs(), follower),
         past,
+        places,
         snapshots,
         new PredictionReader(context.network(), follower, snapshots),
-        new ForecastInputs(context.loop(), follower, past));
+        new ForecastInputs(context.loop(), follower, past, places));
   }
 }

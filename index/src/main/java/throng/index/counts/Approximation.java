@@ -11,6 +11,12 @@ public record Approximation(double value, double sd) {
     return new Approximation(value + other.value, Math.sqrt(sd * sd + other.sd * other.sd));
   }
 
+  /** What is left once a part of this number, with its error, is taken out. */
+  public Approximation without(Approximation part) {
+    return new Approximation(
+        Math.max(0, value - part.value), Math.sqrt(Math.max(0, sd * sd - part.sd * part.sd)));
+  }
+
   public Approximation times(double factor) {
     return new Approximation(value * factor, sd * factor);
   }

@@ -19,6 +19,12 @@ public record Total(
   public static final Total ZERO =
       new Total(WideInteger.ZERO, 0, 0, WideInteger.ZERO, WideInteger.ZERO);
 
+  /** So many for certain and perhaps more, with no entries. */
+  public static Total atLeast(int count, long max) {
+    return new Total(
+        WideInteger.of((long) count << Share.BITS), count, max, WideInteger.ZERO, WideInteger.ZERO);
+  }
+
   public Total plus(Total other) {
     return new Total(
         fixedCount.plus(other.fixedCount),

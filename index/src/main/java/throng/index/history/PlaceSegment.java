@@ -1,66 +1,94 @@
 package throng.index.history;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import throng.model.BlockId;
 import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.Input;
+import throng.model.PlaceBlock;
 
 /**
- * The blocks of one partition of places in a finished span.
+ * The blocks of one partition of places in a finished span, laid out so that one place is read
+ * alone. An open one holds 8 bytes for each place.
  *
  * <pre>
  * length of the head (4 bytes, big-endian)
- * head    partition, span, the digest of the span's last manifest, the body's length and checksum
- * body    the number of blocks, and each as it was published
+ * head    partition, span, the digest of the span's last manifest, the timeline, and each piece's
+ *         length and checksum
+ * pieces  the changes of each place's {@link PlaceColumn}, by rising id
  * </pre>
  */
 public final class PlaceSegment implements CompactedBlocks {
+  /** A ladder in every block of the shortest epochs would be less. */
+  private static final int MAX_PIECE_BYTES = 1 << 20;
+
   private final Segment.Source source;
   private final int partition;
   private final long span;
   private final Digest lastManifest;
-  private final long bodyOffset;
-  private final int bodyLength;
-  private final int bodyChecksum;
+  private final List<PlaceColumn.Run> timeline;
+  private final int[] offsets;
+  private final int[] checksums;
 
-  private PlaceSegment(Segment.Source source, Input head, long headEnd) {
+  private PlaceSegment(Segment.Source source, Input head, int headEnd) {
     this.source = source;
     partition = head.upTo(BlockId.PARTITION_LIMIT - 1);
     span = head.signed();
     lastManifest = Digest.read(head);
-    bodyOffset = headEnd;
-    bodyLength = head.upTo(SegmentSections.MAX_BYTES);
-    bodyChecksum = (int) head.signed();
+    timeline = PlaceColumn.readTimeline(head);
+    checksums = new int[head.upTo(PlaceBlock.PLACES_PER_PARTITION)];
+    offsets = new int[checksums.length + 1];
+    offsets[0] = headEnd;
+    for (int piece = 0; piece < checksums.length; piece++) {
+      offsets[piece + 1] = offsets[piece] + head.upTo(MAX_PIECE_BYTES);
+      checksums[piece] = (int) head.signed();
+    }
   }
 
-  /** The bytes of a segment with these blocks, which are in order of time. */
-  public static byte[] write(int partition, long span, Digest lastManifest, List<byte[]> blocks) {
-    byte[] body =
-        SegmentSections.write(
-            out -> {
-              out.unsigned(blocks.size());
-              blocks.forEach(out::bytes);
-            });
+  static byte[] write(
+      int partition,
+      long span,
+      Digest lastManifest,
+      List<PlaceColumn.Run> timeline,
+      List<byte[]> columns) {
+    List<byte[]> pieces =
+        columns.stream().map(changes -> SegmentSections.write(out -> out.bytes(changes))).toList();
     byte[] head =
         SegmentSections.write(
             out -> {
               lastManifest.write(out.unsigned(partition).signed(span));
-              out.unsigned(body.length).signed(SegmentSections.checksum(body));
+              PlaceColumn.writeTimeline(timeline, out);
+              out.unsigned(pieces.size());
+              pieces.forEach(
+                  piece -> out.unsigned(piece.length).signed(SegmentSections.checksum(piece)));
             });
-    return Bytes.concat(Ints.toByteArray(head.length), head, body);
+    return Bytes.concat(
+        Ints.toByteArray(head.length), head, Bytes.concat(pieces.toArray(byte[][]::new)));
   }
 
   static PlaceSegment open(Segment.Source source) {
     byte[] head = SegmentSections.head(source);
     return SegmentSections.read(
-        head, in -> new PlaceSegment(source, in, (long) Integer.BYTES + head.length));
+        head, in -> new PlaceSegment(source, in, Integer.BYTES + head.length));
+  }
+
+  /** Reads one place's column, and no other. */
+  public PlaceColumn column(int place) {
+    int piece = place - PlaceBlock.firstPlace(partition);
+    return piece < 0 || piece >= checksums.length
+        ? PlaceColumn.EMPTY
+        : new PlaceColumn(
+            timeline,
+            changes(piece, source.read(offsets[piece], offsets[piece + 1] - offsets[piece])));
   }
 
   @Override
@@ -78,30 +106,74 @@ public final class PlaceSegment implements CompactedBlocks {
 
   @Override
   public Iterator<Segment.EncodedBlock> encodedBlocks(long first, int length) {
-    return Iterators.filter(
-        encodedBlocks(), block -> block.epoch() >= first && block.epoch() - first < length);
+    return encoded(
+        Iterators.filter(
+            new Blocks(), block -> block.epoch() >= first && block.epoch() - first < length));
   }
 
   @Override
   public Iterator<Segment.EncodedBlock> encodedBlocks() {
-    byte[] body = source.read(bodyOffset, bodyLength);
-    if (SegmentSections.checksum(body) != bodyChecksum) {
-      throw FormatException.corrupt("a piece of a segment is not the one that its head names");
-    }
-    return SegmentSections.read(body, PlaceSegment::blocks).iterator();
+    return encoded(new Blocks());
   }
 
   @Override
   public void verify() {
-    open(source).encodedBlocks();
+    open(source).readers();
   }
 
-  private static List<Segment.EncodedBlock> blocks(Input in) {
-    List<Segment.EncodedBlock> blocks = new ArrayList<>();
-    for (int left = in.length(); left > 0; left--) {
-      byte[] bytes = in.bytes();
-      blocks.add(new Segment.EncodedBlock(BlockId.of(bytes).epoch(), bytes));
+  private static Iterator<Segment.EncodedBlock> encoded(Iterator<PlaceBlock> blocks) {
+    return Iterators.transform(
+        blocks, block -> new Segment.EncodedBlock(block.epoch(), block.encode()));
+  }
+
+  private byte[] changes(int piece, byte[] bytes) {
+    if (SegmentSections.checksum(bytes) != checksums[piece]) {
+      throw FormatException.corrupt("a piece of a segment is not the one that its head names");
     }
-    return blocks;
+    return SegmentSections.read(bytes, Input::bytes);
+  }
+
+  /** One for each place, from a single read of the file. */
+  private List<PlaceColumn.Reader> readers() {
+    int start = offsets[0];
+    int length = offsets[checksums.length] - start;
+    byte[] body = source.read(start, length);
+    if (body.length != length) {
+      throw FormatException.corrupt("a segment is cut short");
+    }
+    List<PlaceColumn.Reader> readers = new ArrayList<>();
+    for (int piece = 0; piece < checksums.length; piece++) {
+      byte[] bytes = Arrays.copyOfRange(body, offsets[piece] - start, offsets[piece + 1] - start);
+      readers.add(
+          new PlaceColumn.Reader(PlaceBlock.firstPlace(partition) + piece, changes(piece, bytes)));
+    }
+    return readers;
+  }
+
+  /** Steps through all the columns side by side. */
+  private final class Blocks extends AbstractIterator<PlaceBlock> {
+    private final List<PlaceColumn.Reader> readers = readers();
+    private final Iterator<PlaceColumn.Run> runs = timeline.iterator();
+    private PlaceColumn.Run run = new PlaceColumn.Run(0, 0, 0, 0);
+    private long epoch;
+
+    @Override
+    protected @Nullable PlaceBlock computeNext() {
+      while (epoch == run.end()) {
+        if (!runs.hasNext()) {
+          return endOfData();
+        }
+        run = runs.next();
+        epoch = run.first();
+      }
+      List<PlaceBlock.Entry> entries = new ArrayList<>(readers.size());
+      for (PlaceColumn.Reader reader : readers) {
+        PlaceBlock.Entry entry = reader.next(run.rungsIn(epoch));
+        if (entry != null) {
+          entries.add(entry);
+        }
+      }
+      return new PlaceBlock(epoch++, partition, run.since(), entries);
+    }
   }
 }

@@ -16,11 +16,6 @@ import throng.model.VisitorLadder;
  * @param minStayMillis the place's; without one its visitors include passers-by, and are less sure
  */
 public record PlaceAnswers(Epochs epochs, PlaceHistory history, long minStayMillis) {
-  /** Each time that a mean takes four times the epochs, so much more of the noise averages away. */
-  private static final double AVERAGED_PER_SCALE = 0.155;
-
-  private static final double NEVER_AVERAGED = 0.1;
-
   /** The phones present in one epoch. */
   public static PlaceAnswer present(PlaceSample sample) {
     return mean(List.of(sample));
@@ -28,37 +23,9 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, long minStayMill
 
   /** The mean of the phones present. It has an estimate if at least half the numbers are there. */
   public static PlaceAnswer mean(List<PlaceSample> samples) {
-    int n = samples.size();
-    if (n == 0) {
-      return PlaceAnswer.NO_DATA;
-    }
-    long stored = 0;
-    long most = 0;
-    int blanks = 0;
-    double expected = 0;
-    double admitted = 0;
-    double sd = 0;
-    double blankSd = 0;
-    for (PlaceSample sample : samples) {
-      StoredCount present = sample.present();
-      stored += present.stored();
-      most += present.most();
-      expected += present.expected();
-      admitted += sample.admitted();
-      blanks += present.blank() ? 1 : 0;
-      sd += present.blank() ? 0 : present.spec().sd();
-      blankSd += present.blank() ? Math.sqrt(present.variance()) : 0;
-    }
-    double kept =
-        Math.max(NEVER_AVERAGED, 1 - AVERAGED_PER_SCALE * StrictMath.log(n) / StrictMath.log(4));
-    Approximation counted =
-        new Approximation(expected / n, Math.sqrt(kept * sd * sd + blankSd * blankSd) / n);
-    return new PlaceAnswer(
-        (double) stored / n,
-        (double) stored / n,
-        (double) most / n,
-        2 * blanks > n ? null : PlaceErrors.present(counted, admitted / n),
-        1);
+    PresenceSum sum = new PresenceSum();
+    samples.forEach(sample -> sum.add(PresenceSum.of(sample)));
+    return sum.mean();
   }
 
   /**

@@ -13,10 +13,10 @@ import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
-import throng.gateway.answer.EpochEstimator;
 import throng.gateway.answer.Estimate;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.prediction.Forecast;
@@ -166,8 +166,11 @@ final class FutureTrial {
           .forEach(
               (method, history) -> {
                 Answer.Mean mean =
-                    new AnswerBuilder(plan, EpochEstimator.FROM_CELLS)
-                        .add(newest.snapshot, prediction, Optional.of(history))
+                    new AnswerBuilder(plan)
+                        .add(
+                            newest.snapshot,
+                            prediction,
+                            Optional.of(new ForecastInputs.Past(history, null)))
                         .answer(Optional.empty())
                         .mean();
                 Estimate estimate = requireNonNull(mean.estimate());

@@ -12,7 +12,6 @@ import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
-import throng.gateway.answer.EpochEstimator;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
@@ -56,8 +55,7 @@ final class Pipeline {
   static Answer.People people(SpanCounts stored) {
     long first = stored.present().get(0).epoch();
     long end = first + stored.present().size();
-    AnswerBuilder builder =
-        new AnswerBuilder(plan(stored.area(), first, end, end), EpochEstimator.FROM_CELLS);
+    AnswerBuilder builder = new AnswerBuilder(plan(stored.area(), first, end, end));
     builder.add(stored);
     return builder.answer(Optional.empty()).people();
   }

@@ -16,13 +16,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.history.PlaceColumn;
 import throng.model.FormatException;
 import throng.model.ManifestId;
 import throng.model.Partitions;
+import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.net.loop.Loop;
 import throng.net.rpc.Empty;
 import throng.protocol.EpochSummary;
+import throng.protocol.PlaceProtocol;
 import throng.protocol.ReadProtocol;
 import throng.protocol.RepairProtocol;
 import throng.protocol.Slice;
@@ -57,12 +60,16 @@ public final class ReadHandler {
   private final Scrubber scrubber;
   private final BoundedExecutor workers;
 
+  /** Partners wait for columns, so those do not queue behind a repair's or a backup's reads. */
+  private final BoundedExecutor columnWorkers;
+
   public ReadHandler(Loop loop, LocalStore store, Placement spans, Scrubber scrubber) {
     this.loop = loop;
     this.store = store;
     this.spans = spans;
     this.scrubber = scrubber;
     this.workers = new BoundedExecutor(loop, 2);
+    this.columnWorkers = new BoundedExecutor(loop, 2);
   }
 
   List<Part> parts(ManifestId anchor, List<Slice> slices) {
@@ -134,6 +141,18 @@ public final class ReadHandler {
       ManifestId anchor, List<Slice> slices) {
     List<Part> parts = parts(anchor, slices);
     return workers.run(() -> readEach(parts, slice -> new byte[0], new SegmentCollector()));
+  }
+
+  public CompletableFuture<List<SliceResult<PlaceColumn>>> columns(
+      ManifestId anchor, PlaceProtocol.Question question) {
+    int place = question.place();
+    if (question.slices().stream()
+        .anyMatch(slice -> slice.partition() != PlaceBlock.partitionOf(place))) {
+      throw StorageErrors.invalid("a slice is not of the place's partition");
+    }
+    List<Part> parts = parts(anchor, question.slices());
+    Reader<PlaceColumn> reader = part -> new SliceResult<>(part.slice, part.copy.column(place));
+    return columnWorkers.run(() -> readEach(parts, slice -> PlaceColumn.EMPTY, reader));
   }
 
   /** The summaries of a range, with the counts of the places whose ids are wanted. */

@@ -6,11 +6,13 @@ import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.ReferenceFrames;
 import throng.index.history.CompactedBlocks;
 import throng.index.history.LiveHistory;
+import throng.index.history.PlaceColumns;
 import throng.index.history.Segment;
 import throng.storage.disk.DiskWriter;
 
@@ -23,6 +25,7 @@ final class IndexCache {
   /** About 80 and 32 MB on the smallest heap. A country's servers have more. */
   private static final long LIVE_BYTES = Runtime.getRuntime().maxMemory() * 2 / 7;
 
+  private static final long PLACE_BYTES = Runtime.getRuntime().maxMemory() / 12;
   private static final long SEGMENT_PIECE_BYTES = Runtime.getRuntime().maxMemory() / 9;
 
   /** The heads of some 2,000 segments of a city. A country's are larger. */
@@ -45,6 +48,12 @@ final class IndexCache {
           .concurrencyLevel(1)
           .maximumWeight(LIVE_BYTES)
           .weigher((Key key, LiveHistory history) -> Ints.saturatedCast(history.bytes()))
+          .build();
+  private final Cache<Key, PlaceColumns> places =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(PLACE_BYTES)
+          .weigher((Key key, PlaceColumns columns) -> columns.heapBytes())
           .build();
   private final Cache<Object, CompactedBlocks> segments =
       CacheBuilder.newBuilder()
@@ -78,12 +87,25 @@ final class IndexCache {
     live.put(key, history);
   }
 
+  PlaceColumns columns(Key key) {
+    return places.asMap().computeIfAbsent(key, absent -> new PlaceColumns(key.partition));
+  }
+
+  void grew(Key key, PlaceColumns columns) {
+    places.put(key, columns);
+  }
+
   void forgetLive(long span, int partition) {
-    live.asMap().keySet().removeIf(key -> key.span == span && key.partition == partition);
+    forget(key -> key.span == span && key.partition == partition);
   }
 
   void forgetLive(long span) {
-    live.asMap().keySet().removeIf(key -> key.span == span);
+    forget(key -> key.span == span);
+  }
+
+  private void forget(Predicate<Key> which) {
+    live.asMap().keySet().removeIf(which);
+    places.asMap().keySet().removeIf(which);
   }
 
   /** Opens a segment once for each {@code owner}, since a repaired file has the same name. */

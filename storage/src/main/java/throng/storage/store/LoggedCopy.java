@@ -3,7 +3,6 @@ package throng.storage.store;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.CompactedBlocks;
 import throng.index.history.LiveHistory;
-import throng.index.history.PlaceSegment;
+import throng.index.history.PlaceColumn;
+import throng.index.history.PlaceColumns;
 import throng.index.history.Segment;
 import throng.index.history.SegmentCheck;
 import throng.model.Block;
@@ -23,6 +23,7 @@ import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.Partitions;
+import throng.model.PlaceBlock;
 import throng.storage.disk.LogRecords;
 
 /** The blocks of one partition that are in a span's log and match their manifests. */
@@ -121,6 +122,11 @@ public final class LoggedCopy implements PartitionCopy {
   }
 
   @Override
+  public PlaceColumn column(int place) throws IOException {
+    return columns().column(place);
+  }
+
+  @Override
   public void blocks(BitSet epochs, Predicate<Encoded> visitor) throws IOException {
     for (Map.Entry<Integer, Entry> entry : entries.entrySet()) {
       if (epochs.get(entry.getKey())) {
@@ -140,7 +146,7 @@ public final class LoggedCopy implements PartitionCopy {
     Digest last = Iterables.getLast(manifests).id().digest();
     byte[] segment =
         Partitions.holdsPlaces(partition)
-            ? PlaceSegment.write(partition, key.span(), last, encoded())
+            ? columns().compact(key.span(), last)
             : history(held).compact(new Segment.Origin(last, Partitions.version(partition)));
     CompactedBlocks written = CompactedBlocks.of(frame().orElseThrow(), partition, segment);
     if (!SegmentCheck.matches(written, partition, manifests)) {
@@ -149,10 +155,29 @@ public final class LoggedCopy implements PartitionCopy {
     return segment;
   }
 
-  private List<byte[]> encoded() throws IOException {
-    List<byte[]> all = new ArrayList<>();
-    blocks(held, block -> all.add(block.bytes()));
-    return all;
+  /** Columns can only be appended to. So a block that fills a hole has them made anew. */
+  private PlaceColumns columns() throws IOException {
+    PlaceColumns columns = indexes.columns(key);
+    synchronized (columns) {
+      int next = (int) (Math.max(first, columns.end()) - first);
+      if (columns.holdsAll(first, held.get(0, next))) {
+        return next < held.length() ? load(columns, next) : columns;
+      }
+    }
+    return load(new PlaceColumns(partition), 0);
+  }
+
+  private PlaceColumns load(PlaceColumns columns, int from) throws IOException {
+    BitSet later = (BitSet) held.clone();
+    later.clear(0, from);
+    blocks(
+        later,
+        block -> {
+          columns.add(PlaceBlock.decode(block.bytes()));
+          return true;
+        });
+    indexes.grew(key, columns);
+    return columns;
   }
 
   private BitSet unloaded(LiveHistory history, BitSet epochs) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.History;
+import throng.index.history.PlaceColumn;
 
 /**
  * A server's copy of one partition in one span, as it stood at one moment. Any thread may read it.
@@ -26,6 +27,9 @@ public interface PartitionCopy {
 
   /** For a partition of cells, an index that holds at least the blocks of these epochs. */
   History history(BitSet epochs) throws IOException;
+
+  /** For a partition of places, one place's column, with at least the epochs that it covers. */
+  PlaceColumn column(int place) throws IOException;
 
   /** Visits the encoded blocks of these epochs in order, until the visitor returns false. */
   void blocks(BitSet epochs, Predicate<Encoded> visitor) throws IOException;

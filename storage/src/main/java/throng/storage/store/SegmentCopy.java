@@ -11,6 +11,8 @@ import java.util.function.Predicate;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.ReferenceFrames;
 import throng.index.history.CompactedBlocks;
+import throng.index.history.PlaceColumn;
+import throng.index.history.PlaceSegment;
 import throng.index.history.Segment;
 import throng.index.history.SegmentCheck;
 import throng.model.Digest;
@@ -76,6 +78,11 @@ public final class SegmentCopy implements PartitionCopy {
   @Override
   public Segment history(BitSet epochs) throws IOException {
     return (Segment) contents();
+  }
+
+  @Override
+  public PlaceColumn column(int place) throws IOException {
+    return ((PlaceSegment) contents()).column(place);
   }
 
   /** The segment, of whichever kind its partition has, once it is known to be the right one. */

@@ -1,0 +1,102 @@
+package throng.gateway.read;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import throng.index.places.PlaceHistory;
+import throng.index.places.PlaceSample;
+import throng.model.Place;
+
+/**
+ * The hours of one place that a question has read. Only a few are unpacked at a time, so a year
+ * takes under 20 MB. One thread may use it at a time.
+ */
+public final class PlaceHours implements PlaceHistory {
+  private static final int MAX_UNPACKED = 8;
+
+  private final Place place;
+  private final int epochsPerSpan;
+  private final NavigableMap<Long, PlaceHour> hours = new TreeMap<>();
+  private final Map<Long, @Nullable PlaceSample[]> unpacked = new HashMap<>();
+
+  PlaceHours(Place place, int epochsPerSpan) {
+    this.place = place;
+    this.epochsPerSpan = epochsPerSpan;
+  }
+
+  public Place place() {
+    return place;
+  }
+
+  /** An epoch's sample, if the place was counted in it. */
+  public @Nullable PlaceSample at(long epoch) {
+    @Nullable PlaceSample[] samples = samples(span(epoch));
+    int at = Math.floorMod(epoch, epochsPerSpan);
+    return at < samples.length ? samples[at] : null;
+  }
+
+  @Override
+  public @Nullable PlaceSample first(long from, long to) {
+    for (Long span = hours.ceilingKey(span(from));
+        span != null && span * epochsPerSpan < to;
+        span = hours.higherKey(span)) {
+      for (long epoch = start(span, from); epoch < end(span, to); epoch++) {
+        PlaceSample sample = at(epoch);
+        if (sample != null) {
+          return sample;
+        }
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public @Nullable PlaceSample last(long from, long to) {
+    for (Long span = hours.floorKey(span(to - 1));
+        span != null && span >= span(from);
+        span = hours.lowerKey(span)) {
+      for (long epoch = end(span, to) - 1; epoch >= start(span, from); epoch--) {
+        PlaceSample sample = at(epoch);
+        if (sample != null) {
+          return sample;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Takes an hour, unless more of it is here already. */
+  void add(PlaceHour hour) {
+    long span = hour.slice().span();
+    hours.merge(
+        span, hour, (a, b) -> a.slice().epochs().length() < b.slice().epochs().length() ? b : a);
+    unpacked.remove(span);
+  }
+
+  private @Nullable PlaceSample[] samples(long span) {
+    @Nullable PlaceSample[] samples = unpacked.get(span);
+    if (samples == null) {
+      if (unpacked.size() == MAX_UNPACKED) {
+        unpacked.clear();
+      }
+      PlaceHour hour = hours.get(span);
+      samples = hour == null ? new PlaceSample[0] : hour.unpack(place.id(), span * epochsPerSpan);
+      unpacked.put(span, samples);
+    }
+    return samples;
+  }
+
+  private long span(long epoch) {
+    return Math.floorDiv(epoch, epochsPerSpan);
+  }
+
+  private long start(long span, long from) {
+    return Math.max(from, span * epochsPerSpan);
+  }
+
+  private long end(long span, long to) {
+    return Math.min(to, (span + 1) * epochsPerSpan);
+  }
+}

@@ -1,0 +1,161 @@
+package throng.gateway.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import throng.index.history.PlaceColumn;
+import throng.model.Place;
+import throng.model.PlaceBlock;
+import throng.model.Placement;
+import throng.net.rpc.Network;
+import throng.protocol.EpochSummary;
+import throng.protocol.PlaceProtocol;
+import throng.protocol.ReplicaReader;
+import throng.protocol.Slice;
+import throng.protocol.SliceResult;
+
+/**
+ * Reads named places' own counts, an hour of one place at a time: from {@link RecentPlaces}, from
+ * its cache, or from the servers that hold them.
+ */
+public final class PlaceReader {
+  /** Over 10,000 busy places' hours. */
+  private static final long MAX_CACHED_BYTES = 24 << 20;
+
+  private static final int BYTES_PER_RESULT = 250;
+
+  private record Key(int place, long span) {}
+
+  /** Columns that together cover a slice. */
+  private record Known(Slice slice, List<SliceResult<PlaceColumn>> columns) {
+    int heapBytes() {
+      return columns.stream().mapToInt(held -> BYTES_PER_RESULT + held.value().heapBytes()).sum();
+    }
+  }
+
+  private final Network network;
+  private final ManifestFollower follower;
+  private final SummaryCache summaries;
+  private final RecentPlaces recent;
+  private final Placement spans;
+  private final Cache<Key, Known> cache =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher((Key key, Known known) -> known.heapBytes())
+          .build();
+  private long fetched;
+
+  PlaceReader(
+      Network network, ManifestFollower follower, SummaryCache summaries, RecentPlaces recent) {
+    this.network = network;
+    this.follower = follower;
+    this.summaries = summaries;
+    this.recent = recent;
+    spans = follower.replicas().placement();
+    follower.onNewHistory(cache::invalidateAll);
+  }
+
+  /** Where a question keeps what it reads of a place. */
+  public PlaceHours open(Place place) {
+    return new PlaceHours(place, follower.frames().epochsPerSpan());
+  }
+
+  /**
+   * Reads the published epochs {@code [from, to)} into {@code hours}, with the earlier ones of the
+   * first hour, and gives their summaries.
+   */
+  public CompletableFuture<List<EpochSummary>> read(
+      PlaceHours hours, long from, long to, ReplicaReader.Timeouts timeouts) {
+    long start = spans.firstEpoch(spans.span(from));
+    // A finished span is read whole, so that it serves any later question.
+    long spanEnd = spans.firstEpoch(spans.span(to - 1) + 1);
+    long end = spanEnd < follower.range().newest() ? spanEnd : to;
+    return follower
+        .propagation()
+        .read(
+            end - 1,
+            () ->
+                summaries
+                    .read(start, end)
+                    .thenCompose(
+                        found ->
+                            read(hours, found, timeouts)
+                                .thenApply(done -> SummaryCache.within(found, from, to))));
+  }
+
+  /** How many places' hours this gateway has asked storage for. */
+  public long fetchedHours() {
+    return fetched;
+  }
+
+  private CompletableFuture<Void> read(
+      PlaceHours hours, List<EpochSummary> found, ReplicaReader.Timeouts timeouts) {
+    int place = hours.place().id();
+    long named = hours.place().fromSlot() * follower.frames().epochs().perSlot();
+    Map<Long, PlaceHour> missing = new TreeMap<>();
+    List<EpochSummary> left = SummaryCache.within(found, named, Long.MAX_VALUE);
+    while (!left.isEmpty()) {
+      long span = spans.span(left.get(0).epoch());
+      long first = spans.firstEpoch(span);
+      long end = spans.firstEpoch(span + 1);
+      PlaceHour hour =
+          PlaceHour.of(
+              PlaceBlock.partitionOf(place), span, first, SummaryCache.within(found, first, end));
+      if (!hour.slice().isEmpty()) {
+        atHand(place, hour.slice())
+            .ifPresentOrElse(
+                columns -> hours.add(hour.with(columns)), () -> missing.put(span, hour));
+      }
+      left = SummaryCache.within(left, end, Long.MAX_VALUE);
+    }
+    return missing.isEmpty() ? completedFuture(null) : fetch(hours, missing, timeouts);
+  }
+
+  private Optional<List<SliceResult<PlaceColumn>>> atHand(int place, Slice slice) {
+    Known known = cache.getIfPresent(new Key(place, slice.span()));
+    return known != null && slice.without(known.slice.epochs()).isEmpty()
+        ? Optional.of(known.columns)
+        : recent.column(place, slice).map(column -> List.of(new SliceResult<>(slice, column)));
+  }
+
+  private CompletableFuture<Void> fetch(
+      PlaceHours hours, Map<Long, PlaceHour> missing, ReplicaReader.Timeouts timeouts) {
+    int place = hours.place().id();
+    Map<Long, List<SliceResult<PlaceColumn>>> columns = new TreeMap<>();
+    fetched += missing.size();
+    return follower
+        .inOneHistory(
+            () ->
+                follower
+                    .replicas()
+                    .<PlaceColumn>gather(
+                        missing.values().stream().map(PlaceHour::slice).toList(),
+                        timeouts,
+                        (server, some) ->
+                            network.call(
+                                server,
+                                PlaceProtocol.COLUMNS,
+                                follower.anchored(some, new PlaceProtocol.Question(place, some)),
+                                timeouts.deadlineMillis()),
+                        held ->
+                            columns
+                                .computeIfAbsent(held.slice().span(), span -> new ArrayList<>())
+                                .add(held)))
+        .thenRun(
+            () ->
+                missing.forEach(
+                    (span, hour) -> {
+                      Known known = new Known(hour.slice(), columns.getOrDefault(span, List.of()));
+                      cache.put(new Key(place, span), known);
+                      hours.add(hour.with(known.columns));
+                    }));
+  }
+}

@@ -1,0 +1,227 @@
+package throng.index.history;
+
+import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.model.FormatException;
+import throng.model.Input;
+import throng.model.Output;
+import throng.model.Place;
+import throng.model.PlaceBlock;
+import throng.model.VisitorLadder;
+
+/**
+ * One place's entries in the blocks of one span. Only changes are written, so a busy place takes
+ * about two bytes an epoch beside its ladders, and a blank one next to nothing.
+ *
+ * <pre>
+ * change   twice the change of present, plus 1 if details follow
+ * details  four times the blocks skipped, plus 2 if a depth follows and 1 if a ladder does
+ * depth    0 while the place is not in force
+ *          the change of visits
+ * ladder   each number less the one before; left out if all are blank
+ * </pre>
+ *
+ * @param timeline the blocks of the partition, which all its places share
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record PlaceColumn(List<Run> timeline, byte[] changes) {
+  public static final PlaceColumn EMPTY = new PlaceColumn(List.of(), new byte[0]);
+
+  /** A span of the shortest epochs. */
+  private static final int MAX_BLOCKS = 3600;
+
+  private static final int BYTES_PER_RUN = 40;
+  private static final int NEW_DEPTH = 2;
+  private static final int LADDER = 1;
+  private static final int FLAG_BITS = 2;
+
+  /**
+   * The blocks of the epochs {@code [first, end)}, which have one {@link PlaceBlock#since}.
+   *
+   * @param rungs the length of the ladders in the last of them; the others have none
+   */
+  public record Run(long first, long end, long since, int rungs) {
+    int rungsIn(long epoch) {
+      return epoch == end - 1 ? rungs : 0;
+    }
+  }
+
+  /** Is given a place's entry in one epoch. */
+  public interface Visitor {
+    void visit(long epoch, long since, PlaceBlock.Entry entry);
+  }
+
+  /** Visits, in order, each epoch in which the place was in force. */
+  public void forEach(int place, Visitor visitor) {
+    Reader reader = new Reader(place, changes);
+    for (Run run : timeline) {
+      for (long epoch = run.first; epoch < run.end; epoch++) {
+        PlaceBlock.Entry entry = reader.next(run.rungsIn(epoch));
+        if (entry != null) {
+          visitor.visit(epoch, run.since, entry);
+        }
+      }
+    }
+  }
+
+  public int heapBytes() {
+    return changes.length + BYTES_PER_RUN * (timeline.size() + 2);
+  }
+
+  public void write(Output out) {
+    writeTimeline(timeline, out);
+    out.bytes(changes);
+  }
+
+  public static PlaceColumn read(Input in) {
+    return new PlaceColumn(readTimeline(in), in.bytes());
+  }
+
+  static void writeTimeline(List<Run> timeline, Output out) {
+    out.unsigned(timeline.size());
+    long end = 0;
+    long since = 0;
+    for (Run run : timeline) {
+      out.signed(run.first - end).unsigned(run.end - run.first);
+      out.signed(run.since - since).unsigned(run.rungs);
+      end = run.end;
+      since = run.since;
+    }
+  }
+
+  static List<Run> readTimeline(Input in) {
+    List<Run> timeline = new ArrayList<>();
+    long end = 0;
+    long since = 0;
+    int room = MAX_BLOCKS;
+    for (int left = in.upTo(MAX_BLOCKS); left > 0; left--) {
+      long first = end + in.signed();
+      if (first < end && !timeline.isEmpty()) {
+        throw FormatException.corrupt("a place's epochs are out of order");
+      }
+      int length = in.upTo(room);
+      room -= length;
+      end = first + length;
+      since += in.signed();
+      timeline.add(new Run(first, end, since, in.upTo(VisitorLadder.MAX_STARTS)));
+    }
+    return List.copyOf(timeline);
+  }
+
+  /** Takes a place's entry in each block, in order. */
+  static final class Writer {
+    private final Output out = new Output();
+    private int unchanged;
+    private int depth;
+    private int present;
+    private int visits;
+
+    /** For a place that is in none of so many earlier blocks. */
+    Writer(int blocks) {
+      unchanged = blocks;
+    }
+
+    void addAbsent() {
+      add(0, present, visits, ImmutableIntArray.of());
+    }
+
+    void add(int newDepth, int newPresent, int newVisits, ImmutableIntArray ladder) {
+      boolean blank = ladder.isEmpty() || ladder.stream().allMatch(visitors -> visitors == 0);
+      int flags = (newDepth == depth ? 0 : NEW_DEPTH) | (blank ? 0 : LADDER);
+      if (flags == 0 && newPresent == present && newVisits == visits) {
+        unchanged++;
+        return;
+      }
+      int details = unchanged << FLAG_BITS | flags;
+      out.signed(2L * (newPresent - present) + (details == 0 ? 0 : 1));
+      if (details != 0) {
+        out.unsigned(details);
+      }
+      if (newDepth != depth) {
+        out.unsigned(newDepth);
+      }
+      out.signed(newVisits - visits);
+      for (int rung = 0; !blank && rung < ladder.length(); rung++) {
+        out.signed(ladder.get(rung) - (rung == 0 ? 0 : ladder.get(rung - 1)));
+      }
+      unchanged = 0;
+      depth = newDepth;
+      present = newPresent;
+      visits = newVisits;
+    }
+
+    byte[] changes() {
+      return out.toByteArray();
+    }
+
+    int heapBytes() {
+      return out.capacity();
+    }
+  }
+
+  /** Gives back what a {@link Writer} took. */
+  static final class Reader {
+    private static final ImmutableIntArray BLANKS =
+        ImmutableIntArray.copyOf(new int[VisitorLadder.MAX_STARTS]);
+
+    private final int place;
+    private final Input in;
+    private int depth;
+    private int present;
+    private int visits;
+
+    // The start of the next change.
+    private long change;
+    private int flags;
+    private int unchanged;
+
+    Reader(int place, byte[] changes) {
+      this.place = place;
+      in = new Input(changes);
+      readAhead();
+    }
+
+    /** The entry in the next block, whose ladders are so long; null if it has none. */
+    PlaceBlock.@Nullable Entry next(int rungs) {
+      ImmutableIntArray ladder = BLANKS.subArray(0, rungs);
+      if (unchanged-- == 0) {
+        depth = (flags & NEW_DEPTH) == 0 ? depth : in.upTo(Place.MAX_DEPTH);
+        present = count(present + (change >> 1));
+        visits = count(visits + in.signed());
+        ladder = (flags & LADDER) == 0 ? ladder : readLadder(rungs);
+        readAhead();
+      }
+      return depth == 0 ? null : new PlaceBlock.Entry(place, depth, present, visits, ladder);
+    }
+
+    private ImmutableIntArray readLadder(int rungs) {
+      ImmutableIntArray.Builder ladder = ImmutableIntArray.builder(rungs);
+      int visitors = 0;
+      for (int rung = 0; rung < rungs; rung++) {
+        visitors = count(visitors + in.signed());
+        ladder.add(visitors);
+      }
+      return ladder.build();
+    }
+
+    private void readAhead() {
+      if (in.remaining() == 0) {
+        unchanged = Integer.MAX_VALUE;
+        return;
+      }
+      change = in.signed();
+      int details = (change & 1) == 0 ? 0 : in.upTo(MAX_BLOCKS << FLAG_BITS);
+      flags = details & (NEW_DEPTH | LADDER);
+      unchanged = details >> FLAG_BITS;
+    }
+
+    private static int count(long value) {
+      if (value < 0 || value > Integer.MAX_VALUE) {
+        throw FormatException.corrupt("a place's count is out of range");
+      }
+      return (int) value;
+    }
+  }
+}
