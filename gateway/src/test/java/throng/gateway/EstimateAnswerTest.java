@@ -59,6 +59,7 @@ class EstimateAnswerTest {
             cluster.count(question(cell, START + 3, START + 4, "")).json().at("/people/estimate");
         for (String part : new String[] {"value", "low", "high"}) {
           assertThat(map.at("/cells/estimate/%s/%d/%d".formatted(part, row, column)).asLong(-1))
+              .as("%s of %s in row %d, column %d", part, estimate, row, column)
               .isEqualTo(estimate.path(part).asLong(-1));
         }
         known += estimate.isObject() ? 1 : 0;

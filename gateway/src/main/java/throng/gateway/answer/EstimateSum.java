@@ -18,7 +18,7 @@ final class EstimateSum {
   private long epochs;
   private long values;
   private long deviations;
-  private Approximation peak = new Approximation(0, 0);
+  private Approximation peak = new Approximation(-1, 0);
   private Basis basis = Basis.COUNT;
 
   void add(EpochEstimate estimate) {

@@ -65,7 +65,7 @@ public final class TileCover {
   public CutRegion cut() {
     CutRegion known = cut;
     if (known == null) {
-      known = CutRegion.of(area.frame().grid(), tile, area.shape());
+      known = CutRegion.of(area.frame().grid(), tile, area.shape(), area.outlineCells());
       cut = known;
     }
     return known;

@@ -11,7 +11,13 @@ import throng.model.TileCells;
 
 /** A region of one tile, and how a shape cuts it. Threads may share it. */
 public final class CutRegion {
-  private record Tile(Grid grid, TileCells cells, Shape shape) {}
+  /**
+   * An outline of up to so many cells is followed to the finest, and each doubling stops a level
+   * sooner. That bounds a question's work, and a large area's error hardly comes from single cells.
+   */
+  private static final int FINEST_OUTLINE = 128;
+
+  private record Tile(Grid grid, TileCells cells, Shape shape, int lowestLevel) {}
 
   private final Tile tile;
   private final int index;
@@ -40,15 +46,21 @@ public final class CutRegion {
     size = (double) (box.east() - box.west()) * (box.north() - box.south());
   }
 
-  /** A whole tile. */
-  public static CutRegion of(Grid grid, int tile, Shape shape) {
+  /** A whole tile, as cut by a shape whose outline is so many cells long. */
+  public static CutRegion of(Grid grid, int tile, Shape shape, int outlineCells) {
+    int lowestLevel =
+        Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, outlineCells - 1) / FINEST_OUTLINE);
     return new CutRegion(
-        new Tile(grid, grid.cellsOf(tile), shape),
+        new Tile(grid, grid.cellsOf(tile), shape, lowestLevel),
         grid.topLevel(),
         0,
         0,
         0,
         grid.servedTileBox(tile));
+  }
+
+  boolean isSplit() {
+    return level > tile.lowestLevel;
   }
 
   boolean isCut() {

@@ -111,7 +111,7 @@ public final class TileEstimator {
   }
 
   private void descend(CutRegion region, int[] weight, double[] part, SubtreeWeights source) {
-    if (region.level == 0 || !anyChild(region, source)) {
+    if (!region.isSplit() || !anyChild(region, source)) {
       for (int i = 0; i < part.length; i++) {
         spread(region, i, (double) k * weight[i] + part[i]);
       }

@@ -155,7 +155,12 @@ public final class HeatMap {
         if (share != Share.OUTSIDE && share != Share.WHOLE) {
           TileEstimator sums = estimator.get();
           sums.clear();
-          sums.add(CutRegion.of(frame.grid(), tile, cell(column, row)), weights.get());
+          Rectangle cell = cell(column, row);
+          double outline =
+              2
+                  * (cell.east() - cell.west() + cell.north() - cell.south())
+                  / frame.grid().cellHeight();
+          sums.add(CutRegion.of(frame.grid(), tile, cell, (int) Math.ceil(outline)), weights.get());
           shift[at(column, row)] += sums.shift(0);
           variance[at(column, row)] += sums.variance(0);
         }
