@@ -1,0 +1,70 @@
+# Estimates for areas
+
+## The problem
+
+`min` to `max` was 80 times wider than the error of `count`, and with [the holdback](holdback.md) each level passes about 90 users to a wider region.
+Partners need one number, with an honest range. It must come from stored data alone, be the same on every gateway, and not depend on the window around an epoch.
+
+All fitting was on seed 1, in both cities. Errors are medians for squares of 500 people or more, Halvern / Port Ansel.
+
+## People present
+
+| One epoch, in a model | 250 m, 4 million | 1 km, 4 million | 500 m, 400,000 | 1 km, 400,000 |
+|---|---|---|---|---|
+| Objects spread evenly | 9.9 / 7.8% | 2.90 / 2.47% | 9.9 / 7.4% | 4.89 / 3.81% |
+| Pools shared among quarters, fitted by least squares at each level | 9.5 / 7.3% | 2.80 / 2.29% | 8.3 / 6.4% | 4.63 / 3.39% |
+| The same, leaning towards heavy neighbours | 9.1 / 6.9% | 2.69 / 2.28% | 7.3 / 6.0% | 4.46 / 3.27% |
+| **One rule for all levels, fitted to the areas' errors** | 8.8 / 6.4% | 2.74 / 2.26% | 7.0 / 6.1% | 4.41 / 3.27% |
+| The same, with claims in proportion to weight | 8.7 / 6.4% | 2.80 / 2.44% | 5.8 / 5.9% | 4.47 / 3.17% |
+
+The wrong guess was that evidence would win back most of what the holdback costs. It wins a tenth to a third. Most of the error is where buildings and roads lie within
+a region, and no single epoch shows that. Neighbours across a tile's edge are in other partitions, so their sums would not add up; they gain too little for that.
+
+The range has a variance for each split and each cut cell. With four constants it held the truth in 83% of Halvern's 1 km squares at 4 million and 96% of Port Ansel's
+at 400,000. Eight, fitted for coverage as well as width, brought those to 88% and 94%. Halvern's upright squares lie along its avenues, so their errors are not independent.
+
+## Where it is worked out
+
+| Option | Result |
+|---|---|
+| Store each region's estimate as a series | Not built. Every cell of a tile would change in every epoch, and the rule could never be checked against the objects alone. |
+| Look back a few epochs | Not built. An epoch's estimate would need the hour before, which is on other servers. |
+| **Share out the cut tiles at question time, epoch by epoch** | Exact in any window. It is not linear, so it can't skip the epochs in which a weight stays the same. |
+| The same in short loops without branches, for vector instructions | Slower: 715 against 577 µs for an hour of a 1 km square, and 1,199 against 713 without the optimizing compiler. |
+
+An hour of Halvern at 4 million takes, in µs without the optimizing compiler and on a busy machine:
+
+| Square | Counts alone | With estimates | Following only large outlines' wider regions |
+|---|---|---|---|
+| 1 km | 160 to 180 | 710 to 850 | the same |
+| 5 km | 740 to 860 | 3,400 | 2,600 |
+| 20 km | 1,600 | | 2,900 |
+
+So long questions about small areas cost about five times what they did.
+
+## Visits
+
+`count` limits drift to four times the inflow, so that sleepers don't drift. But at 400,000 phones hardly anyone keeps a vector by day either.
+
+| Entries | 400,000 at 03:00 | At 12:00 | At 17:00 | Halvern, 4 million, at 17:00 |
+|---|---|---|---|---|
+| As in `count` | 3.0 / 2.5% | 31 / 44% | 28 / 30% | 14.1% |
+| Inflow and drift, weighted | 52 / 38% | 10 / 19% | 14 / 21% | 14.6% |
+| **Drift less that of three leftovers a tile** | 3.5 / 2.9% | 11 / 8% | 13 / 9% | 13.9% |
+| Less a leftover for each quarter that released | 3.0 / 2.5% | 10 / 8% | 11 / 9% | 13.8% |
+
+The fit found 3.05 leftovers by itself: four quarters pass theirs up, and the tile passes one on. Fitting on the evening alone gave weights that counted sleepers as a crowd,
+which only the night showed. What is left is small areas: whether a road crosses one can't be told from a region of 400 m or more.
+
+## The forecast
+
+[Its constants](forecast.md) were fitted again, since half the vectors are gone and each epoch has noise. Ratios to "the same as now", 5 / 15 minutes ahead, in Halvern at 400,000:
+
+| | Stadium filling | Emptying | Inside it | Steady, 250 and 500 m |
+|---|---|---|---|---|
+| The old constants | 0.31 / 0.47 | 0.47 / 0.52 | 0.48 / 0.41 | 1.01 / 1.04 |
+| **A stricter test for a trend, and more belief in an exodus** | 0.29 / 0.43 | 0.48 / 0.39 | 0.47 / 0.40 | 1.00 / 1.01 |
+| A growing crowd gains 4.6 trends in the time of 3 | 0.28 / 0.40 | 0.44 / 0.33 | 0.45 / 0.30 | 1.00 / 1.01 |
+| The same, with two more epochs of history and an acceleration | 0.28 / 0.40 | 0.44 / 0.35 | 0.45 / 0.27 | 1.00 / 1.01 |
+
+The third row meets more targets, but only because the simulator's fans arrive ever faster. A crowd that grows steadily would be overshot by half, so growth was held to 3.2.
