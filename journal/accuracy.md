@@ -8,7 +8,7 @@ on the real cloak and index.
 
 ## Other designs
 
-`./study WideningStudy`, seed 1, five minutes from 17:00, on random areas 250 m to 2 km across that hold 500 or more people.
+The study, which release 0.3.0 has as `./study WideningStudy`, took seed 1 and five minutes from 17:00, on random areas 250 m to 2 km across that hold 500 or more people.
 Errors are median / 95th percentile. These tables were taken before `visits` had its drift (below), so that column shows what
 the vectors alone are worth. A design that drops a class makes those movers still, in their own cell. "Drop slow classes
 sooner" keeps the four speeds up to 200, 400, 800 and 1,600 m.

@@ -1,5 +1,7 @@
 # The cloak: exact weights, multiples of k, or multiples with a margin
 
+This is version 1's cloak, whose code is in `rivals`. [The holdback](holdback.md) replaced it.
+
 ## The problem
 
 A release can be k-anonymous in every epoch and still give one person away, since 25 that becomes 26 is
