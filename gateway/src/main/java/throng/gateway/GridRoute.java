@@ -1,5 +1,6 @@
 package throng.gateway;
 
+import throng.index.prediction.DualSpaceIndex;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,8 @@ final class GridRoute implements RequestPipeline.Handler {
   }
 
   private CompletableFuture<Response> ask(Caller caller, GridQuestion question) {
-    double cost = Cost.ofGrid(question.cells(), question.regions());
+    int partitions = DualSpaceIndex.reach(question.frame(), question.raster().served(), 0).size();
+double cost = Cost.ofGrid(partitions, question.cells(), question.regions());
     return readers
         .resolver()
         .window(question.when(), "time", "time")

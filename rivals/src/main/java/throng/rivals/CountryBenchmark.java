@@ -1,5 +1,7 @@
 package throng.rivals;
 
+import throng.index.geometry.Rectangle;
+import throng.index.prediction.Prediction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,12 +89,12 @@ public final class CountryBenchmark {
     printSize("Live history, bytes after these epochs", histories, LiveHistory::bytes);
     printSize("Live history, bytes an hour (extrapolated)", byPartition, this::hourBytes);
 
-    System.out.printf(
-        "%n| Area | Cover | These epochs | The next 15 minutes | Partitions: past | future |%n|---|---|---|---|---|---|%n");
+    // The first row would otherwise be timed before the compiler is done.
+Stopwatch.micros(Outlines.CIRCLE.draw(frame, simulation, first, AREAS), bytes -> sent(Area.decode(frame, bytes), buckets));
+System.out.printf("%n| Area | Cover | These epochs | The next 15 minutes | The same, by storage | Partitions: past | future |%n|---|---|---|---|---|---|---|%n");
     for (Outlines outline : Outlines.values()) {
       printTimes(
-          outline.toString(),
-          outline.draw(frame, simulation, first, outline == Outlines.CITY ? 3 : AREAS),
+          outline == Outlines.CITY ? "circle, radius 100 km" : outline.toString(), outline.draw(frame, simulation, first, outline == Outlines.CITY ? 3 : AREAS),
           buckets,
           histories);
     }
@@ -102,7 +104,9 @@ public final class CountryBenchmark {
         buckets,
         histories);
 
-    Raster raster = Raster.cells(frame, City.COUNTRY.bounds(), 7);
+    printSquares(now);
+
+Raster raster = Raster.cells(frame, City.COUNTRY.bounds(), 7);
     DualSpaceIndex index = DualSpaceIndex.of(frame, first, buckets);
     System.out.printf(
         "%nIndexing an epoch: %,.0f%nAdding one to history: %,.0f%nThe country's heat map: %,.0f%ncellAt: %.1f ns%n",
@@ -125,11 +129,12 @@ public final class CountryBenchmark {
     Function<byte[], Area> decode = bytes -> Area.decode(frame, bytes);
     List<Area> areas = encoded.stream().map(decode).toList();
     System.out.printf(
-        "| %s | %,.0f | %,.0f | %,.0f | %.0f | %.0f |%n",
+        "| %s | %,.0f | %,.0f | %,.0f | %,.0f | %.0f | %.0f |%n",
         title,
         Stopwatch.micros(encoded, decode.andThen(Area::partitions)),
         Stopwatch.micros(encoded, decode.andThen(area -> past(area, histories))),
-        Stopwatch.micros(encoded, decode.andThen(area -> future(area, buckets))),
+        Stopwatch.micros(encoded, decode.andThen(area -> Prediction.of(area, query(), index(area, buckets)))),
+Stopwatch.micros(encoded, decode.andThen(area -> sent(area, buckets))),
         areas.stream().mapToInt(area -> area.partitions().size()).average().orElseThrow(),
         areas.stream().mapToInt(area -> reach(area).size()).average().orElseThrow());
   }
@@ -140,14 +145,33 @@ public final class CountryBenchmark {
     return counts;
   }
 
-  private Object future(Area area, List<ObjectBuckets> buckets) {
-    DualSpaceIndex index =
-        DualSpaceIndex.of(
-            frame, first, reach(area).stream().map(each -> buckets.get(at(each))).toList());
-    Counts counts = new Counts(first + 1, QUARTER_HOUR);
-    index.count(area, counts);
-    return List.of(counts, index.people(area, first + 1, QUARTER_HOUR));
-  }
+  private Prediction.Query query() {
+return new Prediction.Query(first, first, first + 1 + QUARTER_HOUR);
+}
+
+private DualSpaceIndex index(Area area, List<ObjectBuckets> buckets) {
+return DualSpaceIndex.of(frame, first, reach(area).stream().map(each -> buckets.get(at(each))).toList());
+}
+
+/** What one server that held every partition would do, and then the gateway. */
+private Prediction sent(Area area, List<ObjectBuckets> buckets) {
+return Prediction.byPartition(area, query(), index(area, buckets)).values().stream()
+.map(part -> {
+Output out = new Output();
+part.write(out);
+return Prediction.read(new Input(out.toByteArray()));
+}).reduce(Prediction::plus).orElseThrow();
+}
+
+private void printSquares(List<Block> now) {
+List<Rectangle> reaches = Outlines.SQUARE.draw(frame, simulation, first, AREAS).stream()
+.map(bytes -> Area.decode(frame, bytes).shape().envelope())
+.map(area -> frame.zone(grid.nearestTile(area.west(), area.south())).reach(area, QUARTER_HOUR)).toList();
+System.out.printf("%n| Squares, in tiles | Largest partition | A prediction's partitions | Their objects | Those of %d predictions |%n|---|---|---|---|---|%n", AREAS);
+for (int tiles : new int[] {4, 8, 16, 40}) {
+System.out.println(new PartitionSquares(grid, tiles, now).row(reaches));
+}
+}
 
   private List<Integer> reach(Area area) {
     return DualSpaceIndex.reach(frame, area.shape().envelope(), QUARTER_HOUR + 1);

@@ -23,8 +23,11 @@ public final class Cost {
   /** Working out how an outline cuts the quadtree is like reading it this many times. */
   private static final int COVER_READS = 50;
 
-  /** Fetching and indexing a whole epoch. */
-  private static final double SNAPSHOT = 20;
+  /** Fetching and indexing one partition of an epoch. */
+private static final double PARTITION = 1.25;
+
+/** A heat map pays for a whole city at least. */
+private static final int MIN_PARTITIONS = 16;
 
   private Cost() {}
 
@@ -51,7 +54,7 @@ public final class Cost {
         + plan.points() / POINTS_PER_UNIT;
   }
 
-  public static double ofGrid(long cells, boolean regions) {
-    return SNAPSHOT + (cells + (regions ? Limits.MAX_GRID_REGIONS : 0)) / GRID_CELLS_PER_UNIT;
+  public static double ofGrid(int partitions, long cells, boolean regions) {
+return PARTITION * Math.max(MIN_PARTITIONS, partitions) + (cells + (regions ? Limits.MAX_GRID_REGIONS : 0)) / GRID_CELLS_PER_UNIT;
   }
 }
