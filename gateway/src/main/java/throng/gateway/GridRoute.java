@@ -1,6 +1,5 @@
 package throng.gateway;
 
-import throng.index.prediction.DualSpaceIndex;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SnapshotCache;
 import throng.gateway.read.StorageReaders;
+import throng.index.prediction.DualSpaceIndex;
 import throng.model.Parameters;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -41,7 +41,7 @@ final class GridRoute implements RequestPipeline.Handler {
 
   private CompletableFuture<Response> ask(Caller caller, GridQuestion question) {
     int partitions = DualSpaceIndex.reach(question.frame(), question.raster().served(), 0).size();
-double cost = Cost.ofGrid(partitions, question.cells(), question.regions());
+    double cost = Cost.ofGrid(partitions, question.cells(), question.regions());
     return readers
         .resolver()
         .window(question.when(), "time", "time")

@@ -1,7 +1,5 @@
 package throng.rivals;
 
-import throng.index.geometry.Rectangle;
-import throng.index.prediction.Prediction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,12 +21,14 @@ import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
+import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.LiveHistory;
 import throng.index.history.Segment;
 import throng.index.prediction.DualSpaceIndex;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.ObjectBuckets;
+import throng.index.prediction.Prediction;
 import throng.index.prediction.Raster;
 import throng.model.Block;
 import throng.model.ClockSource;
@@ -90,11 +90,15 @@ public final class CountryBenchmark {
     printSize("Live history, bytes an hour (extrapolated)", byPartition, this::hourBytes);
 
     // The first row would otherwise be timed before the compiler is done.
-Stopwatch.micros(Outlines.CIRCLE.draw(frame, simulation, first, AREAS), bytes -> sent(Area.decode(frame, bytes), buckets));
-System.out.printf("%n| Area | Cover | These epochs | The next 15 minutes | The same, by storage | Partitions: past | future |%n|---|---|---|---|---|---|---|%n");
+    Stopwatch.micros(
+        Outlines.CIRCLE.draw(frame, simulation, first, AREAS),
+        bytes -> sent(Area.decode(frame, bytes), buckets));
+    System.out.printf(
+        "%n| Area | Cover | These epochs | The next 15 minutes | The same, by storage | Partitions: past | future |%n|---|---|---|---|---|---|---|%n");
     for (Outlines outline : Outlines.values()) {
       printTimes(
-          outline == Outlines.CITY ? "circle, radius 100 km" : outline.toString(), outline.draw(frame, simulation, first, outline == Outlines.CITY ? 3 : AREAS),
+          outline == Outlines.CITY ? "circle, radius 100 km" : outline.toString(),
+          outline.draw(frame, simulation, first, outline == Outlines.CITY ? 3 : AREAS),
           buckets,
           histories);
     }
@@ -106,7 +110,7 @@ System.out.printf("%n| Area | Cover | These epochs | The next 15 minutes | The s
 
     printSquares(now);
 
-Raster raster = Raster.cells(frame, City.COUNTRY.bounds(), 7);
+    Raster raster = Raster.cells(frame, City.COUNTRY.bounds(), 7);
     DualSpaceIndex index = DualSpaceIndex.of(frame, first, buckets);
     System.out.printf(
         "%nIndexing an epoch: %,.0f%nAdding one to history: %,.0f%nThe country's heat map: %,.0f%ncellAt: %.1f ns%n",
@@ -133,8 +137,9 @@ Raster raster = Raster.cells(frame, City.COUNTRY.bounds(), 7);
         title,
         Stopwatch.micros(encoded, decode.andThen(Area::partitions)),
         Stopwatch.micros(encoded, decode.andThen(area -> past(area, histories))),
-        Stopwatch.micros(encoded, decode.andThen(area -> Prediction.of(area, query(), index(area, buckets)))),
-Stopwatch.micros(encoded, decode.andThen(area -> sent(area, buckets))),
+        Stopwatch.micros(
+            encoded, decode.andThen(area -> Prediction.of(area, query(), index(area, buckets)))),
+        Stopwatch.micros(encoded, decode.andThen(area -> sent(area, buckets))),
         areas.stream().mapToInt(area -> area.partitions().size()).average().orElseThrow(),
         areas.stream().mapToInt(area -> reach(area).size()).average().orElseThrow());
   }
@@ -146,32 +151,44 @@ Stopwatch.micros(encoded, decode.andThen(area -> sent(area, buckets))),
   }
 
   private Prediction.Query query() {
-return new Prediction.Query(first, first, first + 1 + QUARTER_HOUR);
-}
+    return new Prediction.Query(first, first, first + 1 + QUARTER_HOUR);
+  }
 
-private DualSpaceIndex index(Area area, List<ObjectBuckets> buckets) {
-return DualSpaceIndex.of(frame, first, reach(area).stream().map(each -> buckets.get(at(each))).toList());
-}
+  private DualSpaceIndex index(Area area, List<ObjectBuckets> buckets) {
+    return DualSpaceIndex.of(
+        frame, first, reach(area).stream().map(each -> buckets.get(at(each))).toList());
+  }
 
-/** What one server that held every partition would do, and then the gateway. */
-private Prediction sent(Area area, List<ObjectBuckets> buckets) {
-return Prediction.byPartition(area, query(), index(area, buckets)).values().stream()
-.map(part -> {
-Output out = new Output();
-part.write(out);
-return Prediction.read(new Input(out.toByteArray()));
-}).reduce(Prediction::plus).orElseThrow();
-}
+  /** What one server that held every partition would do, and then the gateway. */
+  private Prediction sent(Area area, List<ObjectBuckets> buckets) {
+    return Prediction.byPartition(area, query(), index(area, buckets)).values().stream()
+        .map(
+            part -> {
+              Output out = new Output();
+              part.write(out);
+              return Prediction.read(new Input(out.toByteArray()));
+            })
+        .reduce(Prediction::plus)
+        .orElseThrow();
+  }
 
-private void printSquares(List<Block> now) {
-List<Rectangle> reaches = Outlines.SQUARE.draw(frame, simulation, first, AREAS).stream()
-.map(bytes -> Area.decode(frame, bytes).shape().envelope())
-.map(area -> frame.zone(grid.nearestTile(area.west(), area.south())).reach(area, QUARTER_HOUR)).toList();
-System.out.printf("%n| Squares, in tiles | Largest partition | A prediction's partitions | Their objects | Those of %d predictions |%n|---|---|---|---|---|%n", AREAS);
-for (int tiles : new int[] {4, 8, 16, 40}) {
-System.out.println(new PartitionSquares(grid, tiles, now).row(reaches));
-}
-}
+  private void printSquares(List<Block> now) {
+    List<Rectangle> reaches =
+        Outlines.SQUARE.draw(frame, simulation, first, AREAS).stream()
+            .map(bytes -> Area.decode(frame, bytes).shape().envelope())
+            .map(
+                area ->
+                    frame
+                        .zone(grid.nearestTile(area.west(), area.south()))
+                        .reach(area, QUARTER_HOUR))
+            .toList();
+    System.out.printf(
+        "%n| Squares, in tiles | Largest partition | A prediction's partitions | Their objects | Those of %d predictions |%n|---|---|---|---|---|%n",
+        AREAS);
+    for (int tiles : new int[] {4, 8, 16, 40}) {
+      System.out.println(new PartitionSquares(grid, tiles, now).row(reaches));
+    }
+  }
 
   private List<Integer> reach(Area area) {
     return DualSpaceIndex.reach(frame, area.shape().envelope(), QUARTER_HOUR + 1);

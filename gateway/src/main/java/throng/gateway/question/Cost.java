@@ -24,10 +24,10 @@ public final class Cost {
   private static final int COVER_READS = 50;
 
   /** Fetching and indexing one partition of an epoch. */
-private static final double PARTITION = 1.25;
+  private static final double PARTITION = 1.25;
 
-/** A heat map pays for a whole city at least. */
-private static final int MIN_PARTITIONS = 16;
+  /** A heat map pays for a whole city at least. */
+  private static final int MIN_PARTITIONS = 16;
 
   private Cost() {}
 
@@ -55,6 +55,7 @@ private static final int MIN_PARTITIONS = 16;
   }
 
   public static double ofGrid(int partitions, long cells, boolean regions) {
-return PARTITION * Math.max(MIN_PARTITIONS, partitions) + (cells + (regions ? Limits.MAX_GRID_REGIONS : 0)) / GRID_CELLS_PER_UNIT;
+    return PARTITION * Math.max(MIN_PARTITIONS, partitions)
+        + (cells + (regions ? Limits.MAX_GRID_REGIONS : 0)) / GRID_CELLS_PER_UNIT;
   }
 }
