@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.cli.Installed.Result;
@@ -31,12 +32,20 @@ class RealInputsIT {
   private static Installed throng;
   private static int unfed;
 
+  /** Tests are this many epochs apart, so that none's phones are carried into the next. */
+  private static final int APART = 10;
+
   @BeforeAll
   static void up() throws Exception {
     throng = new Installed(home);
     Path places = Files.writeString(home.resolve("places.json"), Crowd.SQUARE);
-    throng.ok("up", "--dir", DIR, "--clock", "feed", "--places", places);
+    throng.ok("up", "--dir", DIR, "--clock", "feed", "--holdback", "0", "--places", places);
     throng.ok("feed", "--dir", DIR, Crowd.write(home, Crowd.rows(0, ++unfed)));
+  }
+
+  @BeforeEach
+  void leaveTheLastCrowdBehind() {
+    unfed += APART;
   }
 
   @AfterAll
@@ -95,7 +104,9 @@ class RealInputsIT {
             .collect(
                 Collectors.toMap(
                     row -> row[5] + "," + row[6], row -> Integer.valueOf(row[7]), Integer::sum));
-    assertThat(weightByVector).isEqualTo(Map.of("-5,0", 40, "0,0", 40));
+    assertThat(weightByVector)
+        .as("those with poor fixes are in the rest, which is still")
+        .isEqualTo(Map.of("-5,0", 40, "0,0", 80));
     JsonNode count =
         throng.ok("count", "--dir", DIR, Crowd.CIRCLE, "--from", time, "--json").json();
     assertThat(count.findValue("coverage").asDouble()).isOne();
@@ -103,7 +114,10 @@ class RealInputsIT {
 
   @Test
   void lateRowsFailTheRunUnlessFromLeavesThemOut() throws Exception {
-    Path file = Crowd.write(home, Crowd.rows(unfed - 1, ++unfed));
+    throng.ok("feed", "--dir", DIR, Crowd.write(home, Crowd.rows(unfed, ++unfed)));
+    List<String> rows = new ArrayList<>(Crowd.rows(unfed - 4, unfed - 3));
+    rows.addAll(Crowd.rows(unfed, ++unfed));
+    Path file = Crowd.write(home, rows);
     Result late = throng.run("feed", "--dir", DIR, file);
     assertThat(late.code()).isOne();
     assertThat(late.err()).contains("lateness cost 40 of 80 rows");
@@ -120,6 +134,55 @@ class RealInputsIT {
             "--to",
             Crowd.epoch(++unfed));
     assertThat(part.out()).contains("counted    40", "late 40, future 40");
+  }
+
+  @Test
+  void aPhonesNewestRowWinsInAnyOrderAndALateRowCountsInTheOpenEpoch() throws Exception {
+    Instant first = Crowd.epoch(unfed++);
+    List<String> rows =
+        new ArrayList<>(crowd(0, "," + first.plusSeconds(9) + ",45.1004,10.2004,,"));
+    rows.addAll(crowd(0, "," + first.plusSeconds(1) + ",45.0004,10.0004,,"));
+    assertThat(throng.ok("feed", "--dir", DIR, Crowd.write(home, rows)).out())
+        .contains("counted    40", "duplicate  40");
+    assertThat(present(first)).isEqualTo(Crowd.SIZE);
+
+    Instant next = Crowd.epoch(unfed++);
+    Path late = Crowd.write(home, crowd(100, "," + first + ",45.1004,10.2004,,"));
+    Path verdicts = home.resolve("verdicts.csv");
+    throng.ok("feed", "--dir", DIR, late, "--verdicts", verdicts);
+    assertThat(Files.readAllLines(verdicts))
+        .filteredOn(line -> line.contains(next + ",counted"))
+        .hasSize(Crowd.SIZE);
+    assertThat(present(first)).isEqualTo(Crowd.SIZE);
+    assertThat(present(next)).isEqualTo(2 * Crowd.SIZE);
+  }
+
+  @Test
+  void aFileWithLatAndLonSwappedCanBeMendedAndFedAgain() throws Exception {
+    List<String> rows = Crowd.rows(unfed, unfed + APART);
+    unfed += APART;
+    List<String> swapped =
+        rows.stream().map(row -> row.replace("45.1004,10.2004", "10.2004,45.1004")).toList();
+    Result wrong = throng.ok("feed", "--dir", DIR, Crowd.write(home, swapped));
+    assertThat(wrong.out()).contains("(outside 400)");
+    assertThat(wrong.err()).contains("swapped");
+    assertThat(throng.ok("feed", "--dir", DIR, Crowd.write(home, rows)).out())
+        .contains("counted    400");
+  }
+
+  private static int present(Instant epoch) throws Exception {
+    Result count =
+        throng.ok(
+            "count",
+            "--dir",
+            DIR,
+            Crowd.CIRCLE,
+            "--from",
+            epoch,
+            "--to",
+            epoch.plusSeconds(10),
+            "--json");
+    return count.json().at("/people/count").asInt();
   }
 
   @Test

@@ -1,0 +1,81 @@
+package throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+
+/** Real proxies that are offered twice what they take, as a feed and a partner see them. */
+class OverloadIT {
+  private static final String DIR = "c";
+
+  /** Each of three proxies takes 4,000 reports, and each report is on two. */
+  private static final int PEAK = 6000;
+
+  @TempDir Path home;
+  private Installed throng;
+
+  @BeforeEach
+  void up() throws Exception {
+    throng = new Installed(home);
+    ProcessBuilder up =
+        throng.command("up", "--dir", DIR, "--proxies", 3, "--epoch", "5s", "--grace", "3s");
+    up.environment().put("THRONG_PROXY_OPTS", "-Dthrong.proxy.maxReports=4000");
+    Path log = home.resolve("up.log");
+    int code = up.redirectErrorStream(true).redirectOutput(log.toFile()).start().waitFor();
+    assertThat(code).as(Files.readString(log)).isZero();
+  }
+
+  @AfterEach
+  void down() throws Exception {
+    throng.ok("down", "--dir", DIR);
+  }
+
+  @Test
+  void halfThePhonesAreShedAndTheEstimateIsOfThemAll() throws Exception {
+    List<Verdict> verdicts = new ArrayList<>();
+    Instant start;
+    try (Feed feed =
+        Feed.connect(
+            home.resolve(DIR).resolve("feed"),
+            (tag, epoch, verdict, sent, answered) -> verdicts.add(verdict))) {
+      start = feed.parameters().epochs().start(feed.clockEpoch() + 1);
+      for (int phone = 0; phone < 2 * PEAK; phone++) {
+        feed.send(phone, new Report("p" + phone, start.toEpochMilli(), 45.1004, 10.2004, 0, 0));
+      }
+    }
+
+    assertThat(verdicts).containsOnly(Verdict.COUNTED, Verdict.OVERLOADED);
+    long counted = verdicts.stream().filter(Verdict.COUNTED::equals).count();
+    JsonNode answer =
+        throng
+            .ok(
+                "count",
+                "--dir",
+                DIR,
+                Crowd.CIRCLE,
+                "--from",
+                start,
+                "--to",
+                start.plusSeconds(5),
+                "--json")
+            .json();
+    assertThat(answer.at("/people/count").asLong()).isEqualTo(counted).isLessThan(PEAK * 11L / 10);
+    assertThat(answer.get("coverage").asDouble())
+        .isCloseTo(counted / (2.0 * PEAK), withinPercentage(8));
+    assertThat(answer.at("/people/estimate/value").asDouble())
+        .isCloseTo(2 * PEAK, withinPercentage(8));
+  }
+}
