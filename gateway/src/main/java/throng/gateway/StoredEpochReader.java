@@ -13,6 +13,7 @@ import throng.gateway.read.PlaceRun;
 import throng.gateway.read.StorageReaders;
 import throng.index.area.Area;
 import throng.model.Place;
+import throng.protocol.ReadProtocol;
 import throng.protocol.ReplicaReader;
 
 /**
@@ -61,7 +62,8 @@ record StoredEpochReader(
       return completedFuture(null);
     }
     int span = readers.follower().frames().epochsPerSpan();
-    long to = Math.min(end, from + PAGE_EPOCHS - Math.floorMod(from + PAGE_EPOCHS, span));
+    long most = from + ReadProtocol.summariesAtOnce(readers.follower().frame(), PAGE_EPOCHS);
+    long to = Math.min(end, most - Math.floorMod(most, span));
     return page.apply(from, to).thenCompose(done -> inPages(to, end, page));
   }
 

@@ -3,6 +3,7 @@ package throng.protocol;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
@@ -23,6 +24,9 @@ public final class ReadProtocol {
 
   /** The most epochs in one call for summaries. */
   public static final int MAX_SUMMARIES = 10_000;
+
+  /** About 10 MB on the wire, and 56 in memory. */
+  private static final int MAX_DISTRICTS = 2_000_000;
 
   /** The most place counts in one answer: 32 slots of 2,000 places, or about 2 MB. */
   public static final int MAX_PLACE_COUNTS = 64_000;
@@ -184,4 +188,13 @@ public final class ReadProtocol {
           Set.of(Role.GATEWAY, Role.OPERATOR));
 
   private ReadProtocol() {}
+
+  /**
+   * How many epochs' summaries to hold at once, so that they fit even if each lists every district:
+   * whole spans, at least one, and otherwise at most {@code most} epochs.
+   */
+  public static long summariesAtOnce(ReferenceFrame frame, long most) {
+    long epochs = Math.min(most, MAX_DISTRICTS / frame.grid().districts());
+    return Math.max(1, epochs / frame.epochsPerSpan()) * frame.epochsPerSpan();
+  }
 }

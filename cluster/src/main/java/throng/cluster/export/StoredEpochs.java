@@ -8,12 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import throng.cluster.admin.AdminClient;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Quorum;
 import throng.model.Role;
+import throng.model.Rules;
 import throng.model.Signed;
 import throng.net.CallException;
 import throng.net.node.ClientEndpoint;
@@ -52,6 +54,7 @@ public final class StoredEpochs {
   private final Extent extent;
   private final ManifestId anchor;
   private final ReplicaReader replicas;
+  private final long summariesAtOnce;
 
   /** Asks storage how far its history reaches now; later epochs are not read. */
   public StoredEpochs(AdminClient admin) throws IOException {
@@ -77,6 +80,10 @@ public final class StoredEpochs {
                 Math.max(oldest, newest.expiredBefore()), newest.epoch(), newest.expiredBefore());
     anchor = newest == null ? ManifestId.NONE : newest.id();
     this.catalog = catalog;
+    Rules widest = catalog.rulesAt(admin.parameters(), extent.newest);
+    summariesAtOnce =
+        ReadProtocol.summariesAtOnce(
+            new ReferenceFrame(admin.parameters(), widest), ReadProtocol.MAX_SUMMARIES);
     replicas = new ReplicaReader(endpoint.loop(), catalog, admin.parameters().epochs());
   }
 
@@ -138,7 +145,7 @@ public final class StoredEpochs {
     long[] unread = {first};
     summaries(
         ReadProtocol.SUMMARIES,
-        ReadProtocol.MAX_SUMMARIES,
+        summariesAtOnce,
         first,
         last,
         summary -> {

@@ -111,9 +111,10 @@ public final class SummaryCache {
 
   /** Fetches a span, and in the same call the missing ones that follow it. */
   private Known fetch(long firstSpan, long lastSpan, long to) {
+    long most = ReadProtocol.summariesAtOnce(follower.frame(), ReadProtocol.MAX_SUMMARIES);
     long endSpan = firstSpan + 1;
     while (endSpan <= lastSpan
-        && spans.firstEpoch(endSpan + 1 - firstSpan) <= ReadProtocol.MAX_SUMMARIES
+        && spans.firstEpoch(endSpan + 1 - firstSpan) <= most
         && usable(endSpan, to) == null) {
       endSpan++;
     }
