@@ -13,6 +13,7 @@ of the time. [The manual](../README.md#docs) has today's.
 ## The trusted side
 
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
+- [Keeping each phone's last report](phone-tables.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knows what it lacks](coverage.md)
 - [What a proxy spends its time on](proxy-cost.md)
@@ -31,6 +32,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Repair without a mesh or a coordinator](storage-repair.md)
 - [What "all is well" means, and errors that pass](storage-health.md)
 - [Declaring lost data a gap](declared-gaps.md)
+- [Reading two versions, and rules that change](rules-by-epoch.md)
 - [Backing up servers that are running](backups.md)
 - [Tying every answer to one history](one-history.md)
 - [Holding every node to the same parameters](fixed-parameters.md)

@@ -28,3 +28,15 @@ round in which every proxy calls every other, which one more failure can spoil, 
 the rest object when a range leaves fewer than k users over. The rival stays in `rivals` as `Shuffle`.
 
 A service area with tens of times more occupied cells would change the answer.
+
+## A country changed it
+
+Tallies saturate in one city. With 25 cities they did not: the leader took in 100 MB of tallies, and its one thread cloaked for 0.8 to 1.2 s, which left no room for 400 million phones.
+So version 2 shuffles. Holders keep their tallies by partition, and the sealer deals partitions out, one task for each 2.5 million phones. Both objections fell away:
+
+- The new cloak needs nothing from another partition or from the epoch before. The rest object is all phones less all weights, so only a rest under k needs a second call.
+- A failure in the extra round costs one more attempt, and that finds its tallies done. If attempts keep failing, the sealer cloaks alone, since it reaches every holder that it heard.
+
+The plan was also for each proxy to keep its blocks on two sites, and for the ledger to commit only their digests. We kept the blocks in the ledger. With digests alone, two restarts between
+the decision and publication leave a manifest whose blocks exist nowhere, so the ledger would need a second commit for each epoch, and a way to abandon one. And the blocks are small: the holdback
+leaves 1.6 MB an epoch for 100 million phones, and their commit takes 40 to 80 ms. The leader still passes on every block, which a far larger load would change.

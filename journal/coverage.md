@@ -55,3 +55,19 @@ one before.
 `CoverageTest` compares each epoch's coverage with the share that storage got. Its seed 104 restarted four proxies, which sealed an
 epoch 200 ms later from the one row that had reached them: coverage 1, before any docket came. A sealer now waits until most proxies
 have been up for 2.5 s. Then 3,000 seeds passed.
+
+## Version 2: ask the phones
+
+Counting reports failed on real traffic. With late and lost reports a feed's count is true while the crowd is 39% short. Under overload it read 0.91 when 68% got through.
+It could not see a JSON client that was turned away. And one national figure hides a small city whose feed is dead.
+
+Once holders keep [each phone's last report](phone-tables.md), the question becomes which phones are absent, and why. The rules for guessing a dead feed's size and its
+successor went: a phone that reports through another feed is simply no longer absent. What a feed says it sent is still used, but only to tell whether it is failing,
+and to bound phones that nobody has heard of yet.
+
+| Question | Options | Choice |
+|---|---|---|
+| A scan must be the same on two holders, but only the sealer learns which feeds fell short, and only after the scan. | Have feeds give counts for each shard; or judge after the scan. | A scan counts absent phones by source and district, and keeps them for one epoch. The next scan is told which sources failed, and drops the others' phones. Feeds' messages stay small. |
+| A shard that loses both holders forgets a dead feed's phones. | Copy the counts to every proxy; or use the other shards. | Shards are samples by keyed hash, so the oldest tables stand for all. Without this, a split gave 0.754 for a true 0.717 in `CoverageTest`. |
+| The phones that such a shard carried. | | Its shortfall from the last epoch. We first charged it for one epoch. `chaos` then showed coverage 1 with 14% and 2.4% still absent, since rough phones take several epochs to come back. It is now carried on, at most half of it from each epoch to the next, so that a real fall can't hold it. |
+| A small area at a district's edge. | Weigh districts by tiles, by area, or by the area's own count in each. | By area. By tiles, a 2 km circle read 0.135 for a true 0.065. The count would be right, but storage would have to sum by district. An area that spans a dead and a live district can still be more than 0.02 off. |

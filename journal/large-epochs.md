@@ -31,6 +31,14 @@ A 7 GB heap can't be a default. So rows went off the heap instead, into slabs th
 |---|---|---|---|---|---|
 | Slabs, the connection and the sealer's rule | pause | 97%, the second | 28.4 s | 366 ms | 2.7 GB |
 | The same again, on memory that had been used | pause | 78%, the second | 26.1 s | | |
+| And memory touched early | pause | 100% | 19.1 s | 370 ms | 2.8 GB |
+| The same | pause; the leader killed as it tallies | 100% | 18.6 s | 287 ms | 2.9 GB |
+| The same | pause; the leader killed in mid-epoch | 100% | 18.0 s | 382 ms | 2.8 GB |
+| The same | pause; the leader killed at the freeze | 100% | 19.1 s | 307 ms | 3.1 GB |
+| 0.3.0 | pause; the leader killed as it tallies | 46% | 70.9 s | 825 ms | 6.5 GB |
+
+100% is of the reports that were not sparse, going by the feeds' totals: no epoch refused more than the others. The 15 s promise was missed on these machines, by up to 4 s in the
+epochs with a fault. The longest pauses are halved, not gone.
 
 ## The wrong guess
 

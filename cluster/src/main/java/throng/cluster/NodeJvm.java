@@ -84,8 +84,8 @@ public final class NodeJvm {
   /** A proxy's heap at its start; under {@code serve}, up to a share of the machine's memory. */
   private static final long MIN_HEAP_BYTES = 256L << 20;
 
-  private static final long MAX_SERVING_BYTES = 1L << 30;
-  private static final int SERVING_SHARE = 12;
+  private static final long MAX_SERVING_BYTES = 3L << 30;
+  private static final int SERVING_SHARE = 8;
 
   /** On so few cores, a local cluster's optimizing compilers would starve the nodes themselves. */
   private static final int FEW_CORES = 4;

@@ -111,7 +111,7 @@ public final class StorageAudit {
           .as("the newest wins")
           .isGreaterThanOrEqualTo(duplicate.timeMillis());
     }
-    if (!mayForget) {
+    if (!mayForget || cluster.archive.weight(manifest) == newest.size()) {
       checkRelease(manifest, sent);
     }
   }
