@@ -8,10 +8,10 @@ import throng.index.counts.Approximation;
  */
 final class PlaceErrors {
   // These are fitted to simulated phones. Chance is a variance for each phone, and bias a share.
-  private static final double PRESENT_CHANCE = 0.2;
-  private static final double PRESENT_BIAS = 0.005;
+  private static final double PRESENT_CHANCE = 0.1;
+  private static final double PRESENT_BIAS = 0.022;
   private static final double VISITORS_CHANCE = 0.05;
-  private static final double VISITORS_BIAS = 0.01;
+  private static final double VISITORS_BIAS = 0.012;
 
   /** Those who pass in an epoch or two, or along the outline, are often counted wrongly. */
   private static final double PASSING_BIAS = 0.045;
