@@ -2,8 +2,8 @@ package throng.model;
 
 /** How much is held back from each kind of number that a named place releases. */
 public enum PlaceHoldback {
-  PRESENT(10),
-  VISITS(12),
+  PRESENT(12),
+  VISITS(18),
   VISITORS(20);
 
   private static final double MEAN_IN_DEVIATIONS = 5.5;

@@ -15,8 +15,8 @@ import throng.model.Rules;
 public record PlaceSample(long epoch, long since, Rules rules, PlaceBlock.Entry entry) {
   /** The stored numbers, with the holdbacks of {@code docs/counts.md}. */
   public enum Kind {
-    PRESENT(55, 10),
-    VISITS(66, 12),
+    PRESENT(66, 12),
+    VISITS(99, 18),
     VISITORS(110, 20);
 
     private final int mean;

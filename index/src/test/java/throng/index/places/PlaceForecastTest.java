@@ -74,7 +74,7 @@ class PlaceForecastTest {
     SplittableRandom random = new SplittableRandom(1);
     NavigableMap<Long, PlaceSample> samples = new TreeMap<>();
     for (long epoch = NEWEST - epochs; epoch <= NEWEST; epoch++) {
-      int left = (int) (present.applyAsDouble(epoch - NEWEST) - 55 + 5 * random.nextGaussian());
+      int left = (int) (present.applyAsDouble(epoch - NEWEST) - 66 + 5 * random.nextGaussian());
       PlaceBlock.Entry entry =
           new PlaceBlock.Entry(
               1, 1, left < 20 ? 0 : left, (int) (epoch % DAY * 10), ImmutableIntArray.of());

@@ -43,6 +43,7 @@ final class WatchedPhone {
 
   private static final int AWAY_BITS = 3;
   private static final int AWAY_MASK = (1 << AWAY_BITS) - 1;
+  private static final int TWO_AWAY = 0b11;
   private static final int PHONE_SHIFT = AWAY_BITS + 2;
   private static final int SILENCE_SHIFT = Place.MAX_DEPTH * PlaceLocator.ID_BITS;
   private static final int STAY_BITS = 21;
@@ -135,9 +136,9 @@ final class WatchedPhone {
       boolean left = moving || furtherThan(AWAY_METRES, longitudeE7, latitudeE7);
       away = (away << 1 | (left ? 1 : 0)) & AWAY_MASK;
     }
-    // On the move, or just stopped: two reports in a row were away.
+    // Two poor fixes in a row are common enough, so it takes a vector or a report after them.
     boolean moved =
-        (away & away >> 1) != 0
+        (away >> 1 == TWO_AWAY || (moving && onTheMove()))
             ? longitudeE7 != longitude || latitudeE7 != latitude
             : furtherThan(JUMP_METRES, longitudeE7, latitudeE7);
     if (moved) {
@@ -151,12 +152,16 @@ final class WatchedPhone {
   /** Whether a phone with no position is still watched: it is for a while, if it was at rest. */
   boolean miss(long limitSeconds) {
     silentSeconds += elapsedSeconds;
-    if ((away & 1) != 0 || silentSeconds > limitSeconds) {
+    if (onTheMove() || silentSeconds > limitSeconds) {
       moveTo(0, false);
       return false;
     }
     moveTo(newSlot ? index.at(longitude, latitude, slot) : places, false);
     return true;
+  }
+
+  private boolean onTheMove() {
+    return (away & TWO_AWAY) == TWO_AWAY;
   }
 
   /** The stays, if each is a visit. */

@@ -42,7 +42,7 @@ class PlaceCloakTest {
       assertThat(PlaceBlock.decode(block.encode())).isEqualTo(block);
     }
 
-    int[] deviations = {10, 12, 20};
+    int[] deviations = {12, 18, 20};
     for (int i = 0; i < deviations.length; i++) {
       double sd = deviations[i] * Math.sqrt(depth);
       assertThat(held.get(i).mean()).isCloseTo(5.5 * sd, within(0.15 * sd));

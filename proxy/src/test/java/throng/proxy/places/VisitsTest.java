@@ -79,6 +79,15 @@ class VisitsTest {
   }
 
   @Test
+  void poorFixesEndNoVisit() {
+    report(10, false);
+    assertThat(report(-40, false).present(1)).isOne();
+    assertThat(silence().present(1)).isOne();
+    assertThat(report(-45, false).present(1)).isOne();
+    assertThat(report(12, false).visits(1)).isOne();
+  }
+
+  @Test
   void aShortStayIsNoVisit() {
     index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 60_000)));
     for (int i = 0; i < 6; i++) {
