@@ -24,6 +24,9 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Who a feed believes](stolen-proxy-key.md)
 - [Moving the feed clock with a recording](replaying-recordings.md)
 - [Reading real feeds](reading-real-feeds.md)
+- [Reports that come late](late-reports.md)
+- [Shedding an overload](shedding.md)
+- [Losing a site](sites.md)
 
 ## Storage and indexes
 
