@@ -1,5 +1,7 @@
 package throng.checker.evidence;
 
+import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -7,6 +9,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
+import throng.city.City;
+import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
@@ -14,6 +18,7 @@ import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
+import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.model.Rules;
 import throng.protocol.BlockReader.StoredEpoch;
@@ -107,13 +112,31 @@ public final class OldHours {
     int tiles =
         (int)
             weights.keySet().stream().map(key -> grid.tile(key >> Motions.BITS)).distinct().count();
-    EpochTotals totals =
-        epoch < upgrade
-            ? new EpochTotals.V1(null, 1, 1, List.of())
-            : new EpochTotals.V2(rules, 0, 0, tiles, EpochCoverage.FULL);
-    return new StoredEpoch(
-        new EpochSummary(epoch, Partitions.cells(grid), totals),
-        Partitions.split(grid, epoch, objects.build()));
+    List<Block> blocks = Partitions.split(grid, epoch, objects.build());
+    List<Integer> partitions = new ArrayList<>(Partitions.cells(grid));
+    if (epoch < upgrade) {
+      return new StoredEpoch(
+          new EpochSummary(epoch, partitions, new EpochTotals.V1(null, 1, 1, List.of())), blocks);
+    }
+    PlaceBlock places = drawPlaces(epoch, random);
+    partitions.add(places.partition());
+    EpochTotals totals = new EpochTotals.V2(rules, 0, 0, tiles, EpochCoverage.FULL);
+    return new StoredEpoch(new EpochSummary(epoch, partitions, totals), blocks, List.of(places));
+  }
+
+  /** The city's places, as of proxies that remember nothing from before the hour. */
+  private PlaceBlock drawPlaces(long epoch, SplittableRandom random) {
+    long since =
+        firstEpoch(Math.floorDiv(parameters.epochs().startMillis(epoch), Placement.SPAN_MILLIS));
+    int most = parameters.k() * MAX_GROUPS;
+    List<PlaceBlock.Entry> entries = new ArrayList<>();
+    for (int place = 1; place <= City.HALVERN.places().size(); place++) {
+      int visits = most * (int) (1 + epoch - since);
+      entries.add(
+          new PlaceBlock.Entry(
+              place, 1, random.nextInt(parameters.k(), most), visits, ImmutableIntArray.of()));
+    }
+    return new PlaceBlock(epoch, Partitions.ofPlace(1), since, entries);
   }
 
   public boolean isEmpty() {

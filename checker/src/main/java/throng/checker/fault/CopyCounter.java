@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import throng.checker.evidence.EncodedBlocks;
 import throng.checker.evidence.OldHours;
 import throng.cluster.admin.AdminClient;
 import throng.model.BlockId;
@@ -65,7 +66,7 @@ public final class CopyCounter {
     for (StoredEpoch stored : hours.epochs()) {
       copyCounter.want(
           stored.summary().partitions(), stored.summary().epoch(), stored.summary().epoch() + 1);
-      stored.blocks().forEach(block -> copyCounter.note(block.encode(admin.parameters().k())));
+      EncodedBlocks.of(stored, admin.parameters().k()).forEach(copyCounter::note);
     }
     return copyCounter.read();
   }

@@ -11,11 +11,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import throng.checker.evidence.EncodedBlocks;
 import throng.checker.evidence.OldHours;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.folder.ClusterSpec;
-import throng.model.Block;
+import throng.model.BlockId;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Format;
@@ -173,8 +174,8 @@ public final class Histories {
     long epoch = stored.summary().epoch();
     Map<Integer, Digest> digests = new TreeMap<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (Block block : stored.blocks()) {
-      byte[] bytes = block.encode(parameters.k());
+    for (byte[] bytes : EncodedBlocks.of(stored, parameters.k())) {
+      BlockId block = BlockId.of(bytes);
       digests.put(block.partition(), Digest.of(bytes));
       PublishProtocol.Blocks one = new PublishProtocol.Blocks(List.of(bytes));
       List<Node> ranked = placement.rank(block.partition(), placement.span(epoch));

@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import throng.checker.evidence.EncodedBlocks;
 import throng.checker.evidence.Message;
 import throng.checker.evidence.TimeInterval;
 import throng.model.Block;
@@ -136,11 +136,7 @@ public final class TrafficCheck implements Consumer<Message> {
   }
 
   private Set<Digest> served(StoredEpoch epoch) {
-    return Stream.concat(
-            epoch.blocks().stream().map(block -> block.encode(k)),
-            epoch.placeBlocks().stream().map(PlaceBlock::encode))
-        .map(Digest::of)
-        .collect(toSet());
+    return EncodedBlocks.of(epoch, k).stream().map(Digest::of).collect(toSet());
   }
 
   /** An epoch that was on its way when the whole ledger was lost may become a gap, and no more. */

@@ -1,6 +1,7 @@
 package throng.checker.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -139,7 +140,7 @@ final class Expectation {
     } else if (window.first() == window.last()) {
       check("the method", method, "snapshot");
       expect("/people", present.get(window.first()));
-    } else if (samples.size() == present.size()) {
+    } else if (!samples.isEmpty()) {
       expectVisitors(method);
     } else if (method.equals("distinct") && place != null) {
       expectDistinct(place);
@@ -149,17 +150,30 @@ final class Expectation {
     }
   }
 
+  /** With other epochs beside a place's own, the count is only held to its bounds. */
   private void expectVisitors(String method) {
     List<Numbers> parts = VisitorScan.parts(epochs, samples);
-    check("the method", method, parts.size() == 1 ? "distinct" : "visits");
+    Collection<Numbers> others =
+        Maps.filterKeys(present, epoch -> !samples.containsKey(epoch)).values();
+    check("the method", method, parts.size() == 1 && others.isEmpty() ? "distinct" : "visits");
     Numbers sum = parts.stream().reduce(Numbers.ZERO, Numbers::plus);
     Numbers peak = highest(present.values());
-    expect(
-        "/people",
-        new Numbers(
-            Math.max(sum.count(), peak.count()),
-            Math.max(highest(parts).min(), peak.min()),
-            sum.max()));
+    double min = Math.max(highest(parts).min(), peak.min());
+    double max = Math.max(min, sum.max() + others.stream().mapToDouble(Numbers::max).sum());
+    double count =
+        others.isEmpty()
+            ? sum.count()
+            : Math.max(sum.count(), answer.at("/people/count").asDouble());
+    expect("/people", new Numbers(Math.min(max, Math.max(count, peak.count())), min, max));
+  }
+
+  /** Predicted epochs come from cells, also for a place. */
+  private double withheldAtMost(long epoch) {
+    PlaceSample sample = samples.get(epoch);
+    if (sample == null) {
+      return scan.withheldAtMost(Math.min(epoch, window.newest()));
+    }
+    return sample.entry().present() == 0 ? sample.present().max() : 0;
   }
 
   private void expectVisits() {
@@ -226,16 +240,17 @@ final class Expectation {
   /** For the whole window, or for one point. A predicted epoch has the newest one's caveats. */
   private void expectCaveats(String path, long first, long last) {
     long[] used =
-        present.subMap(first, last + 1).keySet().stream()
-            .mapToLong(epoch -> Math.min(epoch, window.newest()))
-            .toArray();
+        present.subMap(first, last + 1).keySet().stream().mapToLong(Long::longValue).toArray();
     expectNumber(
         path + "/withheld_at_most",
-        LongStream.of(used).mapToDouble(scan::withheldAtMost).max().orElse(Double.NaN));
+        LongStream.of(used).mapToDouble(this::withheldAtMost).max().orElse(Double.NaN));
     if (history.hasManifests()) {
       expectNumber(
           path + "/coverage",
-          LongStream.of(used).mapToDouble(scan::coverage).min().orElse(Double.NaN));
+          LongStream.of(used)
+              .mapToDouble(epoch -> scan.coverage(Math.min(epoch, window.newest())))
+              .min()
+              .orElse(Double.NaN));
     }
     // A share is too small for the rounding that counts are allowed, so it is checked as epochs.
     JsonNode share = answer.at(path + "/data_share");
