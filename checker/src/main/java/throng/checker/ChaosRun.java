@@ -1,7 +1,5 @@
 package throng.checker;
 
-import static java.util.stream.Collectors.toMap;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -29,8 +27,8 @@ import throng.city.City;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.PlaceDefinition;
 import throng.cluster.partner.GatewayClient;
-import throng.model.Place;
 import throng.model.Placement;
 import throng.model.Role;
 
@@ -93,14 +91,12 @@ public final class ChaosRun {
       throw new IllegalArgumentException(
           "the fault site needs " + FEWEST_SERVERS_IN_SITES + " storage servers");
     }
-    Map<String, String> places =
-        City.HALVERN.places().stream().collect(toMap(Place::name, Place::shape));
     try (Log<Message> traffic = new Log<>(folder.resolve("storage.jsonl"), Message.class);
         Log<String> faults = new Log<>(folder.resolve("faults.jsonl"), String.class);
         TestBed testBed =
             new TestBed(
                 folder,
-                spec.withPlaces(places).withSites(sites),
+                spec.withPlaces(PlaceDefinition.byName(City.HALVERN.places())).withSites(sites),
                 clock,
                 old,
                 schedule,

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import throng.cluster.ErrorMessages;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.PlaceDefinition;
 import throng.cluster.folder.TopologyRules;
 import throng.model.ClockSource;
 import throng.model.Durations;
@@ -45,6 +47,7 @@ final class ClusterFile {
           "retention",
           "clock",
           "places",
+          "min-stay",
           "proxies",
           "storage",
           "gateways",
@@ -92,7 +95,9 @@ final class ClusterFile {
 
   private ClusterDefinition definition() {
     Parameters parameters = parameters();
-    Map<String, String> places = top.get("places", this::places, Map.of());
+    Duration minStay = top.get("min-stay", Durations::parse, Duration.ZERO);
+    Map<String, PlaceDefinition> places =
+        top.get("places", name -> places(name, minStay), Map.of());
     readNodes("gateways", Role.GATEWAY);
     readNodes("proxies", Role.PROXY);
     readNodes("storage", Role.STORAGE);
@@ -139,9 +144,9 @@ final class ClusterFile {
         .orElse("bbox");
   }
 
-  private Map<String, String> places(String name) {
+  private Map<String, PlaceDefinition> places(String name, Duration minStay) {
     try {
-      return Inputs.places(file.resolveSibling(name));
+      return Inputs.places(file.resolveSibling(name), minStay);
     } catch (IOException e) {
       throw new IllegalArgumentException(ErrorMessages.describe(e), e);
     }

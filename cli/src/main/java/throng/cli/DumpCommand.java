@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,6 +32,9 @@ final class DumpCommand extends ClusterCommand {
   @Option(names = "--places", description = "Print the counts of named places instead.")
   private boolean places;
 
+  @Option(names = "--place", paramLabel = "NAME", description = "As --places, for one place.")
+  private @Nullable String place;
+
   @Option(names = "--epochs", description = "Print each epoch's rules, rest and coverage instead.")
   private boolean summaries;
 
@@ -42,7 +46,8 @@ final class DumpCommand extends ClusterCommand {
     if (from == null && to != null) {
       throw new IllegalArgumentException("--to needs --from");
     }
-    if (Booleans.countTrue(places, summaries, coverage) > 1) {
+    boolean named = places || place != null;
+    if (Booleans.countTrue(named, summaries, coverage) > 1) {
       throw new IllegalArgumentException("give only one of --places, --epochs and --coverage");
     }
     try (AdminClient admin = AdminClient.open(dir())) {
@@ -68,8 +73,8 @@ final class DumpCommand extends ClusterCommand {
       Writer out =
           new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8);
       CsvDump dump = new CsvDump(admin.parameters(), out);
-      if (places) {
-        dump.places(stored, first, last, stored.catalog().places());
+      if (named) {
+        dump.places(stored, first, last, Optional.ofNullable(place));
       } else if (summaries) {
         dump.epochs(stored, first, last);
       } else if (coverage) {

@@ -7,10 +7,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import throng.cluster.folder.PlaceDefinition;
 import throng.index.area.GeoJson;
 import throng.model.Json;
 import throng.model.JsonInput;
@@ -64,14 +66,19 @@ public final class Inputs {
         : json;
   }
 
-  /** The named features of a GeoJSON file, as well-known text by name. */
-  static Map<String, String> places(Path file) throws IOException {
+  /**
+   * The named features of a GeoJSON file, by name.
+   *
+   * @param minStay for those that state none
+   */
+  static Map<String, PlaceDefinition> places(Path file, Duration minStay) throws IOException {
     JsonNode json = json(file);
-    Map<String, String> shapes = new LinkedHashMap<>();
+    Map<String, PlaceDefinition> shapes = new LinkedHashMap<>();
     List<String> skipped = new ArrayList<>();
     try {
       for (GeoJson.Named place : GeoJson.places(json, skipped::add)) {
-        if (shapes.put(place.name(), place.shape().toText()) != null) {
+        long stay = place.minStay().orElse(minStay).toMillis();
+        if (shapes.put(place.name(), new PlaceDefinition(place.shape().toText(), stay)) != null) {
           throw new IllegalArgumentException("two places are named '" + place.name() + "'");
         }
       }

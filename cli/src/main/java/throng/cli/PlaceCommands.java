@@ -3,15 +3,19 @@ package throng.cli;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.PlaceAdmin;
+import throng.cluster.folder.PlaceDefinition;
+import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Place;
@@ -27,13 +31,20 @@ final class PlaceCommands {
     @Parameters(paramLabel = "FILE", description = "GeoJSON Features, each with a name property.")
     private Path file;
 
+    @Option(
+        names = "--min-stay",
+        paramLabel = "TIME",
+        description =
+            "Count only phones that stay this long, unless a Feature has a min_stay. Default: 0s.")
+    private Duration minStay = Duration.ZERO;
+
     @Mixin private OutputOption output;
 
     @Override
     public void run() throws IOException {
-      Map<String, String> shapes = Inputs.places(file);
+      Map<String, PlaceDefinition> places = Inputs.places(file, minStay);
       try (AdminClient admin = AdminClient.open(dir())) {
-        print(output, new PlaceAdmin(admin).add(shapes));
+        print(output, new PlaceAdmin(admin).add(places));
       }
     }
   }
@@ -67,15 +78,17 @@ final class PlaceCommands {
 
   private static void print(OutputOption output, List<Place> places) {
     ArrayNode json = Json.MAPPER.createArrayNode();
-    Table table = new Table("PLACE", "FROM", "UNTIL");
+    Table table = new Table("PLACE", "FROM", "UNTIL", "MIN STAY");
     for (Place place : places) {
       Optional<String> from = start(place.fromSlot());
       Optional<String> until = start(place.untilSlot());
+      String minStay = Durations.text(place.minStayMillis());
       json.addObject()
           .put("name", place.name())
           .put("from", from.orElse(null))
-          .put("until", until.orElse(null));
-      table.add(place.name(), from.orElse("the start"), until.orElse("-"));
+          .put("until", until.orElse(null))
+          .put("min_stay", minStay);
+      table.add(place.name(), from.orElse("the start"), until.orElse("-"), minStay);
     }
     output.print(json, table.toString());
   }

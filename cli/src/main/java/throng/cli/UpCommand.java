@@ -12,19 +12,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import throng.cluster.LocalCluster;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.PlaceDefinition;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Durations;
 import throng.model.Parameters;
-import throng.model.Place;
 import throng.model.Role;
 import throng.model.RuleChange;
 
@@ -100,6 +99,12 @@ final class UpCommand extends ClusterCommand {
   private @Nullable Path places;
 
   @Option(
+      names = "--min-stay",
+      paramLabel = "TIME",
+      description = "For those of --places that have no min_stay. Default: 0s.")
+  private @Nullable Duration minStay;
+
+  @Option(
       names = "--clock",
       paramLabel = "wall|feed",
       description = "With feed, time follows the reports. Default: wall.")
@@ -147,7 +152,16 @@ final class UpCommand extends ClusterCommand {
             requireNonNullElse(storage, spec.storage()),
             requireNonNullElse(gateways, spec.gateways()))
         .withBasePort(requireNonNullElse(basePort, spec.basePort()))
-        .withPlaces(places == null ? Map.of() : Inputs.places(places));
+        .withPlaces(places());
+  }
+
+  private Map<String, PlaceDefinition> places() throws IOException {
+    if (places == null && minStay != null) {
+      throw new IllegalArgumentException("--min-stay needs --places");
+    }
+    return places == null
+        ? Map.of()
+        : Inputs.places(places, requireNonNullElse(minStay, Duration.ZERO));
   }
 
   private void checkAgainst(Parameters fixed, Catalog catalog) throws IOException {
@@ -176,17 +190,9 @@ final class UpCommand extends ClusterCommand {
         Lists.transform(values, at -> Duration.ofMillis(at.retentionMillis())),
         time);
     check("--clock", clock, fixed.clock(), source -> Ascii.toLowerCase(source.name()));
-    if (places != null) {
-      Map<String, String> shapes =
-          catalog.places().stream()
-              .collect(
-                  Collectors.toMap(
-                      place -> Place.normalName(place.name()),
-                      Place::shape,
-                      (earlier, later) -> later));
-      if (!shapes.entrySet().containsAll(Inputs.places(places).entrySet())) {
-        contradictions.add("--places: the cluster lacks some of these; use 'throng place add'");
-      }
+    if (!PlaceDefinition.byName(catalog.places()).entrySet().containsAll(places().entrySet())) {
+      contradictions.add(
+          "--places: the cluster lacks some of these, or has another min_stay; use 'throng place add'");
     }
     if (!contradictions.isEmpty()) {
       throw new IllegalArgumentException(

@@ -160,7 +160,25 @@ class CommandsIT {
     feed((int) Duration.between(Crowd.epoch(unfed), to).toSeconds() / 10);
 
     assertThat(throng.ok("dump", "--dir", DIR, "--places", "--from", from, "--to", to).out())
-        .contains(from + ",'=Café Square," + from + ",40");
+        .contains(from + ",'=Café Square,,," + from + ",40,40,,1,")
+        .contains(from + ",'=Café Square," + from + ",," + to.minusSeconds(10) + ",,,40,1,");
+    JsonNode people =
+        throng
+            .ok(
+                "count",
+                "--dir",
+                DIR,
+                "--place",
+                "=Café Square",
+                "--from",
+                from.plusSeconds(20),
+                "--to",
+                to.minusSeconds(30),
+                "--json")
+            .json()
+            .get("people");
+    assertThat(people.get("method").asText()).isEqualTo("distinct");
+    assertThat(people.get("count").asInt()).isEqualTo(Crowd.SIZE);
     Path others =
         Files.write(
             home.resolve("others.json"),
@@ -178,11 +196,13 @@ class CommandsIT {
         "place",
         "add",
         Files.writeString(home.resolve("y.json"), yard.replace("21,", "3,")),
+        "--min-stay",
+        "90s",
         "--dir",
         DIR);
     throng.ok("place", "retire", "Yard", "--dir", DIR);
     assertThat(throng.ok("place", "list", "--dir", DIR).out())
-        .containsPattern("Yard +2027\\S+ +2027");
+        .containsPattern("Yard +2027\\S+ +2027\\S+ +1m30s");
   }
 
   @Test

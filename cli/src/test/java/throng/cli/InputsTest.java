@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.cluster.folder.PlaceDefinition;
 import throng.index.area.GeoJson;
 
 /** Files of places as other programs write them. In the JSON here, ' stands for ". */
@@ -31,8 +33,12 @@ class InputsTest {
     return Files.writeString(folder.resolve("places.geojson"), json.replace('\'', '"'));
   }
 
-  private Map<String, String> withProperties(String properties) throws IOException {
-    return Inputs.places(file("{'type':'Feature','properties':{" + properties + "}," + WEST + "}"));
+  private static Map<String, PlaceDefinition> places(Path file) throws IOException {
+    return Inputs.places(file, Duration.ofMinutes(1));
+  }
+
+  private Map<String, PlaceDefinition> withProperties(String properties) throws IOException {
+    return places(file("{'type':'Feature','properties':{" + properties + "}," + WEST + "}"));
   }
 
   @ParameterizedTest
@@ -46,10 +52,10 @@ class InputsTest {
       })
   void waysOfListingFeaturesGiveTheSamePlacesAndTheSameArea(String json) throws IOException {
     Path clean = file(COLLECTION + HALL + "," + EAST + "]}");
-    Map<String, String> places = Inputs.places(clean);
+    Map<String, PlaceDefinition> places = places(clean);
     var area = GeoJson.shape(Inputs.json(clean), "area");
 
-    assertThat(Inputs.places(file(json))).hasSize(2).containsExactlyEntriesOf(places);
+    assertThat(places(file(json))).hasSize(2).containsExactlyEntriesOf(places);
     assertThat(GeoJson.shape(Inputs.json(file(json)), "area").toText()).isEqualTo(area.toText());
   }
 
@@ -65,6 +71,33 @@ class InputsTest {
       })
   void waysOfNamingAPlaceGiveOneName(String properties) throws IOException {
     assertThat(withProperties(properties)).containsOnlyKeys("Süd Hall");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'min_stay':'2m'                  | 120
+          'MIN_STAY':'90 s'                | 90
+          'minStay':'2m','min-stay':'120s' | 120
+          'min_stay':0                     | 0
+          'min_stay':null                  | 60
+          'min_stay':''                    | 60
+          'stay':'2m'                      | 60
+          """)
+  void aFeaturesOwnLeastStayComesFirst(String properties, long seconds) throws IOException {
+    assertThat(withProperties("'name':'A'," + properties).get("A").minStayMillis())
+        .isEqualTo(seconds * 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"60", "'60'", "'-1m'", "true", "{}", "'1m','Min_Stay':'2m'"})
+  void anUnclearLeastStayIsRefused(String value) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> withProperties("'name':'A','min_stay':" + value))
+        .withMessageContaining("properties.min_stay");
   }
 
   @Test
@@ -93,7 +126,7 @@ class InputsTest {
   @Test
   void aFileWhoseFeaturesAllLackAGeometryIsRefused() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Inputs.places(file(COLLECTION + NOWHERE + "]}")))
+        .isThrownBy(() -> places(file(COLLECTION + NOWHERE + "]}")))
         .withMessageEndingWith("no Feature has a geometry");
   }
 }

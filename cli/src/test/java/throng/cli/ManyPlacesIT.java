@@ -22,6 +22,7 @@ import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.PlaceDefinition;
 import throng.cluster.partner.GatewayClient;
 import throng.model.ClockSource;
 import throng.model.Epochs;
@@ -32,7 +33,7 @@ import throng.net.node.ClientEndpoint;
 
 /** A long history of the most places allowed, whose counts would fill these heaps twice over. */
 class ManyPlacesIT {
-  private static final int PLACES = 2000;
+  private static final int PLACES = 10_000;
   private static final int HOURS = Integer.getInteger("hours", 36);
   private static final long EPOCH_MILLIS = Long.getLong("epochMillis", Epochs.SLOT_MILLIS);
   private static final LaunchOptions SMALL_HEAP =
@@ -68,14 +69,15 @@ class ManyPlacesIT {
         GatewayClient partner = cluster.partner();
 
         JsonNode whole = partner.count(question("stop 7", HOURS));
-        JsonNode firstHour = partner.count(question("stop 1999", 1));
+        JsonNode firstHour = partner.count(question("stop 9999", 1));
         String dump =
             new Installed(home)
                 .ok(
                     "dump",
                     "--dir",
                     dir,
-                    "--places",
+                    "--place",
+                    "stop 5000",
                     "--from",
                     START,
                     "--to",
@@ -115,15 +117,18 @@ class ManyPlacesIT {
         Map.of("place", place, "from", "" + START, "to", "" + end, "step", "1h"));
   }
 
-  private static Map<String, String> squares() {
-    Map<String, String> shapes = new LinkedHashMap<>();
+  private static Map<String, PlaceDefinition> squares() {
+    Map<String, PlaceDefinition> shapes = new LinkedHashMap<>();
     for (int i = 0; i < PLACES; i++) {
-      double west = 9.9 + i % 50 * 0.004;
-      double south = 44.92 + Math.floorDiv(i, 50) * 0.004;
+      // In thousandths of a degree, which print briefly.
+      int west = 9900 + i % 100 * 4;
+      int south = 44_920 + i / 100 * 3;
       shapes.put(
           "stop " + i,
-          "POLYGON((%1$s %2$s,%3$s %2$s,%3$s %4$s,%1$s %4$s,%1$s %2$s))"
-              .formatted(west, south, west + 0.002, south + 0.002));
+          new PlaceDefinition(
+              "POLYGON((%1$s %2$s,%3$s %2$s,%3$s %4$s,%1$s %4$s,%1$s %2$s))"
+                  .formatted(west / 1e3, south / 1e3, (west + 2) / 1e3, (south + 2) / 1e3),
+              0));
     }
     return shapes;
   }

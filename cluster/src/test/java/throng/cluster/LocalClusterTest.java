@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.LocalPorts;
+import throng.cluster.folder.PlaceDefinition;
 import throng.model.ClockSource;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
@@ -70,7 +71,8 @@ class LocalClusterTest {
 
   @Test
   void refusesPlacesThatOverlapFourDeep() {
-    String square = "POLYGON ((10 45, 10.01 45, 10.01 45.01, 10 45.01, 10 45))";
+    PlaceDefinition square =
+        new PlaceDefinition("POLYGON ((10 45, 10.01 45, 10.01 45.01, 10 45.01, 10 45))", 0);
     assertThatIllegalArgumentException()
         .isThrownBy(
             () ->

@@ -6,13 +6,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import throng.city.City;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.PlaceDefinition;
 import throng.model.ClockSource;
 import throng.model.Parameters;
 
@@ -38,9 +37,8 @@ public final class ScratchCluster implements Closeable {
 
   /** The smallest cluster for a city, with default settings and its landmarks as named places. */
   public static ClusterSpec specFor(City city, ClockSource clock) {
-    Map<String, String> places = new LinkedHashMap<>();
-    city.places().forEach(place -> places.put(place.name(), place.shape()));
-    return ClusterSpec.of(Parameters.defaults(city.bounds(), clock)).withPlaces(places);
+    return ClusterSpec.of(Parameters.defaults(city.bounds(), clock))
+        .withPlaces(PlaceDefinition.byName(city.places()));
   }
 
   public LocalCluster cluster() {

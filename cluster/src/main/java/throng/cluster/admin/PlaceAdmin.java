@@ -1,8 +1,11 @@
 package throng.cluster.admin;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import throng.cluster.folder.PlaceDefinition;
 import throng.model.Catalog;
 import throng.model.Place;
 import throng.model.Role;
@@ -17,24 +20,27 @@ public final class PlaceAdmin {
     this.admin = admin;
   }
 
-  /** Adds all of these places, given as well-known text by name, or none. */
-  public List<Place> add(Map<String, String> shapes) throws IOException {
+  /** Adds all of these places, given by name, or none. */
+  public List<Place> add(Map<String, PlaceDefinition> places) throws IOException {
     Catalog catalog =
         admin.change(
             current -> {
               CatalogDraft draft = CatalogDraft.after(current.catalog());
               long slot = Math.max(Place.ALWAYS, current.firstFreeSlot());
-              shapes.forEach(
-                  (name, shape) -> {
-                    int id = 1 + draft.places().stream().mapToInt(Place::id).max().orElse(0);
-                    String spelled = Place.spelling(name, current.catalog().places());
-                    draft.places().add(new Place(id, spelled, shape, slot, Place.FOREVER));
-                  });
+              List<Place> known = current.catalog().places();
+              ListMultimap<String, Place> alike =
+                  Multimaps.index(known, place -> Place.normalName(place.name()));
+              int id = known.stream().mapToInt(Place::id).max().orElse(0);
+              for (var place : places.entrySet()) {
+                String name = place.getKey();
+                String spelled = Place.spelling(name, alike.get(Place.normalName(name)));
+                draft.places().add(place.getValue().toPlace(++id, spelled, slot));
+              }
               return draft;
             });
     admin.awaitSpread(catalog, CONCERNED);
     int all = catalog.places().size();
-    return catalog.places().subList(all - shapes.size(), all);
+    return catalog.places().subList(all - places.size(), all);
   }
 
   /** Stops counting a place. What was counted can still be asked for. */

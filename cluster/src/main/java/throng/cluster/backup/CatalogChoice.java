@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import throng.model.Catalog;
 import throng.model.PartnerKey;
+import throng.model.Place;
 import throng.model.Signed;
 
 /** Chooses the catalog that a restored cluster goes on with, so that nothing is taken back. */
@@ -48,11 +51,11 @@ final class CatalogChoice {
     return later.revoked().containsAll(earlier.revoked())
         && later.gaps().containsAll(earlier.gaps())
         && earlier.keys().stream().allMatch(key -> keeps(later, key))
-        && earlier.places().stream()
-            .allMatch(
-                old ->
-                    later.places().stream()
-                        .anyMatch(now -> now.id() == old.id() && now.shape().equals(old.shape())));
+        && shapes(later).entrySet().containsAll(shapes(earlier).entrySet());
+  }
+
+  private static Map<Integer, String> shapes(Catalog catalog) {
+    return catalog.places().stream().collect(Collectors.toMap(Place::id, Place::shape));
   }
 
   private static boolean keeps(Catalog later, PartnerKey old) {

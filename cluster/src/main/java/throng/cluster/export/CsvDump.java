@@ -1,6 +1,5 @@
 package throng.cluster.export;
 
-import com.google.common.collect.Maps;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -8,10 +7,13 @@ import java.io.Writer;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Block;
 import throng.model.Box;
@@ -24,7 +26,6 @@ import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Place;
-import throng.model.PlaceCount;
 import throng.model.Rest;
 import throng.model.Rules;
 import throng.protocol.BlockReader.StoredEpoch;
@@ -127,27 +128,37 @@ public final class CsvDump {
     }
   }
 
-  /** The counts of named places, for the slots that end in these epochs. */
-  public void places(StoredEpochs stored, long first, long last, List<Place> places)
+  /**
+   * The counts of named places in these epochs.
+   *
+   * @param name only those of the places that have had this one
+   */
+  public void places(StoredEpochs stored, long first, long last, Optional<String> name)
       throws IOException {
-    Map<Integer, Place> byId = Maps.uniqueIndex(places, Place::id);
-    csv.writeRecord("slot", "place", "since", "new_visitors");
-    stored.summaries(
-        first,
-        last,
-        summary -> {
-          long start = epochs.slot(summary.epoch()) * Epochs.SLOT_MILLIS;
-          for (PlaceCount count : summary.places()) {
-            Place place = byId.get(count.place());
-            for (int back = 0; back < count.newSince().size(); back++) {
-              csv.writeRecord(
-                  time(start),
-                  place == null ? "#" + count.place() : FormulaEscaper.asText(place.name()),
-                  time(start - back * Epochs.SLOT_MILLIS),
-                  count.newSince().get(back).toString());
-            }
-          }
-        });
+    List<Place> all = stored.catalog().places();
+    Optional<String> spelled = name.map(given -> Place.spelling(given, all));
+    Map<Integer, String> names = new HashMap<>();
+    for (Place place : all) {
+      if (spelled.map(place.name()::equals).orElse(true)) {
+        names.put(place.id(), FormulaEscaper.asText(place.name()));
+      }
+    }
+    if (name.isPresent() && names.isEmpty()) {
+      throw new IllegalArgumentException("there is no place named '" + name.get() + "'");
+    }
+    Set<Integer> partitions =
+        names.keySet().stream().map(Partitions::ofPlace).collect(Collectors.toSet());
+    Set<Integer> versions = new HashSet<>();
+    stored.summaries(first, last, each -> versions.add(each.totals().rules(parameters).version()));
+    PlaceRows rows =
+        new PlaceRows(
+            csv,
+            epochs,
+            id -> names.getOrDefault(id, name.isEmpty() ? "#" + id : ""),
+            versions.equals(Set.of(1)));
+    rows.writeHeader();
+    stored.read(
+        first, last, name.isEmpty() ? Partitions::holdsPlaces : partitions::contains, rows::write);
     csv.flush();
   }
 

@@ -11,14 +11,14 @@ import throng.model.Role;
  *
  * @param listen the address that a node binds, by its name, where that is not its host
  * @param clients the role of each feed and operator, by its name
- * @param places the shape of each named place, as well-known text
+ * @param places by name
  */
 public record ClusterDefinition(
     Parameters parameters,
     List<Node> nodes,
     Map<String, String> listen,
     Map<String, Role> clients,
-    Map<String, String> places) {
+    Map<String, PlaceDefinition> places) {
   /** The clients that every cluster has, which commands use when given the cluster's folder. */
   public static final Map<String, Role> FIRST_CLIENTS =
       Map.of(FolderResolver.OPERATOR, Role.OPERATOR, FolderResolver.FEED, Role.FEED);
@@ -37,7 +37,7 @@ public record ClusterDefinition(
   }
 
   public static ClusterDefinition local(
-      Parameters parameters, List<Node> nodes, Map<String, String> places) {
+      Parameters parameters, List<Node> nodes, Map<String, PlaceDefinition> places) {
     return new ClusterDefinition(parameters, nodes, Map.of(), FIRST_CLIENTS, places);
   }
 }

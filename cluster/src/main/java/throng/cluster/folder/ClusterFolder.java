@@ -107,9 +107,7 @@ public final class ClusterFolder {
     List<Place> places = new ArrayList<>();
     definition
         .places()
-        .forEach(
-            (name, shape) ->
-                places.add(new Place(places.size() + 1, name, shape, Place.ALWAYS, Place.FOREVER)));
+        .forEach((name, place) -> places.add(place.toPlace(places.size() + 1, name, Place.ALWAYS)));
     List<PartnerKey> keys = new ArrayList<>();
     secrets.forEach((name, secret) -> keys.add(KeyAdmin.own(name, secret)));
     Catalog catalog = new Catalog(FIRST_VERSION, definition.nodes(), places, keys, List.of());

@@ -13,7 +13,7 @@ import throng.model.Role;
  * A cluster to be created on this machine.
  *
  * @param basePort the first of the ports in a row that its nodes take, or {@link #ANY_PORT}
- * @param places the shape of each named place, as well-known text
+ * @param places by name
  * @param sites among how many racks the proxies and storage servers are dealt out; 0 for none
  */
 public record ClusterSpec(
@@ -22,7 +22,7 @@ public record ClusterSpec(
     int storage,
     int gateways,
     int basePort,
-    Map<String, String> places,
+    Map<String, PlaceDefinition> places,
     int sites) {
   /** The service area of the simulated city. */
   public static final Bounds HALVERN = new Bounds(9.62, 44.73, 10.38, 45.27);
@@ -61,7 +61,7 @@ public record ClusterSpec(
     return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
   }
 
-  public ClusterSpec withPlaces(Map<String, String> places) {
+  public ClusterSpec withPlaces(Map<String, PlaceDefinition> places) {
     return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
   }
 

@@ -6,15 +6,19 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygon;
 import throng.index.geometry.Polygons;
+import throng.model.Durations;
 import throng.model.Place;
 
 /**
@@ -24,9 +28,10 @@ import throng.model.Place;
  */
 public final class GeoJson {
   private static final String NAME = "name";
+  private static final Pattern MIN_STAY = Pattern.compile("(?i) *min[-_ ]?stay *");
 
   /** A Feature that has a {@code name} property. */
-  public record Named(String name, Geometry shape) {}
+  public record Named(String name, Geometry shape, Optional<Duration> minStay) {}
 
   private GeoJson() {}
 
@@ -63,7 +68,35 @@ public final class GeoJson {
       skipped.accept(field);
     } else {
       String feature = path.isEmpty() ? "feature" : path;
-      places.add(new Named(name(json.path("properties"), feature), shape(json, feature)));
+      JsonNode properties = json.path("properties");
+      places.add(
+          new Named(name(properties, feature), shape(json, feature), minStay(properties, feature)));
+    }
+  }
+
+  /** A spelling that was passed over would count passers-by without a word, so any is taken. */
+  private static Optional<Duration> minStay(JsonNode properties, String feature) {
+    String field = feature + ".properties.min_stay";
+    List<Duration> given =
+        properties.properties().stream()
+            .filter(each -> MIN_STAY.matcher(each.getKey()).matches())
+            .map(Map.Entry::getValue)
+            .filter(value -> !value.isNull() && !(value.isTextual() && value.asText().isBlank()))
+            .map(value -> duration(value, field))
+            .distinct()
+            .toList();
+    if (given.size() > 1) {
+      throw AreaException.invalid(field, "is given twice, with different values");
+    }
+    return given.stream().findAny();
+  }
+
+  private static Duration duration(JsonNode value, String field) {
+    try {
+      return value.asText().equals("0") ? Duration.ZERO : Durations.parse(value.asText());
+    } catch (IllegalArgumentException e) {
+      throw AreaException.invalid(
+          field, "must be a length of time with its unit, such as 90s or 2m");
     }
   }
 

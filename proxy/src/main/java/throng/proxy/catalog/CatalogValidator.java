@@ -1,13 +1,16 @@
 package throng.proxy.catalog;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -30,7 +33,9 @@ public final class CatalogValidator {
   /** Storage takes no longer one, so neither it nor any later revocation would reach a gateway. */
   private static final int MAX_BYTES = 4 << 20;
 
-  private static final int MAX_PLACES = 2000;
+  /** Those that are retired count only towards {@link #MAX_BYTES}. */
+  private static final int MAX_PLACES = 10_000;
+
   private static final int MIN_VOTERS = 3;
   private static final int MIN_STORAGE = Placement.COPIES + 1;
 
@@ -55,7 +60,9 @@ public final class CatalogValidator {
         "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
 
     List<Place> places = catalog.places();
-    require(places.size() <= MAX_PLACES, "there can be at most " + MAX_PLACES + " places");
+    require(
+        places.stream().filter(place -> place.untilSlot() == Place.FOREVER).count() <= MAX_PLACES,
+        "there can be at most " + MAX_PLACES + " places that are not retired");
     PlaceShapes shapes = new PlaceShapes(places);
     Set<Integer> ids = new HashSet<>();
     for (PlaceShapes.Shape shape : shapes.all()) {
@@ -72,15 +79,16 @@ public final class CatalogValidator {
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     List<Place> before = current.places();
     int newest = before.stream().mapToInt(Place::id).max().orElse(0);
+    Map<Integer, Place> added = new HashMap<>(Maps.uniqueIndex(next.places(), Place::id));
     for (Place old : before) {
+      Place place = added.remove(old.id());
       require(
-          next.places().stream().anyMatch(place -> continues(old, place, slot)),
+          place != null && continues(old, place, slot),
           quoted(old) + " can't be redrawn or removed, only retired from a future slot");
     }
-    for (Place place : next.places()) {
+    for (Place place : added.values()) {
       require(
-          before.stream().anyMatch(old -> old.id() == place.id())
-              || (place.id() > newest && place.fromSlot() > slot),
+          place.id() > newest && place.fromSlot() > slot,
           quoted(place) + " needs a new id, and must start in a future slot");
     }
   }
