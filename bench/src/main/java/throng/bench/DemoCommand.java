@@ -50,6 +50,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final LocalTime NOW = LocalTime.of(17, 20);
   private static final LocalTime HORIZON = NOW.plusMinutes(15);
   private static final double NEAR_METRES = 500;
+  private static final double VIEW_DEGREES = 0.01;
   private static final LaunchOptions QUICK_TO_WARM =
       new LaunchOptions(List.of("-XX:TieredStopAtLevel=1"), List.of());
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -121,6 +122,7 @@ public final class DemoCommand implements Callable<Integer> {
             .await(partner, epoch(NOW) - 1, System.currentTimeMillis() + TIMEOUT.toMillis());
         printStation(out, partner, atStation.join());
         printStadium(out, partner, atStadium.join());
+        printMovers(out, partner);
         out.printf("%nMap: %s/#key=%s%n", partner.url(), cluster.partnerKey());
         if (!exit) {
           out.printf("Try: throng count --dir %s --place '%s'%n", scratch.dir(), station.name());
@@ -186,6 +188,26 @@ public final class DemoCommand implements Callable<Integer> {
       JsonNode point = answer.path("series").path(index);
       row(out, "present at " + time, point, truth.present()[index]);
     }
+  }
+
+  /** What the map's arrows around the stadium stand for. */
+  private void printMovers(PrintWriter out, GatewayClient partner) throws IOException {
+    ObjectNode view = Json.MAPPER.createObjectNode().put("regions", true);
+    view.putArray("bbox")
+        .add(stadium.longitude() - VIEW_DEGREES)
+        .add(stadium.latitude() - VIEW_DEGREES)
+        .add(stadium.longitude() + VIEW_DEGREES)
+        .add(stadium.latitude() + VIEW_DEGREES);
+    int people = 0;
+    int objects = 0;
+    for (JsonNode region : partner.grid(view).path("regions")) {
+      if (region.path("east_mps").asDouble() != 0 || region.path("north_mps").asDouble() != 0) {
+        people += region.path("weight").asInt();
+        objects++;
+      }
+    }
+    out.printf(
+        "%nAround the stadium, %,d people are now in %d regions with a vector.%n", people, objects);
   }
 
   private static void heading(PrintWriter out, String question) {

@@ -101,6 +101,11 @@ public final class GatewayClient {
     return answer(posting("/v1/count", question));
   }
 
+  /** The answer to {@code POST /v1/grid}. */
+  public JsonNode grid(JsonNode question) throws IOException {
+    return answer(posting("/v1/grid", question));
+  }
+
   public CompletableFuture<Reply> post(String path, JsonNode body) {
     return http.sendAsync(posting(path, body), HttpResponse.BodyHandlers.ofString())
         .thenApply(response -> new Reply(response.statusCode(), response.body()));
