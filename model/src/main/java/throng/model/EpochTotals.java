@@ -15,9 +15,9 @@ public sealed interface EpochTotals {
 
   /** Whether two epochs of one cluster were made under the same rules. */
   default boolean hasRulesOf(EpochTotals other) {
-    return this instanceof V2 these && other instanceof V2 those
+    return (this instanceof V2 these && other instanceof V2 those)
         ? these.rules.equals(those.rules)
-        : this instanceof V1 && other instanceof V1;
+        : (this instanceof V1 && other instanceof V1);
   }
 
   /** The coverage of the whole service area. */
