@@ -120,7 +120,7 @@ public record CellTally(byte[] bytes) {
     private long last;
 
     void add(long key, int users) {
-      out.unsigned(key - last << 1 | (users > 1 ? 1 : 0));
+      out.unsigned((key - last) << 1 | (users > 1 ? 1 : 0));
       if (users > 1) {
         out.unsigned(users);
       }

@@ -50,6 +50,7 @@ public final class Holdback {
   }
 
   /** The standard normal numbers under a stream, for noise of another shape. */
+  @SuppressWarnings("EnumOrdinal") // The order of the streams is fixed.
   public Knots knots(Stream stream) {
     return new Knots(key, stream.ordinal());
   }

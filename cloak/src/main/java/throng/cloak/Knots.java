@@ -22,7 +22,7 @@ public final class Knots {
   private static final int INDEX_BITS = 37;
   private static final int PART_SHIFT = 40;
   private static final int STREAM_SHIFT = 60;
-  private static final int SCALES = 1 << PART_SHIFT - INDEX_BITS;
+  private static final int SCALES = 1 << (PART_SHIFT - INDEX_BITS);
   private static final int BLOCK = 16;
   private static final int MAX_BLENDED = 16;
 
@@ -61,7 +61,8 @@ public final class Knots {
   }
 
   static long name(int scale, long index) {
-    return (long) Objects.checkIndex(scale, SCALES) << INDEX_BITS | index & (1L << INDEX_BITS) - 1;
+    return ((long) Objects.checkIndex(scale, SCALES) << INDEX_BITS)
+        | (index & ((1L << INDEX_BITS) - 1));
   }
 
   /** The weighted sum of the knots with some {@linkplain #name names}. */

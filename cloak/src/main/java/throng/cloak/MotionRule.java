@@ -45,7 +45,7 @@ final class MotionRule {
 
   /** The classes of the table's first speeds. */
   private static long classes(int speeds) {
-    return (1L << Motions.HEADINGS * speeds) - 1 << 1;
+    return ((1L << (Motions.HEADINGS * speeds)) - 1) << 1;
   }
 
   /** The first level whose regions are so wide, or else the tile's. */

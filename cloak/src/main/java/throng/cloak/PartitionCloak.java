@@ -61,7 +61,7 @@ public final class PartitionCloak {
   /** Gives the cloak one tile of every tally, and returns its users. */
   private static int load(Grid grid, int tile, CellTally.Cursor[] cursors, TileCloak cloak) {
     long first = (long) tile << CellTally.tileShift(grid);
-    long end = tile + 1L << CellTally.tileShift(grid);
+    long end = (tile + 1L) << CellTally.tileShift(grid);
     int users = 0;
     for (CellTally.Cursor cursor : cursors) {
       for (; cursor.key < end; cursor.advance()) {

@@ -23,7 +23,7 @@ public final class SmoothNoise {
     this.spec = spec;
     set(0, Knots.name(0, epoch), Math.sqrt(spectrum.share(0)));
     for (int scale = 1; scale < FIXED; scale++) {
-      long spacing = 1L << 2 * scale;
+      long spacing = 1L << (2 * scale);
       long before = Math.floorDiv(epoch, spacing);
       double along = (double) Math.floorMod(epoch, spacing) / spacing;
       double size = Math.sqrt(spectrum.share(scale) / (along * along + (1 - along) * (1 - along)));

@@ -132,7 +132,7 @@ final class TileCloak {
   private long joining(int level, int index) {
     long classes = level == grid.topLevel() ? rule.fast : 0;
     if (level == 0) {
-      classes |= rule.slow & ~releasing[grid.node(rule.fastLevel, index >> 2 * rule.fastLevel)];
+      classes |= rule.slow & ~releasing[grid.node(rule.fastLevel, index >> (2 * rule.fastLevel))];
     }
     if (level == rule.fastLevel) {
       classes |= rule.slow & releasing[grid.node(level, index)];

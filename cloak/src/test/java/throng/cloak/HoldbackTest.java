@@ -42,7 +42,7 @@ class HoldbackTest {
     double left = 1;
     for (int scale = 0; scale < Spectrum.SCALES - 1; scale++) {
       left -= Spectrum.STAYING.share(scale);
-      int[] later = draws(HOLDBACK.noise(CELLS, STILL, 1L << 2 * scale), 0);
+      int[] later = draws(HOLDBACK.noise(CELLS, STILL, 1L << (2 * scale)), 0);
       assertThat(correlation(first, later)).isCloseTo(left, within(0.025));
     }
   }

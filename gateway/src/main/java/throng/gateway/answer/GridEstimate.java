@@ -83,8 +83,12 @@ public record GridEstimate(
 
   private static List<List<@Nullable Long>> rows(
       List<Estimate> cells, Raster raster, ToLongFunction<Estimate> part) {
-    List<@Nullable Long> numbers = new ArrayList<>(cells.size());
-    cells.forEach(cell -> numbers.add(cell.known() ? part.applyAsLong(cell) : null));
-    return Lists.partition(numbers, raster.columns());
+    List<List<@Nullable Long>> rows = new ArrayList<>();
+    for (List<Estimate> row : Lists.partition(cells, raster.columns())) {
+      List<@Nullable Long> numbers = new ArrayList<>(row.size());
+      row.forEach(cell -> numbers.add(cell.known() ? part.applyAsLong(cell) : null));
+      rows.add(numbers);
+    }
+    return rows;
   }
 }

@@ -95,7 +95,9 @@ public final class AreaEstimator {
         Math.max(
             inBlank * ofBlank, Math.min(inBlank * ofReleasing, BLANK_NEIGHBOUR * leftOver * blank));
     double users =
-        Math.max(min, Math.min(max, area.users + inReleasing * ofReleasing + inItsBlank));
+        Math.max(
+            (double) min,
+            Math.min((double) max, area.users + inReleasing * ofReleasing + inItsBlank));
     double variance =
         area.variance
             + leftOverVariance * area.releasing * Math.min(1, area.releasing) * (1 - ofReleasing)

@@ -77,7 +77,7 @@ public final class CutRegion {
     CutRegion[] known = children;
     if (known == null) {
       List<CutRegion> found = new ArrayList<>();
-      int side = 1 << level - 1;
+      int side = 1 << (level - 1);
       for (int child = 0; child < 4; child++) {
         int childColumn = column + (child & 1) * side;
         int childRow = row + (child >> 1) * side;

@@ -16,7 +16,7 @@ import throng.model.Parameters;
 
 /** One tile, a sixteenth of whose mixed object would drift in each epoch. */
 class EntryEstimatorTest {
-  private static final long RATE = 1 << BoundaryFlux.RATE_BITS - 4;
+  private static final long RATE = 1 << (BoundaryFlux.RATE_BITS - 4);
   private static final Parameters PARAMETERS =
       Parameters.defaults(new Bounds(10, 45, 10.2, 45.1), ClockSource.FEED);
   private static final ReferenceFrame FRAME =

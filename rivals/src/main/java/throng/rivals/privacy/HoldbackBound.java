@@ -33,7 +33,7 @@ public final class HoldbackBound {
       // Scales much slower than the visit hardly help to hide it.
       int scales = epochs < 30 ? 3 : epochs < 300 ? 4 : 5;
       double worst =
-          IntStream.range(0, 1 << 2 * scales)
+          IntStream.range(0, 1 << (2 * scales))
               .parallel()
               .mapToDouble(start -> new Shift(spectrum, scales, start, epochs).squaredLength())
               .max()
@@ -62,7 +62,7 @@ public final class HoldbackBound {
     Shift(Spectrum spectrum, int scales, int start, int epochs) {
       this.scales = scales;
       fresh = spectrum.share(0);
-      int slowest = 1 << 2 * scales;
+      int slowest = 1 << (2 * scales);
       signal = new double[(6 + epochs / slowest) * slowest];
       Arrays.fill(signal, 2 * slowest + start, 2 * slowest + start + epochs, 1);
       before = new int[signal.length * scales];
@@ -70,7 +70,7 @@ public final class HoldbackBound {
       late = new double[before.length];
       int first = 0;
       for (int scale = 1; scale <= scales; scale++) {
-        int spacing = 1 << 2 * scale;
+        int spacing = 1 << (2 * scale);
         for (int epoch = 0; epoch < signal.length; epoch++) {
           double along = (double) (epoch % spacing) / spacing;
           double size =
