@@ -90,8 +90,8 @@ class OwnCountsTest {
     return new PlaceBlock.Entry(
         place,
         1,
-        less(present, 55),
-        less(present + ARRIVALS * (epoch - SINCE), 66),
+        less(present, 66),
+        less(present + ARRIVALS * (epoch - SINCE), 99),
         ImmutableIntArray.copyOf(
             Arrays.stream(starts)
                 .mapToInt(
@@ -117,9 +117,9 @@ class OwnCountsTest {
     JsonNode answer = ask("Quay Station", 100, 101);
     assertThat(answer.at("/people/method").asText()).isEqualTo("snapshot");
     for (String field : List.of("people", "peak", "mean")) {
-      assertThat(answer.get(field).get("count").asInt()).isEqualTo(PRESENT - 55);
-      assertThat(answer.get(field).get("min").asInt()).isEqualTo(PRESENT - 55);
-      assertThat(answer.get(field).get("max").asInt()).isEqualTo(PRESENT + 55);
+      assertThat(answer.get(field).get("count").asInt()).isEqualTo(PRESENT - 66);
+      assertThat(answer.get(field).get("min").asInt()).isEqualTo(PRESENT - 66);
+      assertThat(answer.get(field).get("max").asInt()).isEqualTo(PRESENT + 66);
       assertThat(answer.get(field).at("/estimate/value").asInt()).isEqualTo(PRESENT);
     }
     assertThat(answer.get("withheld_at_most").asInt()).isZero();
@@ -146,7 +146,7 @@ class OwnCountsTest {
     JsonNode answer = ask("Stop", HOUR, 2 * HOUR);
     assertThat(answer.at("/mean/count").asInt()).isZero();
     assertThat(answer.at("/mean/estimate").isNull()).isTrue();
-    assertThat(answer.get("withheld_at_most").asInt()).isEqualTo(19 + 110);
+    assertThat(answer.get("withheld_at_most").asInt()).isEqualTo(19 + 132);
     assertThat(answer.at("/people/estimate/value").asInt()).isEqualTo(ARRIVALS * HOUR);
   }
 
@@ -193,7 +193,7 @@ class OwnCountsTest {
             after.get("count").asDouble(),
             Math.max(
                 after.get("count").asDouble(),
-                before.get("count").asDouble() + after.get("count").asDouble() - (PRESENT - 55)));
+                before.get("count").asDouble() + after.get("count").asDouble() - (PRESENT - 66)));
   }
 
   @Test
