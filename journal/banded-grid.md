@@ -48,7 +48,7 @@ The motion table rounds speeds by tens of percent, so half a degree loses nothin
 | The limit on an outline's length | A continent's own edge was four times over it | What runs along the service area's edge does not count |
 
 The dense arrays found a bucket by arithmetic. The sparse index walks the occupied tiles within reach instead, and first drops the classes
-that head away from the area. On Halvern at 4 million phones that costs 15 to 45 µs more for one instant in a small area. For 15 minutes the two
+that head away from the area. On Halvern at 4 million phones that costs up to 40 µs more for one instant in a small area. For 15 minutes the two
 were within the noise of a busy machine: 261 against 151 µs for a 1 km square, and 89 against 193 µs for a station
 (`./study MovingObjectBenchmark 4000000`, one run each).
 
