@@ -40,6 +40,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Tying every answer to one history](one-history.md)
 - [Holding every node to the same parameters](fixed-parameters.md)
 - [Noticing that the feeds have stopped](silent-feeds.md)
+- [A grid for a continent](banded-grid.md)
 - [History as changes to subtree sums](history-segments.md)
 - [The moving-object index: dual space against a TPR-tree](moving-object-index.md)
 
@@ -47,6 +48,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 - [How a gateway knows which epoch is the newest](following-storage.md)
 - [Recent epochs in the gateway, against fan-out](newest-epoch.md)
+- [Reading a country without holding it](country-reads.md)
 - [Old hours on the gateway's disk, against calls to storage](old-hours.md)
 - [The tail of count latency on four cores](count-latency.md)
 - [What a count costs a gateway](count-cost.md)

@@ -129,7 +129,7 @@ public final class SnapshotCache {
     }
     for (List<Integer> batch :
         Lists.partition(partitions.stream().filter(missing::containsKey).toList(), BATCH)) {
-      fetch(of, batch, missing::get);
+      fetch(of, batch, partition -> requireNonNull(missing.get(partition)));
     }
     return CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
         .thenApply(

@@ -3,6 +3,7 @@ package throng.gateway.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.read.HistoryReaderTest.AT_ONCE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
@@ -10,14 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.gateway.GatewayCluster;
-import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.When;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
@@ -43,14 +41,6 @@ class CountryReadsTest {
 
   /** One of them lies on the edge of a band. */
   private static final double[][] CITIES = {{10, 50.3}, {5.2, 45}, {15, 47.7}};
-
-  private static final QuestionWorker AT_ONCE =
-      new QuestionWorker() {
-        @Override
-        public <T> CompletableFuture<T> compute(Supplier<T> work) {
-          return CompletableFuture.completedFuture(work.get());
-        }
-      };
 
   private final GatewayCluster cluster = new GatewayCluster(1, COUNTRY);
   private final ReferenceFrame frame = new ReferenceFrame(COUNTRY, COUNTRY.initialRules());

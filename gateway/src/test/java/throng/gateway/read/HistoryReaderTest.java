@@ -22,7 +22,7 @@ class HistoryReaderTest {
   /** Room for a little over three of the publisher's epochs. */
   private static final int ROOM = 100_000;
 
-  private static final QuestionWorker AT_ONCE =
+  static final QuestionWorker AT_ONCE =
       new QuestionWorker() {
         @Override
         public <T> CompletableFuture<T> compute(Supplier<T> work) {

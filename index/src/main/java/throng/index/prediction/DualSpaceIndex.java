@@ -80,9 +80,10 @@ public final class DualSpaceIndex {
   }
 
   /** The partitions, in order, whose objects may be in a rectangle within some epochs. */
-  public static List<Integer> reach(ReferenceFrame frame, Rectangle target, double epochs) {
+  public static List<Integer> reach(ReferenceFrame frame, Rectangle target, long epochs) {
     BitSet partitions = new BitSet();
-    Approach.all(frame, target, 0, epochs).forEach(approach -> approach.addPartitions(partitions));
+    Approach.all(frame, target, 0, (double) epochs)
+        .forEach(approach -> approach.addPartitions(partitions));
     return partitions.stream().boxed().toList();
   }
 
