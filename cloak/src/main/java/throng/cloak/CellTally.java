@@ -132,15 +132,15 @@ public record CellTally(byte[] bytes) {
     }
   }
 
-  /** Adds its users to those of their districts. */
-  public void addTo(Map<Integer, Integer> districts, Grid grid) {
+  /** Adds its users to those of their tiles. */
+  public void addTo(Map<Integer, Integer> tiles, Grid grid) {
     for (Cursor cursor = new Cursor(this); cursor.key != Cursor.END; ) {
       int tile = tile(grid, cursor.key);
       int users = 0;
       for (; cursor.key != Cursor.END && tile(grid, cursor.key) == tile; cursor.advance()) {
         users += cursor.users;
       }
-      districts.merge(grid.district(tile), users, Integer::sum);
+      tiles.merge(tile, users, Integer::sum);
     }
   }
 

@@ -16,13 +16,47 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
   public static final int WHOLE = 10_000;
   public static final EpochCoverage FULL = new EpochCoverage(WHOLE, WHOLE, List.of());
 
-  /** The phones that were counted in a district, and those that are missing. Both are noisy. */
-  public record District(int district, int present, int missing) {
+  /** A full tile's phones, whether counted or missing. The number is noisy. */
+  public record Tile(int tile, int phones) {}
+
+  /**
+   * The phones that were counted in a district, and those that are missing. Both are noisy.
+   *
+   * @param tiles where its crowds are; its other phones are taken to be spread evenly
+   */
+  public record District(int district, int present, int missing, List<Tile> tiles) {
     public District {
+      tiles = tiles.stream().sorted(Comparator.comparingInt(Tile::tile)).toList();
       if (district < 0 || present < 0 || missing < 0) {
         throw new IllegalArgumentException("a district's numbers can't be negative");
       }
     }
+
+    public District(int district, int present, int missing) {
+      this(district, present, missing, List.of());
+    }
+
+    /** The share of its phones in an area that holds these shares of it and of each tile. */
+    private double weight(double share, IntToDoubleFunction shareOfTile) {
+      if (share == 0 || share == 1) {
+        return share;
+      }
+      double listed = 0;
+      double inside = 0;
+      for (Tile each : tiles) {
+        listed += each.phones;
+        inside += shareOfTile.applyAsDouble(each.tile) * each.phones;
+      }
+      double all = Math.max(listed, (double) present + missing);
+      // Noise may leave the district no other phones, and an area that is only there needs its
+      // ratio.
+      return (share * Math.max(1, all - listed) + inside) / Math.max(1, all);
+    }
+  }
+
+  /** The most tiles that an epoch lists. */
+  public static int maxTiles(Grid grid) {
+    return (int) Math.min(2048, 16L * grid.districts());
   }
 
   public EpochCoverage {
@@ -32,12 +66,12 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     }
   }
 
-  /** The coverage of an area that holds a {@code share} of each district. */
-  public double of(IntToDoubleFunction share) {
+  /** The coverage of an area that holds these shares of each district and tile. */
+  public double of(IntToDoubleFunction shareOfDistrict, IntToDoubleFunction shareOfTile) {
     double present = 0;
     double missing = 0;
     for (District each : districts) {
-      double weight = share.applyAsDouble(each.district);
+      double weight = each.weight(shareOfDistrict.applyAsDouble(each.district), shareOfTile);
       present += weight * each.present;
       missing += weight * each.missing;
     }
@@ -51,6 +85,12 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     for (District each : districts) {
       out.unsigned(each.district - last).unsigned(each.present).unsigned(each.missing);
       last = each.district;
+      out.unsigned(each.tiles.size());
+      int lastTile = 0;
+      for (Tile tile : each.tiles) {
+        out.unsigned(tile.tile - lastTile).unsigned(tile.phones);
+        lastTile = tile.tile;
+      }
     }
   }
 
@@ -61,9 +101,21 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     int last = 0;
     for (int left = in.length(); left > 0; left--) {
       last += in.upTo(Integer.MAX_VALUE - last);
-      districts.add(new District(last, in.upTo(Integer.MAX_VALUE), in.upTo(Integer.MAX_VALUE)));
+      districts.add(
+          new District(
+              last, in.upTo(Integer.MAX_VALUE), in.upTo(Integer.MAX_VALUE), readTiles(in)));
     }
     EpochCoverage coverage = new EpochCoverage(admitted, reached, districts);
     return coverage.equals(FULL) ? FULL : coverage;
+  }
+
+  private static List<Tile> readTiles(Input in) {
+    List<Tile> tiles = new ArrayList<>();
+    int last = 0;
+    for (int left = in.length(); left > 0; left--) {
+      last += in.upTo(Integer.MAX_VALUE - last);
+      tiles.add(new Tile(last, in.upTo(Integer.MAX_VALUE)));
+    }
+    return tiles;
   }
 }

@@ -332,12 +332,20 @@ public final class Grid {
 
   /** The served part of a district. */
   public Box districtBox(int district) {
+    return servedTileBox(cornerTile(district, 0)).union(servedTileBox(cornerTile(district, 1)));
+  }
+
+  /** Names a district whatever the service area, unless that cuts it in the south or west. */
+  public long globalDistrict(int district) {
+    return globalTile(cornerTile(district, 0));
+  }
+
+  private int cornerTile(int district, int side) {
     int at = 0;
     while (district >= bands[at].endDistrict()) {
       at++;
     }
-    return servedTileBox(bands[at].cornerTile(district, 0))
-        .union(servedTileBox(bands[at].cornerTile(district, 1)));
+    return bands[at].cornerTile(district, side);
   }
 
   /**

@@ -31,7 +31,16 @@ final class FormatSamples {
         random
             .ints(random.nextInt(4), 0, 50_000)
             .distinct()
-            .mapToObj(each -> new EpochCoverage.District(each, number(random), number(random)))
+            .mapToObj(
+                each ->
+                    new EpochCoverage.District(
+                        each,
+                        number(random),
+                        number(random),
+                        random
+                            .ints(random.nextInt(3), 0, 9_000_000)
+                            .mapToObj(tile -> new EpochCoverage.Tile(tile, number(random)))
+                            .toList()))
             .toList();
     EpochTotals.V2 totals =
         new EpochTotals.V2(

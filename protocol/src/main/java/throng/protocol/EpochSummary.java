@@ -40,9 +40,11 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
     return totals.overallCoverage();
   }
 
-  /** How many districts its coverage lists. */
+  /** How many districts and tiles its coverage lists. */
   public int districts() {
-    return totals instanceof EpochTotals.V2 second ? second.coverage().districts().size() : 0;
+    return totals instanceof EpochTotals.V2 second
+        ? second.coverage().districts().stream().mapToInt(each -> 1 + each.tiles().size()).sum()
+        : 0;
   }
 
   /** Version 1's place counts. Later versions have theirs in blocks. */

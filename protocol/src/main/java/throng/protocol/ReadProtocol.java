@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.EpochCoverage;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
@@ -190,11 +191,12 @@ public final class ReadProtocol {
   private ReadProtocol() {}
 
   /**
-   * How many epochs' summaries to hold at once, so that they fit even if each lists every district:
+   * How many epochs' summaries to hold at once, so that they fit even if each lists all it may:
    * whole spans, at least one, and otherwise at most {@code most} epochs.
    */
   public static long summariesAtOnce(ReferenceFrame frame, long most) {
-    long epochs = Math.min(most, MAX_DISTRICTS / frame.grid().districts());
+    int entries = frame.grid().districts() + EpochCoverage.maxTiles(frame.grid());
+    long epochs = Math.min(most, MAX_DISTRICTS / entries);
     return Math.max(1, epochs / frame.epochsPerSpan()) * frame.epochsPerSpan();
   }
 }

@@ -104,9 +104,9 @@ public final class CsvDump {
         number(summary.coverage()));
   }
 
-  /** The districts of the epochs in which some show missing phones. */
+  /** The districts of the epochs in which some show missing phones, each with its full tiles. */
   public void districts(StoredEpochs stored, long first, long last) throws IOException {
-    csv.writeRecord("epoch", "west", "south", "east", "north", "present", "missing");
+    csv.writeRecord("epoch", "west", "south", "east", "north", "present", "missing", "tile_phones");
     stored.summaries(first, last, this::writeDistricts);
     csv.flush();
   }
@@ -115,17 +115,32 @@ public final class CsvDump {
     if (summary.totals() instanceof EpochTotals.V2 totals) {
       Grid grid = frames.of(totals).grid();
       for (EpochCoverage.District district : totals.coverage().districts()) {
-        Box box = grid.districtBox(district.district());
-        csv.writeRecord(
-            time(epochs.startMillis(summary.epoch())),
-            edge(grid.longitude(box.west())),
-            edge(grid.latitude(box.south())),
-            edge(grid.longitude(box.east())),
-            edge(grid.latitude(box.north())),
+        writeCoverage(
+            summary,
+            grid,
+            grid.districtBox(district.district()),
             number(district.present()),
-            number(district.missing()));
+            number(district.missing()),
+            "");
+        for (EpochCoverage.Tile tile : district.tiles()) {
+          writeCoverage(
+              summary, grid, grid.servedTileBox(tile.tile()), "", "", number(tile.phones()));
+        }
       }
     }
+  }
+
+  private void writeCoverage(
+      EpochSummary summary, Grid grid, Box box, String present, String missing, String phones) {
+    csv.writeRecord(
+        time(epochs.startMillis(summary.epoch())),
+        edge(grid.longitude(box.west())),
+        edge(grid.latitude(box.south())),
+        edge(grid.longitude(box.east())),
+        edge(grid.latitude(box.north())),
+        present,
+        missing,
+        phones);
   }
 
   /**

@@ -235,7 +235,9 @@ public final class Area {
   /** The share of this area's phones that an epoch counted. */
   public double coverage(EpochTotals totals) {
     return totals instanceof EpochTotals.V2 second
-        ? second.coverage().of(district -> cover().shareOfDistrict(district))
+        ? second
+            .coverage()
+            .of(district -> cover().shareOfDistrict(district), tile -> cover().shareOfTile(tile))
         : totals.overallCoverage();
   }
 

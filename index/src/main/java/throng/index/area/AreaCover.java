@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.Share;
@@ -25,6 +27,7 @@ public final class AreaCover {
   private final Grid grid;
   private final TileRuns whole = new TileRuns();
   private final Supplier<Int2DoubleMap> districtShares = Suppliers.memoize(this::measureDistricts);
+  private final Map<Integer, Double> measuredTiles = new ConcurrentHashMap<>();
   private final Int2ObjectSortedMap<PartitionCover> byPartition = new Int2ObjectAVLTreeMap<>();
   private final List<Integer> partitions;
   private int overlappedTiles;
@@ -50,6 +53,11 @@ public final class AreaCover {
     return districtShares.get().get(district);
   }
 
+  /** The same, of a tile. */
+  double shareOfTile(int tile) {
+    return measuredTiles.computeIfAbsent(tile, unused -> measure(grid.servedTileBox(tile)));
+  }
+
   private Int2DoubleMap measureDistricts() {
     Int2DoubleMap shares = new Int2DoubleOpenHashMap();
     Rectangle around = area.shape().envelope();
@@ -57,14 +65,14 @@ public final class AreaCover {
       // A row's districts are numbered in order.
       int last = grid.district(grid.tileInRow(row, around.east()));
       for (int at = grid.district(grid.tileInRow(row, around.west())); at <= last; at++) {
-        shares.computeIfAbsent(at, this::measure);
+        shares.computeIfAbsent(at, (int district) -> measure(grid.districtBox(district)));
       }
     }
     return shares;
   }
 
-  private double measure(int district) {
-    long share = area.shape().share(grid.districtBox(district));
+  private double measure(Box box) {
+    long share = area.shape().share(box);
     return (double) Math.max(Share.count(share), Share.max(share)) / Share.WHOLE;
   }
 

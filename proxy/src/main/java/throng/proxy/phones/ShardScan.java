@@ -192,7 +192,7 @@ final class ShardScan {
     long cell = grid.cellAt((int) position, high(position));
     if (cell >= 0) {
       if (input.sampled()) {
-        sources.addAbsentPhone(source, grid.district(grid.tileOfCell(cell)));
+        sources.addAbsentPhone(source, grid.tileOfCell(cell));
       }
       next.add(rank, position, pack(source, 0), pack(SILENT, heardTime));
     }

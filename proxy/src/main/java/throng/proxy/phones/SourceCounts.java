@@ -4,8 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import throng.proxy.wire.ProxyProtocol.SourceCount;
 
 /** What a scan finds of each source, from which the sealer tells whose phones are missing. */
@@ -26,8 +24,8 @@ final class SourceCounts {
     of(source).newPhones++;
   }
 
-  void addAbsentPhone(int source, int district) {
-    of(source).absent.addTo(district, 1);
+  void addAbsentPhone(int source, int tile) {
+    of(source).absent.addTo(tile, 1);
   }
 
   List<SourceCount> toList() {
@@ -35,8 +33,8 @@ final class SourceCounts {
         .map(
             each -> {
               Counts counts = each.getValue();
-              Map<Integer, Integer> absent = new TreeMap<>(counts.absent);
-              return new SourceCount(each.getIntKey(), counts.rows, counts.newPhones, absent);
+              return new SourceCount(
+                  each.getIntKey(), counts.rows, counts.newPhones, counts.absent);
             })
         .toList();
   }

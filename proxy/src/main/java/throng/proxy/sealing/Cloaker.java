@@ -3,9 +3,9 @@ package throng.proxy.sealing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
@@ -75,7 +75,7 @@ public final class Cloaker {
     Grid grid = geography.grid();
     Holdback holdback = secret.holdback(rules);
     List<CloakedBlock> blocks = new ArrayList<>();
-    Map<Integer, Integer> districts = new TreeMap<>();
+    Map<Integer, Integer> tiles = new HashMap<>();
     for (int partition : task.partitions()) {
       if (Partitions.holdsPlaces(partition)) {
         List<PlaceTally> places = tallies.get(partition).stream().map(PlaceTally::decode).toList();
@@ -107,10 +107,10 @@ public final class Cloaker {
               cloaked.weight(),
               cloaked.releasedTiles(),
               cloaked.denseTiles().toArray()));
-      if (task.districts()) {
-        cells.forEach(tally -> tally.addTo(districts, grid));
+      if (task.tiles()) {
+        cells.forEach(tally -> tally.addTo(tiles, grid));
       }
     }
-    return new Cloaked(blocks, districts);
+    return new Cloaked(blocks, tiles);
   }
 }

@@ -2,6 +2,7 @@ package throng.proxy.sealing;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.Collection;
@@ -31,7 +32,7 @@ final class MissingPhones {
       MultimapBuilder.hashKeys().arrayListValues().build();
   private final Set<Integer> turnedAway = new HashSet<>();
   private final Set<Integer> failing = new TreeSet<>();
-  private final SortedMap<Integer, Double> byDistrict = new TreeMap<>();
+  private final SortedMap<Integer, Double> byTile = new TreeMap<>();
   private double unlocated;
   private double doubted;
 
@@ -49,10 +50,10 @@ final class MissingPhones {
       inventory.feeds().forEach(progress -> told.put(Parcel.source(progress.feed()), progress));
       turnedAway.addAll(inventory.turnedAway());
     }
-    Map<Integer, SourceCount> bySource = new HashMap<>();
-    tallied.sources().forEach(count -> bySource.merge(count.source(), count, SourceCount::plus));
+    ListMultimap<Integer, SourceCount> bySource =
+        Multimaps.index(tallied.sources(), SourceCount::source);
     for (int source : new TreeSet<>(Sets.union(bySource.keySet(), told.keySet()))) {
-      judge(bySource.getOrDefault(source, new SourceCount(source, 0, 0, Map.of())));
+      judge(SourceCount.sum(source, bySource.get(source)));
     }
   }
 
@@ -62,8 +63,8 @@ final class MissingPhones {
   }
 
   /** By where they last were. */
-  SortedMap<Integer, Double> byDistrict() {
-    return byDistrict;
+  SortedMap<Integer, Double> byTile() {
+    return byTile;
   }
 
   /** Those that no proxy remembers. */
@@ -129,8 +130,6 @@ final class MissingPhones {
     }
     count
         .absent()
-        .forEach(
-            (district, phones) ->
-                byDistrict.merge(district, phones * share / sampledShare, Double::sum));
+        .forEach((tile, phones) -> byTile.merge(tile, phones * share / sampledShare, Double::sum));
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -54,7 +55,11 @@ final class ReleaseBuilder {
     this.missing = missing;
     coverage =
         new CoverageCloak(
-            secret.holdback(draft.rules()), draft.rules().k(), draft.epoch(), missing);
+            secret.holdback(draft.rules()),
+            geography.grid(),
+            draft.rules().k(),
+            draft.epoch(),
+            missing);
   }
 
   /** Uses only as many of the proxies, in order, as the epoch's size calls for. */
@@ -80,17 +85,16 @@ final class ReleaseBuilder {
       String proxy, List<Integer> partitions, boolean takeBack) {
     CloakTask task =
         new CloakTask(
-            draft.terms(), partitions, tallied.tallies(), coverage.needsDistricts(), takeBack);
+            draft.terms(), partitions, tallied.tallies(), coverage.needsTiles(), takeBack);
     return peers.call(proxy, ProxyProtocol.CLOAK, task);
   }
 
   private CompletableFuture<Release> addRest(String proxy, List<Cloaked> cloaked) {
     SortedMap<Integer, CloakedBlock> blocks = new TreeMap<>();
-    SortedMap<Integer, Integer> districts = new TreeMap<>();
+    Map<Integer, Integer> tiles = new HashMap<>();
     for (Cloaked some : cloaked) {
       some.blocks().forEach(block -> blocks.put(block.partition(), block));
-      some.districts()
-          .forEach((district, phones) -> districts.merge(district, phones, Integer::sum));
+      tiles.putAll(some.tiles());
     }
     long weight = blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
     RestObject rest = RestObject.of(draft.rules().k(), tallied.phones(), weight);
@@ -108,9 +112,7 @@ final class ReleaseBuilder {
     return takenBack.thenApply(
         done ->
             release(
-                blocks,
-                rest.weight(),
-                coverage.apply(draft.admitted(), tallied.phones(), districts)));
+                blocks, rest.weight(), coverage.apply(draft.admitted(), tallied.phones(), tiles)));
   }
 
   private Release release(

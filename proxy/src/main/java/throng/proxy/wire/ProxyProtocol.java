@@ -1,9 +1,9 @@
 package throng.proxy.wire;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Ask;
@@ -123,13 +123,18 @@ public final class ProxyProtocol {
    * One source's part in a scan.
    *
    * @param newPhones those that the table lacked
-   * @param absent by district, the phones that last came through it and have fallen silent
+   * @param absent by tile, the phones that last came through it and have fallen silent
    */
   public record SourceCount(int source, long rows, long newPhones, Map<Integer, Integer> absent) {
-    public SourceCount plus(SourceCount other) {
-      Map<Integer, Integer> sum = new TreeMap<>(absent);
-      other.absent.forEach((district, phones) -> sum.merge(district, phones, Integer::sum));
-      return new SourceCount(source, rows + other.rows, newPhones + other.newPhones, sum);
+    public static SourceCount sum(int source, List<SourceCount> parts) {
+      Map<Integer, Integer> absent = new HashMap<>();
+      parts.forEach(
+          part -> part.absent.forEach((tile, phones) -> absent.merge(tile, phones, Integer::sum)));
+      return new SourceCount(
+          source,
+          parts.stream().mapToLong(SourceCount::rows).sum(),
+          parts.stream().mapToLong(SourceCount::newPhones).sum(),
+          absent);
     }
   }
 
@@ -145,20 +150,20 @@ public final class ProxyProtocol {
    * Cloak some partitions.
    *
    * @param tallies for each proxy, the names of those that it keeps
-   * @param districts count each district's phones too
+   * @param tiles count each tile's phones too
    * @param takeBack leave one group to the rest object
    */
   public record CloakTask(
       Terms terms,
       List<Integer> partitions,
       Map<String, List<Long>> tallies,
-      boolean districts,
+      boolean tiles,
       boolean takeBack) {}
 
   public record CloakedBlock(
       int partition, byte[] bytes, long weight, int releasingTiles, int[] denseTiles) {}
 
-  public record Cloaked(List<CloakedBlock> blocks, Map<Integer, Integer> districts) {}
+  public record Cloaked(List<CloakedBlock> blocks, Map<Integer, Integer> tiles) {}
 
   public static final RpcMethod<CloakTask, Cloaked> CLOAK =
       cbor(124, "cloak", CloakTask.class, Cloaked.class);
