@@ -104,6 +104,37 @@ back (seed 3, with `--faults no-descriptors,deleted-folder --duration 150s`).
 `kills-in-turn` needs a restart within the epoch. On two cores a restart under load took 9 to 10 s, and with 6 s epochs 0.3.0 passed. So in CI,
 whose epochs are 2 s, this fault shows only that the cluster survives it. The planted bug runs with 10 s epochs.
 
+## Checking version 2
+
+With carry, an epoch's phones no longer follow from its own verdicts, and with a secret holdback no weight can be predicted. The checks were written
+from the docs, beside the servers. On the first real cluster, each total and pool agreed with them.
+
+| Question | Chosen | Why not the other way |
+|---|---|---|
+| Who is in an epoch | Walk each phone's reports from the newest, and stop at the first that the proxies surely took and remember. Each report on the way is a possible position. | One table stepped forward, as the proxies keep it, can't hold two outcomes of an `unknown` report or of a lost carry. |
+| How to judge the cloak | Replay the pools with the stored weights, and bound what each passes on | The sets are no longer nested: walkers may be in a vector or among the still. A flow would decide that an assignment exists, but so it does if everyone is put in the rest object. |
+| How to see the holdback | One sample of each large pool: its users less its weight. Test their mean and spread. | Reading the secret would repeat the cloak. Samples of one pool in later epochs are nearly the same number, and small pools release only when theirs is low. |
+| That it follows from nothing public | Feed two clusters the same file, and compare their dumps | No statistic of one run can tell a secret from a public seed. |
+| How to get regions from 30,000 phones | Draw two thirds into two crowds, 16 times smaller than the city | A smaller holdback would leave the default untested. More phones don't fit on CI's two cores. |
+| A place's truth | Bounds: perhaps present from its first position inside until it is 150 m away, surely if it was never outside | Replaying the anchor would copy the rule, which changed twice while this was written. |
+| How a dead feed tests coverage by area | The feed has one district | With phones dealt evenly among feeds, one national figure passes. |
+| `carry` in a run | 12 s | At 30 s a dead feed's round takes a minute. Rough phones are up to 8 s late, so much less would lose some without a fault. |
+
+What it found:
+
+| Finding | Figure |
+|---|---|
+| Forgotten phones cost `coverage` for one epoch only, though rough phones take several to report again | After two of three proxies were killed: 0.66, then 1.0 while 14% and 2.4% were missing. Mended. |
+| Districts were weighed by the tiles that an area touched | 0.135 for a truth of 0.065, in a circle that touched one tile of a live district. They are weighed by area since. |
+| An area with parts of a dead and a live district | 0.31 for a truth of 0.075. No weights mend it: the manifest does not say where in a district the missing were. |
+| A leader whose links are slow is kept | With 100 to 200 ms each way, 9.0 s from sending to counting, of 7 s allowed |
+
+Three failures were the checker's own:
+
+- A feed was cut off before some rough phones had ever reported, and no coverage can miss those. All phones are punctual in the first epoch.
+- A poor fix that a fault has made too old is still `inaccurate`, so that verdict does not prove that the proxies have it. It was one phone in 29,774. Near a fault, such a report is unknown.
+- A surge's phones stop at once, and those that were shed counted as missed for the rest of their carry: a truth of 0.57 with nobody real missing. Coverage may miss them or not.
+
 ## Bugs found in the checker
 
 - At 4 million phones, three predictions had a `min` 100 above the scan's. The index was right. JTS's
