@@ -126,7 +126,7 @@ What it found:
 |---|---|
 | Forgotten phones cost `coverage` for one epoch only, though rough phones take several to report again | After two of three proxies were killed: 0.66, then 1.0 while 14% and 2.4% were missing. Mended. |
 | Districts were weighed by the tiles that an area touched | 0.135 for a truth of 0.065, in a circle that touched one tile of a live district. They are weighed by area since. |
-| An area with parts of a dead and a live district | 0.31 for a truth of 0.075. No weights mend it: the manifest does not say where in a district the missing were. |
+| An area with parts of a dead and a live district | 0.31 for a truth of 0.075. The manifest did not say where in a district its phones are, and lists its fullest tiles since. |
 | A leader whose links are slow is kept | With 100 to 200 ms each way, 9.0 s from sending to counting, of 7 s allowed |
 
 Three failures were the checker's own:

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import throng.checker.scan.ScanArea.Overlap;
+import throng.model.Box;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Parameters;
@@ -21,6 +22,7 @@ final class AreaTiles {
   private final Overlap ofServiceArea;
   private final Map<Integer, Double> shares = new HashMap<>();
   private final ScanArea area;
+  private final Map<Box, Double> boxShares = new HashMap<>();
 
   /** The most that one tile adds to the rest object. */
   private final long leftOver;
@@ -89,17 +91,40 @@ final class AreaTiles {
     double present = 0;
     double missing = 0;
     for (EpochCoverage.District each : current.coverage().districts()) {
-      Overlap overlap =
-          area.overlap(
-              ScanArea.units(
-                  Frame.degrees(frame.grid(), frame.grid().districtBox(each.district()))));
-      double weight = overlap.any() ? Math.max(1, Math.floor(overlap.share() * SHARE_STEPS)) : 0;
+      double weight = weight(each);
       present += weight * each.present();
       missing += weight * each.missing();
     }
     double admitted = (double) current.coverage().admitted() / EpochCoverage.WHOLE;
     double reached = (double) current.coverage().reached() / EpochCoverage.WHOLE;
     return admitted * reached * (missing == 0 ? 1 : present / (present + missing));
+  }
+
+  /** The area's share of a district's phones: by its listed tiles, and by area for the others. */
+  private double weight(EpochCoverage.District district) {
+    double share = share(frame.grid().districtBox(district.district()));
+    if (share == 0 || share == 1) {
+      return share;
+    }
+    double listed = 0;
+    double inArea = 0;
+    for (EpochCoverage.Tile tile : district.tiles()) {
+      listed += tile.phones();
+      inArea += share(frame.grid().servedTileBox(tile.tile())) * tile.phones();
+    }
+    double all = Math.max(district.present() + district.missing(), listed);
+    return (share * Math.max(1, all - listed) + inArea) / Math.max(1, all);
+  }
+
+  private double share(Box box) {
+    return boxShares.computeIfAbsent(
+        box,
+        unused -> {
+          Overlap overlap = area.overlap(ScanArea.units(Frame.degrees(frame.grid(), box)));
+          return overlap.any()
+              ? Math.max(1, Math.floor(overlap.share() * SHARE_STEPS)) / SHARE_STEPS
+              : 0;
+        });
   }
 
   private double most(int restWeight, int tiles) {
