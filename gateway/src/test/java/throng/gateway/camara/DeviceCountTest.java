@@ -50,7 +50,10 @@ class DeviceCountTest extends OperationTest {
     JsonNode answer = answer(body);
     JsonNode count = cluster.count(question).json();
     double people =
-        Math.max(count.at("/people/count").asDouble(), count.at("/peak/count").asDouble());
+        count
+            .at("/people/estimate/value")
+            .asDouble(
+                Math.max(count.at("/people/count").asDouble(), count.at("/peak/count").asDouble()));
 
     assertThat(answer.get("status").asText()).isEqualTo(status);
     assertThat(answer.get("count").isIntegralNumber()).isTrue();
