@@ -134,7 +134,7 @@ public final class ProxyService implements Service {
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
     new ReportIntake(context, clock, peers, holder, metrics);
     reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
-    leaderCheck = new LeaderCheck(loop, ledgerClient, reconciler);
+    leaderCheck = new LeaderCheck(loop, peers, ledgerClient, reconciler);
     HoldbackSecret secret = new HoldbackSecret(signingKey);
     context
         .router()
@@ -249,6 +249,7 @@ public final class ProxyService implements Service {
       peers.announce();
     }
     holder.tick();
+    leaderCheck.tick();
     if (clock.nowMillis() != ClusterClock.NO_TIME) {
       shedder.tick(clock.nowMillis());
     }

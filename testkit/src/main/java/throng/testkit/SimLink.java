@@ -25,6 +25,7 @@ final class SimLink {
   private final List<Message> held = new ArrayList<>();
   private final Map<Boolean, Long> lastArrivalMicros = new HashMap<>();
   private boolean cut;
+  private long delayMicros;
 
   SimLink(EventQueue events, RandomGenerator random) {
     this.events = events;
@@ -38,8 +39,13 @@ final class SimLink {
       return;
     }
     int latency = 1 + random.nextInt(random.nextInt(SLOW_ONE_IN) == 0 ? SLOW_MICROS : USUAL_MICROS);
-    long arrivalMicros = lastArrivalMicros.merge(control, events.nowMicros() + latency, Math::max);
+    long arrivalMicros =
+        lastArrivalMicros.merge(control, events.nowMicros() + latency + delayMicros, Math::max);
     events.after(arrivalMicros - events.nowMicros(), arrive);
+  }
+
+  void delay(long micros) {
+    delayMicros = micros;
   }
 
   void cut() {

@@ -159,6 +159,16 @@ public final class World {
     }
   }
 
+  /** Sets the delay, each way, between one machine and all that there are so far. */
+  public void delay(String name, long millis) {
+    for (String other : machines.keySet()) {
+      if (!other.equals(name)) {
+        wire(name, other).delay(millis * MICROS_PER_MILLI);
+        wire(other, name).delay(millis * MICROS_PER_MILLI);
+      }
+    }
+  }
+
   public void heal(String from, String to) {
     wire(from, to).heal();
   }

@@ -58,6 +58,12 @@ public final class PeerClient {
     int pulses;
     long heldMillis;
 
+    /** Of the last heartbeat that it answered. */
+    long roundTripMillis;
+
+    /** Its own {@link #roundTripMillis()}. */
+    long toldRoundTripMillis;
+
     /** A peer is taken to be up until it has had the time to say so. */
     Peer(long now) {
       heardAt = now;
@@ -137,6 +143,25 @@ public final class PeerClient {
         .filter(peer -> peer.heldMillis > 0)
         .mapToLong(peer -> peer.heldMillis + loop.elapsedMillis() - peer.heardAt)
         .reduce(0, Math::max);
+  }
+
+  /** The time within which half of the others that are up last answered a heartbeat. */
+  public long roundTripMillis() {
+    long[] sorted =
+        others().stream()
+            .filter(this::up)
+            .mapToLong(node -> peer(node).roundTripMillis)
+            .sorted()
+            .toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  /** The least {@link #roundTripMillis} of any other that could lead, or {@link Long#MAX_VALUE}. */
+  public long bestRoundTripMillis() {
+    return others().stream()
+        .filter(node -> node.voter() && !node.draining() && up(node))
+        .mapToLong(node -> peer(node).toldRoundTripMillis)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Names this run of this proxy. */
@@ -237,6 +262,8 @@ public final class PeerClient {
           peer.failed = false;
           peer.heldMillis = heartbeat.heldMillis();
           peer.heardAt = loop.elapsedMillis();
+          peer.roundTripMillis = peer.heardAt - sentAt;
+          peer.toldRoundTripMillis = heartbeat.roundTripMillis();
           onHeartbeat(heartbeat, peer.heardAt - sentAt < SILENCE_MILLIS);
         },
         failure -> {
@@ -269,6 +296,7 @@ public final class PeerClient {
         clock.ownMillis(),
         loop.wallMillis(),
         heldMillis.getAsLong(),
+        roundTripMillis(),
         shedder.shares());
   }
 

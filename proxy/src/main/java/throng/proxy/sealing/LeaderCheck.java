@@ -1,12 +1,16 @@
 package throng.proxy.sealing;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import throng.net.loop.Loop;
 import throng.proxy.decisions.LedgerClient;
+import throng.proxy.peers.PeerClient;
 import throng.proxy.publishing.LedgerReconciler;
 
 /**
  * Says whether this proxy may seal. Voters with old disks may have elected it, so a new leader asks
- * storage again. If storage does not answer, it stands aside for a proxy that may reach it.
+ * storage again. If storage does not answer, it stands aside for a proxy that may reach it. So does
+ * one whose links are slow.
  */
 public final class LeaderCheck {
   private static final long WAIT_MILLIS = 1500;
@@ -14,14 +18,21 @@ public final class LeaderCheck {
   /** The wait while storage may still be starting. */
   private static final long FIRST_WAIT_MILLIS = 30_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderCheck.class);
+
   private final Loop loop;
+  private final PeerClient peers;
+  private final SlowLeaderDetector slowness;
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private boolean leading;
   private long electedAt;
 
-  public LeaderCheck(Loop loop, LedgerClient ledgerClient, LedgerReconciler reconciler) {
+  public LeaderCheck(
+      Loop loop, PeerClient peers, LedgerClient ledgerClient, LedgerReconciler reconciler) {
     this.loop = loop;
+    this.peers = peers;
+    slowness = new SlowLeaderDetector(loop.elapsedMillis());
     this.ledgerClient = ledgerClient;
     this.reconciler = reconciler;
   }
@@ -38,6 +49,16 @@ public final class LeaderCheck {
       if (loop.elapsedMillis() - electedAt > timeout) {
         ledgerClient.ledger().standAside();
       }
+    }
+  }
+
+  /** To be called several times a second. */
+  public void tick() {
+    long own = peers.roundTripMillis();
+    long best = peers.bestRoundTripMillis();
+    if (slowness.shouldHandOver(loop.elapsedMillis(), leading, own, best)) {
+      LOG.info("stands aside: its round trips take {} ms, and another voter's {} ms", own, best);
+      ledgerClient.ledger().standAside();
     }
   }
 

@@ -34,6 +34,7 @@ public final class ProxyProtocol {
    *     throng.proxy.clock.ClusterClock#NO_TIME}
    * @param machineMillis what its machine's clock says
    * @param heldMillis the time since it got the first parcel of its oldest epoch, or 0
+   * @param roundTripMillis within which half of the others last answered its heartbeats
    * @param admitted the share of phones that each epoch takes, where that is not all
    */
   public record Heartbeat(
@@ -42,6 +43,7 @@ public final class ProxyProtocol {
       long clockMillis,
       long machineMillis,
       long heldMillis,
+      long roundTripMillis,
       Map<Long, Integer> admitted) {}
 
   public static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =

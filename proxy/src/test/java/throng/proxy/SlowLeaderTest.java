@@ -1,0 +1,52 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.client.Verdict;
+import throng.model.ClockSource;
+
+class SlowLeaderTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLeaderWithSlowLinksHandsOverAndItsSuccessorStays(int proxies) {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, proxies, 10_000, ClockSource.WALL);
+    String slow = cluster.ledger.leader();
+    cluster.world.delay(slow, 100);
+    cluster.world.runFor(4000);
+
+    assertThat(leadersUnderLoad(cluster)).hasSize(1).doesNotContain(slow);
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 13_000);
+  }
+
+  @Test
+  void aLeaderStaysIfAllAreSlowOrItIsSlowOnlyForAMoment() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    String leader = cluster.ledger.leader();
+    cluster.world.delay(leader, 100);
+    cluster.world.runFor(2000);
+    cluster.world.delay(leader, 0);
+    assertThat(leadersUnderLoad(cluster)).containsExactly(leader);
+
+    cluster.proxies.forEach(proxy -> cluster.world.delay(proxy.name(), 60));
+    assertThat(leadersUnderLoad(cluster)).containsExactly(leader);
+  }
+
+  private static Set<String> leadersUnderLoad(ProxyCluster cluster) {
+    Feed feed = cluster.feed("feed-" + cluster.world.nowMillis());
+    Set<String> leaders = new HashSet<>();
+    for (int epoch = 0; epoch < 9; epoch++) {
+      cluster.world.runFor(10_000 - cluster.world.nowMillis() % 10_000);
+      cluster.sendCrowd(feed, 500, cluster.world.nowMillis());
+      leaders.add(cluster.ledger.leader());
+    }
+    cluster.finish(feed);
+    return leaders;
+  }
+}
