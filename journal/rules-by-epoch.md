@@ -61,8 +61,8 @@ overloaded machine, a 0.3.0 feed of 400,000 phones throughout, and a question ev
 
 | Step | Reports lost | Questions |
 |---|---|---|
-| Storage servers and the gateway together | None | Failed for 11 s |
-| All proxies together | One epoch, which the feed was told was `unavailable` | None failed |
+| Storage servers and the gateway together | None | Failed for 11 s; in a second run, 14 s |
+| All proxies together | One epoch; in the second run, two. The feed was told `unavailable`. | None failed |
 
 A closed answer from before was the same after, and a series across the upgrade had its one gap. Rolling the proxies was not tried: an old one
-can't read the new ledger entries. The run also showed that the new `status` crashed on an old node's answer, which has no notes.
+can't read the new ledger entries. The first run also showed that the new `status` crashed on an old node's answer, which has no notes.
