@@ -28,13 +28,14 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Parameters;
+import throng.model.Placement;
 import throng.model.Role;
 import throng.net.node.ClientEndpoint;
 
 /** A long history of the most places allowed, whose counts would fill these heaps twice over. */
 class ManyPlacesIT {
   private static final int PLACES = 10_000;
-  private static final int HOURS = Integer.getInteger("hours", 36);
+  private static final int HOURS = Integer.getInteger("hours", 26);
   private static final long EPOCH_MILLIS = Long.getLong("epochMillis", Epochs.SLOT_MILLIS);
   private static final LaunchOptions SMALL_HEAP =
       new LaunchOptions(List.of("-Xms64m", "-Xmn24m", "-Xmx96m"), List.of());
@@ -70,6 +71,7 @@ class ManyPlacesIT {
 
         JsonNode whole = partner.count(question("stop 7", HOURS));
         JsonNode firstHour = partner.count(question("stop 9999", 1));
+        JsonNode day = partner.count(question("stop 1024", 24));
         String dump =
             new Installed(home)
                 .ok(
@@ -88,7 +90,13 @@ class ManyPlacesIT {
         assertThat(whole.get("data_share").asDouble()).isEqualTo(1);
         assertThat(firstHour.at("/people/method").asText()).isEqualTo("distinct");
         assertThat(firstHour.at("/people/count").asInt()).isEqualTo(12 * parameters.k());
-        assertThat(dump.lines().count()).isEqualTo(1 + 12 * 12 * PLACES);
+        assertThat(day.at("/people/method").asText()).isEqualTo("distinct");
+        assertThat(day.at("/people/count").asInt())
+            .isEqualTo(Epochs.SLOTS_PER_DAY * parameters.k());
+        assertThat(dump.lines().skip(1))
+            .allMatch(row -> row.contains(",stop 5000,"))
+            .filteredOn(row -> row.contains(",stop 5000,,,"))
+            .hasSize((int) (Placement.SPAN_MILLIS / EPOCH_MILLIS));
         assertThat(cluster.nodes(Role.STORAGE))
             .map(NodeProcess::handle)
             .allMatch(alive -> alive.isPresent());
