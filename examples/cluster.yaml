@@ -17,6 +17,8 @@ clock: wall
 
 # Named places, relative to this file. More can be added later.
 places: halvern-places.geojson
+# Count only phones that stay this long, unless a Feature has its own min_stay.
+min-stay: 0s
 
 # A node is a host, or has host, rack, name, port and listen (the address to bind).
 # It takes three ports in a row: from 7400 on a gateway, 7410 on a proxy, 7420 on storage.

@@ -47,15 +47,11 @@ public record Projection(
     if (present.size() < window.predicted() || first == null || all == null) {
       return Optional.empty();
     }
-    long days =
-        Forecast.DAYS_BACK.stream()
-            .filter(back -> hours.at(newest - back * Forecast.dayEpochs(epochs)) != null)
-            .count();
     return Optional.of(
         new Projection(
             present,
             hours.at(newest - Forecast.trendEpochs(epochs)) != null,
-            (int) days,
+            forecast.earlierDays(),
             all.without(first)));
   }
 
