@@ -44,7 +44,7 @@ epochs with a fault. The longest pauses are halved, not gone.
 
 We expected slabs to end the pauses. Usual young collections did fall to 5 ms. But those that promoted into memory that had never been
 used still took 150 to 370 ms, in the first seal, when all code is cold too. The first attempts failed, each was tallied afresh, and the feeds fell behind.
-A virtual machine there took 2.4 to 3.0 s to touch 512 MB for the first time, and 0.6 s the second. So a served proxy now touches a heap of up to 1 GB as it
+A virtual machine there took 2.4 to 3.0 s to touch 512 MB for the first time, and 0.6 s the second. So a served proxy now touches a heap of up to 1 GB (3 GB in version 2) as it
 starts, and makes slabs ahead of need, off the loop. The two were not tried apart.
 
 ## The sealer's rule
