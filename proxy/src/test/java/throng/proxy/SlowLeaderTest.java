@@ -30,7 +30,7 @@ class SlowLeaderTest {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
     String leader = cluster.ledger.leader();
     cluster.world.delay(leader, 100);
-    cluster.world.runFor(2000);
+    cluster.world.runFor(1000);
     cluster.world.delay(leader, 0);
     assertThat(leadersUnderLoad(cluster)).containsExactly(leader);
 

@@ -12,7 +12,7 @@ final class SlowLeaderDetector {
   private static final int TIMES_SLOWER = 3;
 
   /** A burst of work also delays heartbeats, but not for this long. */
-  private static final long LASTING_MILLIS = 3000;
+  private static final long LASTING_MILLIS = 1500;
 
   /** Its successor may be as slow, and hand the lead back. */
   private static final long AGAIN_MILLIS = 60_000;
