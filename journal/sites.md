@@ -26,3 +26,12 @@ A site that is cut off can't give a receipt, so the rest may seal without it at 
 
 Five real proxies and six storage servers in three sites, on one busy machine, with 300,000 phones. The leader's site was killed three times and paused twice, just as an epoch closed.
 All 7.5 million reports were counted in their own epochs. The slowest verdict took 12.4 to 12.8 s with a kill, and 13.2 and 13.6 s with a pause.
+
+## A leader that is slow, not lost
+
+A leader whose links were 100 to 200 ms slower never missed an election, and sealed each epoch 7 s after its end. So heartbeats carry each proxy's median round trip, and a leader
+stands aside when its own is over 80 ms and three times the best other voter's. The comparison keeps a cluster whose sites are all far apart from changing leader. It does so once a minute at most,
+since the ledger may pick a successor that is as slow.
+
+At first the slowness had to last 3 s. In `chaos --seed 1 --once-each --faults slow-link --scenario rush`, the epoch in which it began then took 7.8 s from sending to counting, against a limit of 7 s.
+With 1.5 s it took 6.8 s. Those are single runs on an overloaded machine. The hand-over itself waits up to 1.2 s more for the ledger's next round, so that first epoch is still slow.
