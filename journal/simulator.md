@@ -64,3 +64,38 @@ at the evening peak, and 68,661 with the ground full.
 | One predicted `people.min` of 800 answers was one group short. | The index's sweep of a concave polygon missed that a region was wholly inside. Rectangles and circles had not shown it. | The sweep that replaced it agrees with the scan on the same objects. Ragged polygons stay in the mix. |
 | True `visits` of a 250 m area were double the real entries. | GPS error carried still phones back and forth over the boundary. | Entries go by real positions. |
 | The demo took 86 s on two shared cores. | It replayed five minutes that no question used, and worked out every phone in every epoch for the truth. | It starts at 17:00; the truth skips a phone until it could have arrived; only proxies use the optimising compiler. Together: 54 s. |
+
+## Rough phones
+
+Phones that never miss a report hid a fault: on ordinary mobile traffic release 0.3.0 counted 61% of a crowd, with `coverage` 1. Rough phones stay a function of the seed. A report is named by
+its phone and the epoch in which its timer was due, and its jitter, delay, loss and quality are hashes of those. So a study can ask what a phone should be counted by in any epoch, with no
+state. By that reckoning 59.5% of the phones that are on have a position with no carry, and 99.7% with 30 s.
+
+A driver must send in the order of arrival.
+
+| Option | Result |
+|---|---|
+| One fixed delay for each phone | Not built. It needs no queue, but no report would ever overtake another or slip into the next epoch by chance. |
+| Sort each epoch's reports | Not built. The driver would stall for the sort at each epoch's start. |
+| **A timing wheel of 5 ms steps** | It holds 8 bytes for each report on its way, and a position is worked out only on arrival. |
+
+One thread of a busy AMD EPYC, 2 million phones, best of three epochs, in ns of CPU a report:
+
+| | Clean | Rough, in order of arrival |
+|---|---|---|
+| Halvern | 262 | 450 |
+| The country | 315 | 514 |
+
+So 400,000 rough reports a second take a fifth of a core. The cities' clean reports did not change, and are still `bench`'s default, so its figures compare with earlier ones.
+
+A late report's verdict names a later epoch than that of its time, so `bench` could no longer equate an epoch's verdicts with its stored total. It checks the total between two bounds, which meet
+when the carry is 0. The lower one is weak for rough phones, so a gate on the share of phones counted was added.
+
+The demo had 200,000 phones. Under the holdback that left the stadium's crowd 2 objects with a vector at 17:20, and 15 at 17:30. With 300,000 there are 5 and 24, and with 400,000, 13 and 33.
+It has 300,000, since its time goes with their number.
+
+## The country
+
+The first trial at 100 million phones was 25 copies of Halvern, side by side. Every city was as large as every other, and nothing lay between them. But skew is what loads one partition, and
+thin countryside is what fills the rest object. A plan of its own for each of 200 cities would cost a megabyte each in every driver. So they share four: the capital's, and one for each of three
+sizes. Each city, motorway and village has its own projection. With one for all, speeds east would be out by 8% at the country's ends.

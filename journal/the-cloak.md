@@ -11,8 +11,8 @@ the simulated city. A plain quadtree with exact weights shows that each of them 
 
 ## What was measured
 
-`./study privacy 400000/4 margins=0,2,4,8`. [docs/privacy.md](../docs/privacy.md) describes the observers,
-and has more nights and 4 million phones. A margin of 0 is multiples of k alone.
+`./study privacy 400000/4 margins=0,2,4,8`, in release 0.3.0, whose `docs/privacy.md` describes those observers,
+and has more nights and 4 million phones. [Others](observers.md) have replaced them. A margin of 0 is multiples of k alone.
 
 | | Plain | Margin 0 | 2 | **4** | 8 |
 |---|---|---|---|---|---|

@@ -156,6 +156,6 @@ public final class PrivacyStudy {
     if (Double.isNaN(value)) {
       return "";
     }
-    return value == 0 ? "0" : (value < 0.1 ? "%.3f%%" : "%.1f%%").formatted(value);
+    return value == 0 ? "0" : (value < 0.1 ? "%.4f%%" : "%.1f%%").formatted(value);
   }
 }
