@@ -59,7 +59,7 @@ public record RoughPhones(Simulation simulation, Epochs epochs) {
     if (StatelessRandom.unit(spell, 0) >= OFF_CHANCE) {
       return true;
     }
-    long length = MIN_OFF_MILLIS + StatelessRandom.below(spell, 1, MAX_OFF_MILLIS - MIN_OFF_MILLIS);
+    int length = MIN_OFF_MILLIS + StatelessRandom.below(spell, 1, MAX_OFF_MILLIS - MIN_OFF_MILLIS);
     return Math.floorMod(time, SPELL_MILLIS) >= length;
   }
 
