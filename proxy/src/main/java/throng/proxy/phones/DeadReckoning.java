@@ -22,7 +22,7 @@ public final class DeadReckoning {
   private static final int LATITUDE_BITS = 19;
 
   private static final int POLE = 900_000_000;
-  private static final int ROWS = (2 * POLE >> LATITUDE_BITS) + 1;
+  private static final int ROWS = ((2 * POLE) >> LATITUDE_BITS) + 1;
 
   /** Grid units for a centimetre a second over a millisecond. */
   private static final double[] EAST = new double[ROWS];
