@@ -8,6 +8,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The cloak: exact weights, multiples of k, or multiples with a margin](the-cloak.md)
 - [The holdback: noise that never makes a weight false](holdback.md)
 - [Observers for a cloak with noise](observers.md)
+- [Estimates for areas](area-estimates.md)
 - [Sharpness: widening, motion tables, cell sizes and `visits`](accuracy.md)
 - [The forecast](forecast.md)
 - [Measuring a region against an area](area-shares.md)
