@@ -57,6 +57,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a count costs a gateway](count-cost.md)
 - [A step's numbers, whatever the window](steps-and-windows.md)
 - [Place counts apart from summaries](many-places.md)
+- [Reading one place's own counts](place-columns.md)
 - [A gateway that has just started](cold-gateway.md)
 - [Access tokens without a shared secret](camara-tokens.md)
 - [When the map says "withheld"](map-withheld.md)

@@ -20,7 +20,10 @@ import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Place;
 import throng.model.PlaceBlock;
+import throng.model.Placement;
 import throng.model.VisitorLadder;
+import throng.storage.StorageService;
+import throng.testkit.SimMachine;
 
 /**
  * Named places that are answered from their own counts. Ten phones arrive in each epoch, and stay
@@ -209,6 +212,33 @@ class OwnCountsTest {
     assertThat(mixed.get("method").asText()).isEqualTo("visits");
     assertThat(mixed.at("/estimate/value").asInt())
         .isCloseTo(PRESENT + 119 * ARRIVALS, within(100));
+  }
+
+  @Test
+  void aServerThatWasAskedBeforeRepairFilledItsHoleAnswersInFull() {
+    GatewayCluster torn = start();
+    torn.publisher.follow(torn.world.parameters().initialRules());
+    Placement placement = new Placement(torn.world.catalog(), torn.world.parameters().epochs());
+    List<SimMachine<StorageService>> ranked =
+        placement.rank(PlaceBlock.partitionOf(1), placement.span(START)).stream()
+            .flatMap(node -> torn.servers.stream().filter(at -> at.name().equals(node.name())))
+            .toList();
+    String question = question("Quay Station", SLOT, SLOT + 12, "");
+    torn.publisher.publish(SINCE, SINCE + 4);
+    ranked.get(0).crash();
+    torn.publisher.publish(SINCE + 4, SINCE + 8);
+    ranked.subList(1, 4).forEach(SimMachine::crash);
+    ranked.get(0).start();
+    torn.world.runFor(5000);
+    torn.publisher.publish(SINCE + 8, SINCE + 12);
+    assertThat(torn.count(question).status()).isEqualTo(503);
+
+    ranked.subList(1, 4).forEach(SimMachine::start);
+    torn.world.runFor(120_000);
+    ranked.subList(1, 4).forEach(SimMachine::crash);
+    JsonNode answer = torn.count(question).json();
+    assertThat(answer.at("/people/method").asText()).isEqualTo("distinct");
+    assertThat(answer.at("/mean/estimate/value").asInt()).isEqualTo(PRESENT);
   }
 
   @Test
