@@ -17,15 +17,15 @@ import throng.model.Quorum;
 /**
  * Who the proxies are, in one version of the catalog.
  *
- * <p>A feed's roll may name a proxy that has since been revoked, and whoever has that proxy's
- * folder can answer in its name and sign catalogs. So a feed takes no roll on one proxy's word, not
+ * <p>A feed's list may name a proxy that has since been revoked, and whoever has that proxy's
+ * folder can answer in its name and sign catalogs. So a feed takes no list on one proxy's word, not
  * even the one in its settings.
  */
 record ProxyMembership(long version, List<Node> proxies) {
   private static final int FEWEST_VOICES = 2;
 
   /**
-   * The roll that most of the views give, this or a newer one, if that is settled.
+   * The list that most of the views give, this or a newer one, if that is settled.
    *
    * @param views one from each proxy that answers
    * @param allTried whether the others have failed, so that waiting would add no voice
@@ -43,13 +43,13 @@ record ProxyMembership(long version, List<Node> proxies) {
         .map(Map.Entry::getKey);
   }
 
-  /** The roll in a view, if it is newer than this. */
+  /** The list in a view, if it is newer than this. */
   Optional<ProxyMembership> newer(View view) {
     return Optional.of(new ProxyMembership(view.catalog(), view.proxies()))
         .filter(membership -> membership.version > version);
   }
 
-  /** A proxy that is behind supports this roll if it knows the same proxies. */
+  /** A proxy that is behind supports this list if it knows the same proxies. */
   private Optional<ProxyMembership> supportedBy(View view) {
     return newer(view)
         .or(

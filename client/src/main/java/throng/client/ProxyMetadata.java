@@ -63,7 +63,7 @@ final class ProxyMetadata {
   /** The cluster's time; under the wall clock, less {@link Loop#elapsedMillis}. */
   private volatile long time = View.NO_TIME;
 
-  /** A name alone is not enough: a false roll may give a proxy another address. */
+  /** A name alone is not enough: a false membership may give a proxy another address. */
   private record Address(String name, String host, int port) {
     Address(Node proxy) {
       this(proxy.name(), proxy.host(), proxy.port());
@@ -201,7 +201,7 @@ final class ProxyMetadata {
     return links.getOrDefault(new Address(proxy), new Link());
   }
 
-  /** Watches the proxies of the roll, and those in any newer roll that one of them gives. */
+  /** Watches the proxies of the membership, and those in any newer list that one of them gives. */
   private void watchAll() {
     List<Node> wanted = new ArrayList<>(membership.proxies());
     for (Node proxy : membership.proxies()) {

@@ -35,7 +35,10 @@ public enum Verdict {
     return ordinal();
   }
 
-  /** Whether the report added nothing to any count, and its phone may be missing from them. */
+  /**
+   * Whether the report was turned down. A sparse or inaccurate one may still count in the service
+   * area's total.
+   */
   public boolean refused() {
     return compareTo(UNKNOWN) > 0;
   }

@@ -1,4 +1,7 @@
-/** Trusted: tallies in, cloaked objects out. No I/O. */
+/**
+ * Trusted: turns exact tallies of cells into objects of at least k users, for a proxy's {@code
+ * Cloaker}. No I/O. Start at {@link PartitionCloak}.
+ */
 @NullMarked
 package throng.cloak;
 

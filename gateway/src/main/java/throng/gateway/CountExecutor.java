@@ -92,7 +92,7 @@ public final class CountExecutor {
         .thenCompose(Function.identity());
   }
 
-  /** Adds any predicted epochs to the timeline, and then takes the last step. */
+  /** Adds any predicted epochs to the answer, and then takes the last step. */
   private <T> CompletableFuture<T> predict(
       QuestionPlan plan,
       Optional<EpochSnapshot> newest,

@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One slot's visitors to a named place, each number rounded down to a multiple of k.
+ * One slot's visitors to a named place in a manifest of version 1, each number rounded down to a
+ * multiple of k. Version 2 has a {@link PlaceBlock} instead.
  *
  * @param newSince at index {@code i}, how many of them had not been there in the {@code i} slots
  *     before. The distinct count of slots {@code a..b} is the sum over {@code s} of slot {@code

@@ -17,7 +17,7 @@ import throng.net.rpc.RpcMethod;
  * What can be read from a storage server. Calls about slices are answered with one {@link
  * SliceResult} for each, in order, and are meant to be made through {@link ReplicaReader}. A call
  * about an epoch after the server's newest waits up to {@link #WATCH_MILLIS} for its manifest.
- * Every read of epochs is {@link AnchoredRead}.
+ * Every read of epochs is an {@link AnchoredRead}.
  */
 public final class ReadProtocol {
   /** The most slices in one call. */

@@ -53,8 +53,8 @@ import throng.proxy.wire.ProxyProtocol;
 
 /**
  * A proxy. A report passes through its parts in this order: {@link ReportIntake}, {@link
- * ReportHolder}, {@link Sealer}, {@link Publisher}, and back to the feed through {@link
- * VerdictHandler}.
+ * ReportHolder}, {@link Sealer}, {@link Cloaker}, {@link LedgerClient}, {@link Publisher}, and back
+ * to the feed through {@link VerdictHandler}.
  */
 public final class ProxyService implements Service {
   private static final long TICK_MILLIS = 100;

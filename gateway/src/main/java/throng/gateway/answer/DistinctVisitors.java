@@ -10,8 +10,9 @@ import throng.model.PlaceCount;
 import throng.protocol.EpochSummary;
 
 /**
- * The number of different people in a named place, from the counts that the proxies release after
- * each slot. Each is rounded down to a multiple of k, so their sum is short by less than k a slot.
+ * The number of different people in a named place, from the counts that version 1's manifests hold
+ * for each slot. Each is rounded down to a multiple of k, so their sum is short by less than k a
+ * slot.
  */
 public final class DistinctVisitors {
   private DistinctVisitors() {}

@@ -1,4 +1,7 @@
-/** Turns the sums of a window's epochs into what partners get back. No I/O. */
+/**
+ * Turns the sums of a window's epochs into what partners get back. No I/O. Start at {@link
+ * AnswerBuilder}.
+ */
 @NullMarked
 package throng.gateway.answer;
 

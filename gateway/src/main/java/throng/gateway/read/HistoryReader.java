@@ -27,8 +27,8 @@ import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
 
 /**
- * Counts stored epochs: here if they are {@link RecentCache} or in {@link SegmentCache}, and
- * otherwise on the servers that hold them. It gives a whole sum or none.
+ * Counts stored epochs: here if they are in the {@link RecentCache} or the {@link SegmentCache},
+ * and otherwise on the servers that hold them. It gives a whole sum or none.
  */
 public final class HistoryReader {
   /** Storage servers share a question that needs more spans than this. */
@@ -59,7 +59,7 @@ public final class HistoryReader {
   }
 
   /**
-   * The stretches of the published epochs {@code [from, to)} that have data, in order.
+   * The counts of the published epochs {@code [from, to)} that have data, by span and in order.
    *
    * @param worker counts in this gateway's copies of segments
    */

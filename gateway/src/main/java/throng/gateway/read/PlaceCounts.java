@@ -16,8 +16,9 @@ import throng.protocol.ReadProtocol;
 import throng.protocol.ReplicaReader;
 
 /**
- * The visitors of named places, cached by place and slot. Those of each new manifest are kept, and
- * older ones are fetched for one place at a time.
+ * The visitors of named places in version 1's manifests, cached by place and slot; {@link
+ * PlaceReader} reads version 2's. Those of each new manifest are kept, and older ones are fetched
+ * for one place at a time.
  */
 public final class PlaceCounts {
   /** Over an hour of 2,000 places. */

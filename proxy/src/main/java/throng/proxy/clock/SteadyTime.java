@@ -75,7 +75,7 @@ final class SteadyTime {
     machines.voters(names);
   }
 
-  /** Takes the readings of a pulse that was not held up on its way. */
+  /** Takes the readings of a heartbeat that was not held up on its way. */
   void heard(Heartbeat heartbeat) {
     steady.put(heartbeat.proxy(), heartbeat.clockMillis());
     machines.put(heartbeat.proxy(), heartbeat.machineMillis());

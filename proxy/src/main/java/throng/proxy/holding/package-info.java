@@ -1,6 +1,7 @@
 /**
- * Keeps the reports from {@code intake} in memory, by epoch and shard, and tallies them when {@code
- * sealing} asks. Start at {@link ReportHolder}.
+ * Keeps the reports from {@code intake} in memory, by epoch and shard, and keeps each shard's phone
+ * table. When {@code sealing} asks, {@link Tallier} has {@code phones} scan both into a
+ * <em>tally</em>: the exact number of phones in each cell. Start at {@link ReportHolder}.
  */
 @NullMarked
 package throng.proxy.holding;

@@ -1,6 +1,6 @@
 /**
- * Takes reports from feeds, drops their exact positions, and hands them to {@code holding}, here
- * and on one other proxy. Start at {@link ReportIntake}.
+ * Takes parcels of reports from feeds, and hands them to {@code holding}, here and on one other
+ * proxy. Their positions are still exact. Start at {@link ReportIntake}.
  */
 @NullMarked
 package throng.proxy.intake;

@@ -26,7 +26,7 @@ import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
 /**
  * The proxies, and which of them answer. Calls between proxies may be long, so they end not by a
- * short timeout but as soon as the peer's pulse stops. A wrong guess here only costs time.
+ * short timeout but as soon as the peer's heartbeats stop. A wrong guess here only costs time.
  */
 public final class PeerClient {
   private static final long HEARTBEAT_MILLIS = 200;
@@ -135,7 +135,7 @@ public final class PeerClient {
     return find(name).filter(node -> isSelf(node) || peer(node).heardAt >= moment).isPresent();
   }
 
-  /** For how long any of these proxies has held reports, going by its last pulse. */
+  /** For how long any of these proxies has held reports, going by its last heartbeat. */
   public long heldMillis(Set<String> names) {
     return others().stream()
         .filter(node -> names.contains(node.name()))

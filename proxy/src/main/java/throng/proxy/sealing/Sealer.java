@@ -33,8 +33,9 @@ import throng.proxy.wire.ProxyProtocol.TallyTask;
 
 /**
  * Seals closed epochs, in order, while this proxy leads the ledger: freeze, tally, cloak, decide.
- * Nothing here depends on there being one sealer. The ledger keeps the first release that follows
- * its last, and a losing attempt never leaves the trusted side.
+ * It directs that work, which the holders and each {@link Cloaker} do. Nothing here depends on
+ * there being one sealer. The ledger keeps the first release that follows its last, and a losing
+ * attempt never leaves the trusted side.
  */
 public final class Sealer {
   /** Under the wall clock, an epoch that could not be sealed for this long becomes a gap. */

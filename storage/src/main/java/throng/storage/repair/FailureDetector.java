@@ -20,16 +20,16 @@ import throng.storage.store.LocalStore;
 /**
  * Finds out which servers are gone, and spreads any manifest or catalog that a server missed, over
  * one connection a server. Each checks in with the first server before it in the catalog that
- * answers; one that finds none keeps the roll itself. No agreement is needed: a wrong roll can only
- * cause a spare copy, or delay a wanted one.
+ * answers; one that finds none keeps the list of absent servers itself. No agreement is needed: a
+ * wrong list can only cause a spare copy, or delay a wanted one.
  */
 public final class FailureDetector {
   private static final long ROUND_MILLIS = 3000;
 
-  /** While the first server answers. Any more often, and the roll would be most of its work. */
+  /** While the first server answers. Any more often, and check-ins would be most of its work. */
   private static final long CHECK_IN_MILLIS = 3 * ROUND_MILLIS;
 
-  /** Rounds, not time, so that a keeper that was paused does not find everybody absent. */
+  /** Rounds, not time, so that a server that was paused does not find everybody absent. */
   private static final int ROUNDS_UNTIL_ABSENT = 7;
 
   private static final long CALL_MILLIS = 1000;
