@@ -47,10 +47,11 @@ final class VisitorWindow {
           minStayMillis);
     }
     Ladder ladder = new Ladder(sample);
+    min = Math.max(min, ladder.inner.stored());
+    max = Math.min(max, ladder.outer.most() + flow.mostArrivals(sample, last));
     return of(
         ladder.storedVisitors() + flow.storedArrivals(sample, last),
-        Math.max(min, ladder.inner.stored()),
-        Math.min(max, ladder.outer.most() + flow.mostArrivals(sample, last)),
+        min, max,
         ladder.outer.blank() ? byVisits() : ladder.estimate(),
         minStayMillis);
   }
@@ -59,7 +60,7 @@ final class VisitorWindow {
       long count, long min, long max, @Nullable Approximation counted, long minStayMillis) {
     Approximation estimate = null;
     if (counted != null) {
-      double value = Math.max(min, Math.min(max, counted.value()));
+      double value = Math.max((double) min, Math.min((double) max, counted.value()));
       double admitted = (first.admitted() + last.admitted()) / 2;
       double staying = Math.max(first.present().expected(), last.present().expected());
       estimate =

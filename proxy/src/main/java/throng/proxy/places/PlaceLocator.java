@@ -102,15 +102,15 @@ final class PlaceLocator {
     while (ids >>> bits != 0 && (ids >>> bits & Place.MAX_ID) < id) {
       bits += ID_BITS;
     }
-    long all = ids & (1L << bits) - 1 | (ids >>> bits << ID_BITS | id) << bits;
-    return all & (1L << Place.MAX_DEPTH * ID_BITS) - 1;
+    long all = (ids & ((1L << bits) - 1)) | (ids >>> bits << ID_BITS | id) << bits;
+    return all & ((1L << (Place.MAX_DEPTH * ID_BITS)) - 1);
   }
 
   private double[] flatten(int index) {
     PlaceShapes.Shape shape = shapes.get(index);
     Place place = shape.place();
     Envelope box = shape.outline().getEnvelopeInternal();
-    DoubleList flat = DoubleArrayList.of(place.id(), index, place.fromSlot(), place.untilSlot());
+    DoubleList flat = DoubleArrayList.of(place.id(), index, (double) place.fromSlot(), (double) place.untilSlot());
     flat.addAll(DoubleList.of(box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY()));
     if (shape.outline().getNumPoints() <= MAX_FLAT_POINTS) {
       Geometry rings = shape.outline().getBoundary();

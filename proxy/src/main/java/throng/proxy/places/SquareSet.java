@@ -31,8 +31,8 @@ final class SquareSet {
     boxes.forEach(all::expandToInclude);
     west = square(all.getMinX());
     south = square(all.getMinY());
-    columns = (square(all.getMaxX()) - west >> PAGE_BITS) + 1;
-    rows = (square(all.getMaxY()) - south >> PAGE_BITS) + 1;
+    columns = ((square(all.getMaxX()) - west) >> PAGE_BITS) + 1;
+    rows = ((square(all.getMaxY()) - south) >> PAGE_BITS) + 1;
     pages = new long[columns * rows][];
     boxes.forEach(this::add);
   }

@@ -39,7 +39,7 @@ final class VisitorLog {
       int low = 0;
       int high = run.length / 2 - 1;
       while (low <= high) {
-        int middle = low + high >>> 1;
+        int middle = (low + high) >>> 1;
         int order = compare(run, 2 * middle, phone, place);
         if (order == 0) {
           return run[2 * middle + 1];

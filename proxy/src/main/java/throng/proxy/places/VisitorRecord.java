@@ -15,7 +15,7 @@ final class VisitorRecord {
   static final long NONE = 0;
 
   private static final int PLACE_SHIFT = 47;
-  private static final long PRESENT = 1L << PLACE_SHIFT - 1;
+  private static final long PRESENT = 1L << (PLACE_SHIFT - 1);
   private static final int DEBT_MASK = (1 << 14) - 1;
 
   private VisitorRecord() {}

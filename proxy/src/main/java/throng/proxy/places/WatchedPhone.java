@@ -36,7 +36,7 @@ final class WatchedPhone {
   private static final int COSINE_SHIFT = 20;
 
   private static final double[] COSINES =
-      IntStream.range(0, 1 << Integer.SIZE - COSINE_SHIFT - 1)
+      IntStream.range(0, 1 << (Integer.SIZE - COSINE_SHIFT - 1))
           .mapToDouble(i -> (i << COSINE_SHIFT) / Grid.UNITS_PER_DEGREE)
           .map(degrees -> StrictMath.cos(Math.toRadians(degrees)))
           .toArray();
@@ -95,7 +95,7 @@ final class WatchedPhone {
     int length = length(rows, at);
     long third = length > 2 ? rows[at + 2] : 0;
     silentSeconds = third >>> SILENCE_SHIFT;
-    places = third & (1L << SILENCE_SHIFT) - 1;
+    places = third & ((1L << SILENCE_SHIFT) - 1);
     stays = length > 3 ? rows[at + 3] : allCounted();
     driven = false;
   }
@@ -167,7 +167,7 @@ final class WatchedPhone {
   /** The stays, if each is a visit. */
   private long allCounted() {
     int bits = Long.SIZE - Long.numberOfLeadingZeros(places);
-    return (1L << (bits + PlaceLocator.ID_BITS - 1) / PlaceLocator.ID_BITS * STAY_BITS) - 1;
+    return (1L << ((bits + PlaceLocator.ID_BITS - 1) / PlaceLocator.ID_BITS * STAY_BITS)) - 1;
   }
 
   /**
@@ -193,7 +193,7 @@ final class WatchedPhone {
         beforeStays >>>= STAY_BITS;
       }
       if (first(after) == place) {
-        stays |= (long) continued(place, stay, shown) << STAY_BITS * kept++;
+        stays |= (long) continued(place, stay, shown) << (STAY_BITS * kept++);
         after >>>= PlaceLocator.ID_BITS;
       } else if (stay == COUNTED) {
         counter.leave(phone, place);

@@ -48,16 +48,16 @@ final class PlaceTrial {
 
   /** What is asked, in the order of the table. */
   enum Row {
-    PRESENT("Present, 500+, station and stadium"),
-    PRESENT_FEW("The same, 150 to 499"),
-    PRESENT_STREET("Present, 150+, on streets"),
-    VISITORS("Different visitors, 500+, station and stadium"),
-    STAYERS("The same, `min_stay` 1m"),
-    VISITORS_FEW("The same, 150 to 499, `min_stay` 1m"),
-    STREET("Different visitors, 500+, on streets"),
-    STREET_STAYERS("The same, `min_stay` 1m"),
-    QUIET("A quiet place's day, 400 to 1,200"),
-    QUIET_STAYERS("The same, `min_stay` 1m");
+    PRESENT("Landmarks: present, 500+"),
+    PRESENT_FEW("Landmarks: present, 150 to 499"),
+    VISITORS("Landmarks: visitors, 500+"),
+    STAYERS("Landmarks: stayers, 500+"),
+    VISITORS_FEW("Landmarks: stayers, 150 to 499"),
+    PRESENT_STREET("Streets: present, 150+"),
+    STREET("Streets: visitors, 500+"),
+    STREET_STAYERS("Streets: stayers, 500+"),
+    QUIET("A quiet day: visitors, 400 to 1,200"),
+    QUIET_STAYERS("A quiet day: stayers, 400 to 1,200");
 
     final String label;
 
