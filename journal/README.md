@@ -10,6 +10,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Observers for a cloak with noise](observers.md)
 - [Estimates for areas](area-estimates.md)
 - [Sharpness: widening, motion tables, cell sizes and `visits`](accuracy.md)
+- [Counting named places by their own outline](named-places.md)
 - [The forecast](forecast.md)
 - [Measuring a region against an area](area-shares.md)
 

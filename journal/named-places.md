@@ -32,7 +32,7 @@ The rule changed three times, each after a run with rough phones:
 
 | What we saw | Cause | Change |
 |---|---|---|
-| Ansel Central: 7.7% short in those present, and windows under 10 minutes 35% short | A road runs through it, and taxis used up their six entries by mid-morning | Driving in after a whole slot away is free. Present became 3.9% short. Hours on the road show in the cells anyway, and a 30-minute drive gains three entries at most. |
+| Ansel Central: 7.7% short in those present, and its city's windows under 10 minutes 35% short | A road runs through it, and taxis used up their six entries by mid-morning | Driving in after a whole slot away is free. Present became 3.9% short. Hours on the road show in the cells anyway, and a 30-minute drive gains three entries at most. |
 | Quay Station: 4% of residents missing all night | Probably drivers who lived there, whose last entry found no ration and was ignored to its end | A rationed stay tries again each slot. The entries are as few. |
 | An independent observer was sure of 2.9% of 8-hour stays in nested places, against a target of 2% | One stay was 2.3 visits: two poor fixes in a row, a poor fix and then silence, or a phone switched off | The first two end nothing, which leaves 1.7 visits. And more noise: below. |
 

@@ -51,7 +51,8 @@ final class VisitorWindow {
     max = Math.min(max, ladder.outer.most() + flow.mostArrivals(sample, last));
     return of(
         ladder.storedVisitors() + flow.storedArrivals(sample, last),
-        min, max,
+        min,
+        max,
         ladder.outer.blank() ? byVisits() : ladder.estimate(),
         minStayMillis);
   }

@@ -110,7 +110,9 @@ final class PlaceLocator {
     PlaceShapes.Shape shape = shapes.get(index);
     Place place = shape.place();
     Envelope box = shape.outline().getEnvelopeInternal();
-    DoubleList flat = DoubleArrayList.of(place.id(), index, (double) place.fromSlot(), (double) place.untilSlot());
+    DoubleList flat =
+        DoubleArrayList.of(
+            place.id(), index, (double) place.fromSlot(), (double) place.untilSlot());
     flat.addAll(DoubleList.of(box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY()));
     if (shape.outline().getNumPoints() <= MAX_FLAT_POINTS) {
       Geometry rings = shape.outline().getBoundary();
