@@ -198,8 +198,8 @@ public final class CarryModel {
               epoch,
               row.phone,
               row.time,
-              row.verdict,
-              rows.stream().map(each -> each.sheet.describe(each.phone)).toList());
+              String.valueOf(row.verdict),
+rows.stream().map(each -> each.sheet.describe(each.phone)).toList());
         }
       }
     }
