@@ -199,7 +199,7 @@ public final class CarryModel {
               row.phone,
               row.time,
               String.valueOf(row.verdict),
-rows.stream().map(each -> each.sheet.describe(each.phone)).toList());
+              rows.stream().map(each -> each.sheet.describe(each.phone)).toList());
         }
       }
     }
