@@ -35,7 +35,7 @@ record PlaceRecording(List<PlaceTally> everyone, List<PlaceTally> stayers, List<
   static final int HOUR = 60 * Population.EPOCHS_A_MINUTE;
 
   /** From 13:00 on the day before the study's to 21:00. */
-  static final long FIRST = Population.epoch("13:00") - 24 * HOUR;
+  static final long FIRST = Population.epoch("13:00") - 24L * HOUR;
 
   static final int LENGTH = 32 * HOUR;
 

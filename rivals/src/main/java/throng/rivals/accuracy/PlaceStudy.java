@@ -8,6 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import throng.city.City;
 import throng.model.Place;
 import throng.rivals.accuracy.PlaceTrial.Row;
 import throng.rivals.accuracy.PlaceTrial.Scene;
@@ -67,7 +68,8 @@ public final class PlaceStudy {
     for (Population population : cohort.populations().toList()) {
       List<Place> places = StudyPlaces.of(population);
       PlaceRecording recording = recorder.apply(population, places);
-      long first = (population.seed() * population.phones() + cohort.city().ordinal()) * SECRETS;
+      long first =
+          (population.seed() * population.phones() + City.CITIES.indexOf(cohort.city())) * SECRETS;
       IntStream.range(0, SECRETS)
           .parallel()
           .forEach(i -> new PlaceTrial(places, recording, first + i, samples).run());
