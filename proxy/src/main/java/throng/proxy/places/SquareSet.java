@@ -2,17 +2,17 @@ package throng.proxy.places;
 
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 
 /**
  * The squares of 2<sup>12</sup> × 10<sup>-7</sup> degree (46 m or less) that some boxes touch, as a
- * bitmap in pages of 64 × 64 squares. Empty pages take no memory, and full ones share theirs.
+ * bitmap in pages of 64 × 64 squares. Empty pages share their memory, and so do full ones.
  */
 final class SquareSet {
   private static final int SQUARE_BITS = 12;
   private static final int PAGE_BITS = 6;
   private static final int PAGE_MASK = Long.SIZE - 1;
+  private static final long[] EMPTY = new long[Long.SIZE];
   private static final long[] FULL = new long[Long.SIZE];
 
   static {
@@ -23,7 +23,7 @@ final class SquareSet {
   private final int south;
   private final int columns;
   private final int rows;
-  private final long[] @Nullable [] pages;
+  private final long[][] pages;
 
   /** The boxes are in degrees. */
   SquareSet(List<Envelope> boxes) {
@@ -34,6 +34,7 @@ final class SquareSet {
     columns = ((square(all.getMaxX()) - west) >> PAGE_BITS) + 1;
     rows = ((square(all.getMaxY()) - south) >> PAGE_BITS) + 1;
     pages = new long[columns * rows][];
+    Arrays.fill(pages, EMPTY);
     boxes.forEach(this::add);
   }
 
@@ -44,7 +45,7 @@ final class SquareSet {
       return false;
     }
     long[] page = pages[(y >> PAGE_BITS) * columns + (x >> PAGE_BITS)];
-    return page != null && (page[y & PAGE_MASK] >>> x & 1) != 0;
+    return (page[y & PAGE_MASK] >>> x & 1) != 0;
   }
 
   private void add(Envelope box) {
@@ -54,8 +55,7 @@ final class SquareSet {
     int top = square(box.getMaxY()) - south;
     for (int row = bottom >> PAGE_BITS; row <= top >> PAGE_BITS; row++) {
       for (int column = left >> PAGE_BITS; column <= right >> PAGE_BITS; column++) {
-        long[] old = pages[row * columns + column];
-        long[] page = old == null ? new long[Long.SIZE] : old.clone();
+        long[] page = pages[row * columns + column].clone();
         long across = span(left, right, column);
         for (long up = span(bottom, top, row); up != 0; up &= up - 1) {
           page[Long.numberOfTrailingZeros(up)] |= across;

@@ -112,6 +112,7 @@ public final class Visits {
     private final VisitCounter counter;
     private final WatchedPhone current;
     private final LongArrayList watched;
+    private final SightingBatch batch = new SightingBatch();
 
     /** The first of the watched phones that the scan has yet to reach, and its row. */
     private long nextPhone;
@@ -146,13 +147,13 @@ public final class Visits {
      * @param fresh whether no earlier step had that report
      */
     public void see(long phone, int longitudeE7, int latitudeE7, boolean moving, boolean fresh) {
-      boolean near = index.watches(longitudeE7, latitudeE7);
-      if (near || phone >= nextPhone) {
-        watch(phone, longitudeE7, latitudeE7, moving, fresh, near);
+      if (batch.add(phone, longitudeE7, latitudeE7, moving, fresh)) {
+        batch.drain(index, this::watch);
       }
     }
 
     public Visits finish() {
+      batch.drain(index, this::watch);
       missUpTo(Long.MAX_VALUE);
       Epochs epochs = index.epochs();
       long end = epochs.slot(epoch + 1);
