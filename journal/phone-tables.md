@@ -32,11 +32,13 @@ table alone had taken 31 to 40 ns on an idle one.
 | Reports dealt into runs of 4,096, each sorted in the cache | 300 to 510 | 320 to 490 | 77 to 132 |
 | Places found in flat tables | 244 to 375 | 332 to 423 | 75 to 107 |
 | An 8 × 8 outline before each page of the bitmap of watched squares; not kept | 272 to 403 | 371 to 470 | 78 to 162 |
+| That bitmap asked about 256 phones at a time | 251 to 349 | 354 to 466 | 124 to 159 |
 
 The guess was that the sort would be the cost. It was a fifth at first, and a twentieth once it stayed in the cache; finding places was nearly half. The hash table's column has no
 cell, place, verdict or tally in it.
 
-Asking whether a phone is near any place still takes 30% of a scan. We blamed the size of the bitmap, but a summary that fits the cache left that share as it was.
+Asking whether a phone is near any place then took 30% of a scan's profile. We blamed the size of the bitmap, but a smaller summary in front of it left that share as it was.
+Asking in batches, so that the cache misses overlap, cut it to 10%. The machine was too busy for the times to confirm it.
 
 ## At 100 million phones
 
