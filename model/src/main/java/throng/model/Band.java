@@ -12,6 +12,9 @@ record Band(
   /** A district is {@code 2^4} tiles a side. */
   static final int DISTRICT_LEVEL = 4;
 
+  /** A quarter is a square of {@code 2^2} tiles a side, within a district. */
+  private static final int QUARTER_LEVEL = 2;
+
   /** The band north of this one. */
   Band next(int nextRows, CellSpacing nextColumns) {
     return new Band(
@@ -50,6 +53,18 @@ record Band(
     return tile(
         firstRow + corner(globalRow, rows, index / districtColumns(), side),
         corner(columns.firstTile(), columns.tiles(), index % districtColumns(), side));
+  }
+
+  /** The south-west tile of a tile's quarter or, with {@code side} 1, its north-east tile. */
+  int quarterCorner(int tile, int side) {
+    return tile(
+        firstRow + quarterEdge(globalRow, rows, row(tile) - firstRow, side),
+        quarterEdge(columns.firstTile(), columns.tiles(), column(tile), side));
+  }
+
+  private static int quarterEdge(int first, int tiles, int offset, int side) {
+    int tile = ((((first + offset) >> QUARTER_LEVEL) + side) << QUARTER_LEVEL) - side - first;
+    return Math.max(0, Math.min(tiles - 1, tile));
   }
 
   private static int corner(int first, int tiles, int district, int side) {

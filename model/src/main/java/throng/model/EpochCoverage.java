@@ -16,17 +16,17 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
   public static final int WHOLE = 10_000;
   public static final EpochCoverage FULL = new EpochCoverage(WHOLE, WHOLE, List.of());
 
-  /** A full tile's phones, whether counted or missing. The number is noisy. */
-  public record Tile(int tile, int phones) {}
+  /** The phones, counted or missing, of a {@linkplain Grid#patchBox patch}. The number is noisy. */
+  public record Patch(int patch, int phones) {}
 
   /**
    * The phones that were counted in a district, and those that are missing. Both are noisy.
    *
-   * @param tiles where its crowds are; its other phones are taken to be spread evenly
+   * @param patches where its crowds are; its other phones are taken to be spread evenly
    */
-  public record District(int district, int present, int missing, List<Tile> tiles) {
+  public record District(int district, int present, int missing, List<Patch> patches) {
     public District {
-      tiles = tiles.stream().sorted(Comparator.comparingInt(Tile::tile)).toList();
+      patches = patches.stream().sorted(Comparator.comparingInt(Patch::patch)).toList();
       if (district < 0 || present < 0 || missing < 0) {
         throw new IllegalArgumentException("a district's numbers can't be negative");
       }
@@ -36,16 +36,16 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
       this(district, present, missing, List.of());
     }
 
-    /** The share of its phones in an area that holds these shares of it and of each tile. */
-    private double weight(double share, IntToDoubleFunction shareOfTile) {
+    /** The share of its phones in an area that holds these shares of it and of each patch. */
+    private double weight(double share, IntToDoubleFunction shareOfPatch) {
       if (share == 0 || share == 1) {
         return share;
       }
       double listed = 0;
       double inside = 0;
-      for (Tile each : tiles) {
+      for (Patch each : patches) {
         listed += each.phones;
-        inside += shareOfTile.applyAsDouble(each.tile) * each.phones;
+        inside += shareOfPatch.applyAsDouble(each.patch) * each.phones;
       }
       double all = Math.max(listed, (double) present + missing);
       // Noise may leave the district no other phones, and an area that is only there needs its
@@ -54,9 +54,9 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     }
   }
 
-  /** The most tiles that an epoch lists. */
-  public static int maxTiles(Grid grid) {
-    return (int) Math.min(2048, 16L * grid.districts());
+  /** The most patches that an epoch lists. */
+  public static int maxPatches(Grid grid) {
+    return (int) Math.min(4096, 32L * grid.districts());
   }
 
   public EpochCoverage {
@@ -66,12 +66,12 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     }
   }
 
-  /** The coverage of an area that holds these shares of each district and tile. */
-  public double of(IntToDoubleFunction shareOfDistrict, IntToDoubleFunction shareOfTile) {
+  /** The coverage of an area that holds these shares of each district and patch. */
+  public double of(IntToDoubleFunction shareOfDistrict, IntToDoubleFunction shareOfPatch) {
     double present = 0;
     double missing = 0;
     for (District each : districts) {
-      double weight = each.weight(shareOfDistrict.applyAsDouble(each.district), shareOfTile);
+      double weight = each.weight(shareOfDistrict.applyAsDouble(each.district), shareOfPatch);
       present += weight * each.present;
       missing += weight * each.missing;
     }
@@ -85,11 +85,11 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     for (District each : districts) {
       out.unsigned(each.district - last).unsigned(each.present).unsigned(each.missing);
       last = each.district;
-      out.unsigned(each.tiles.size());
-      int lastTile = 0;
-      for (Tile tile : each.tiles) {
-        out.unsigned(tile.tile - lastTile).unsigned(tile.phones);
-        lastTile = tile.tile;
+      out.unsigned(each.patches.size());
+      int lastPatch = 0;
+      for (Patch patch : each.patches) {
+        out.unsigned(patch.patch - lastPatch).unsigned(patch.phones);
+        lastPatch = patch.patch;
       }
     }
   }
@@ -103,19 +103,19 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
       last += in.upTo(Integer.MAX_VALUE - last);
       districts.add(
           new District(
-              last, in.upTo(Integer.MAX_VALUE), in.upTo(Integer.MAX_VALUE), readTiles(in)));
+              last, in.upTo(Integer.MAX_VALUE), in.upTo(Integer.MAX_VALUE), readPatches(in)));
     }
     EpochCoverage coverage = new EpochCoverage(admitted, reached, districts);
     return coverage.equals(FULL) ? FULL : coverage;
   }
 
-  private static List<Tile> readTiles(Input in) {
-    List<Tile> tiles = new ArrayList<>();
+  private static List<Patch> readPatches(Input in) {
+    List<Patch> patches = new ArrayList<>();
     int last = 0;
     for (int left = in.length(); left > 0; left--) {
       last += in.upTo(Integer.MAX_VALUE - last);
-      tiles.add(new Tile(last, in.upTo(Integer.MAX_VALUE)));
+      patches.add(new Patch(last, in.upTo(Integer.MAX_VALUE)));
     }
-    return tiles;
+    return patches;
   }
 }

@@ -335,6 +335,28 @@ public final class Grid {
     return servedTileBox(cornerTile(district, 0)).union(servedTileBox(cornerTile(district, 1)));
   }
 
+  /** The patch that is one tile. */
+  public static int tilePatch(int tile) {
+    return 2 * tile;
+  }
+
+  /** The patch that is the globe's square of 4 by 4 tiles around a tile, cut like a district. */
+  public int quarterPatch(int tile) {
+    return 2 * band(tile).quarterCorner(tile, 0) + 1;
+  }
+
+  /** A patch's south-west tile. */
+  public static int tileOfPatch(int patch) {
+    return patch / 2;
+  }
+
+  /** The served part of a patch, which is a tile or a square of them. */
+  public Box patchBox(int patch) {
+    int tile = tileOfPatch(patch);
+    int last = patch == tilePatch(tile) ? tile : band(tile).quarterCorner(tile, 1);
+    return servedTileBox(tile).union(servedTileBox(last));
+  }
+
   /** Names a district whatever the service area, unless that cuts it in the south or west. */
   public long globalDistrict(int district) {
     return globalTile(cornerTile(district, 0));

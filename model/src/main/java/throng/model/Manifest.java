@@ -27,6 +27,7 @@ public record Manifest(
     SortedMap<Integer, Digest> blocks,
     EpochTotals totals,
     long expiredBefore,
+    Headcount headcount,
     Encoding encoding) {
   private static final Format FORMAT = new Format("manifest", "THMA", 1, 2);
 
@@ -67,6 +68,16 @@ public record Manifest(
       Map<Integer, Digest> blocks,
       EpochTotals.V2 totals,
       long expiredBefore) {
+    return of(epoch, parent, blocks, totals, expiredBefore, Headcount.NONE);
+  }
+
+  public static Manifest of(
+      long epoch,
+      ManifestId parent,
+      Map<Integer, Digest> blocks,
+      EpochTotals.V2 totals,
+      long expiredBefore,
+      Headcount headcount) {
     Output out = new Output().signed(epoch);
     parent.write(out);
     out.unsigned(blocks.size());
@@ -78,7 +89,8 @@ public record Manifest(
     totals.rules().write(out);
     out.unsigned(totals.secretVersion()).unsigned(totals.restWeight());
     totals.coverage().write(out.unsigned(totals.releasingTiles()));
-    return decode(FORMAT.wrap(out.signed(expiredBefore).toByteArray()));
+    headcount.write(out.signed(expiredBefore));
+    return decode(FORMAT.wrap(out.toByteArray()));
   }
 
   public ManifestId id() {
@@ -144,7 +156,9 @@ public record Manifest(
               Rules.read(in), number(in), number(in), number(in), EpochCoverage.read(in));
       expiredBefore = in.signed();
     }
-    return new Manifest(epoch, previous, previousDigest, blocks, totals, expiredBefore, encoding);
+    Headcount headcount = version == 1 ? Headcount.NONE : Headcount.read(in);
+    return new Manifest(
+        epoch, previous, previousDigest, blocks, totals, expiredBefore, headcount, encoding);
   }
 
   private static int number(Input in) {

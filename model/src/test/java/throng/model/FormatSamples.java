@@ -39,7 +39,7 @@ final class FormatSamples {
                         number(random),
                         random
                             .ints(random.nextInt(3), 0, 9_000_000)
-                            .mapToObj(tile -> new EpochCoverage.Tile(tile, number(random)))
+                            .mapToObj(patch -> new EpochCoverage.Patch(patch, number(random)))
                             .toList()))
             .toList();
     EpochTotals.V2 totals =

@@ -40,10 +40,10 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
     return totals.overallCoverage();
   }
 
-  /** How many districts and tiles its coverage lists. */
+  /** How many districts and patches its coverage lists. */
   public int districts() {
     return totals instanceof EpochTotals.V2 second
-        ? second.coverage().districts().stream().mapToInt(each -> 1 + each.tiles().size()).sum()
+        ? second.coverage().districts().stream().mapToInt(each -> 1 + each.patches().size()).sum()
         : 0;
   }
 

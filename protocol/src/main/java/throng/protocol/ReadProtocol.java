@@ -195,7 +195,7 @@ public final class ReadProtocol {
    * whole spans, at least one, and otherwise at most {@code most} epochs.
    */
   public static long summariesAtOnce(ReferenceFrame frame, long most) {
-    int entries = frame.grid().districts() + EpochCoverage.maxTiles(frame.grid());
+    int entries = frame.grid().districts() + EpochCoverage.maxPatches(frame.grid());
     long epochs = Math.min(most, MAX_DISTRICTS / entries);
     return Math.max(1, epochs / frame.epochsPerSpan()) * frame.epochsPerSpan();
   }

@@ -108,9 +108,9 @@ final class AreaTiles {
     }
     double listed = 0;
     double inArea = 0;
-    for (EpochCoverage.Tile tile : district.tiles()) {
-      listed += tile.phones();
-      inArea += share(frame.grid().servedTileBox(tile.tile())) * tile.phones();
+    for (EpochCoverage.Patch patch : district.patches()) {
+      listed += patch.phones();
+      inArea += share(frame.grid().patchBox(patch.patch())) * patch.phones();
     }
     double all = Math.max(district.present() + district.missing(), listed);
     return (share * Math.max(1, all - listed) + inArea) / Math.max(1, all);

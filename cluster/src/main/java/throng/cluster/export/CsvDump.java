@@ -104,9 +104,10 @@ public final class CsvDump {
         number(summary.coverage()));
   }
 
-  /** The districts of the epochs in which some show missing phones, each with its full tiles. */
+  /** The districts of the epochs in which some show missing phones, each with its patches. */
   public void districts(StoredEpochs stored, long first, long last) throws IOException {
-    csv.writeRecord("epoch", "west", "south", "east", "north", "present", "missing", "tile_phones");
+    csv.writeRecord(
+        "epoch", "west", "south", "east", "north", "present", "missing", "patch_phones");
     stored.summaries(first, last, this::writeDistricts);
     csv.flush();
   }
@@ -122,9 +123,9 @@ public final class CsvDump {
             number(district.present()),
             number(district.missing()),
             "");
-        for (EpochCoverage.Tile tile : district.tiles()) {
+        for (EpochCoverage.Patch patch : district.patches()) {
           writeCoverage(
-              summary, grid, grid.servedTileBox(tile.tile()), "", "", number(tile.phones()));
+              summary, grid, grid.patchBox(patch.patch()), "", "", number(patch.phones()));
         }
       }
     }

@@ -237,7 +237,7 @@ public final class Area {
     return totals instanceof EpochTotals.V2 second
         ? second
             .coverage()
-            .of(district -> cover().shareOfDistrict(district), tile -> cover().shareOfTile(tile))
+            .of(district -> cover().shareOfDistrict(district), patch -> cover().shareOfPatch(patch))
         : totals.overallCoverage();
   }
 

@@ -27,7 +27,7 @@ public final class AreaCover {
   private final Grid grid;
   private final TileRuns whole = new TileRuns();
   private final Supplier<Int2DoubleMap> districtShares = Suppliers.memoize(this::measureDistricts);
-  private final Map<Integer, Double> measuredTiles = new ConcurrentHashMap<>();
+  private final Map<Integer, Double> measuredPatches = new ConcurrentHashMap<>();
   private final Int2ObjectSortedMap<PartitionCover> byPartition = new Int2ObjectAVLTreeMap<>();
   private final List<Integer> partitions;
   private int overlappedTiles;
@@ -53,9 +53,9 @@ public final class AreaCover {
     return districtShares.get().get(district);
   }
 
-  /** The same, of a tile. */
-  double shareOfTile(int tile) {
-    return measuredTiles.computeIfAbsent(tile, unused -> measure(grid.servedTileBox(tile)));
+  /** The same, of a patch. */
+  double shareOfPatch(int patch) {
+    return measuredPatches.computeIfAbsent(patch, unused -> measure(grid.patchBox(patch)));
   }
 
   private Int2DoubleMap measureDistricts() {

@@ -8,21 +8,22 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import throng.cloak.Holdback;
-import throng.cloak.Holdback.Stream;
 import throng.cloak.SmoothNoise;
 import throng.model.EpochCoverage;
 import throng.model.EpochCoverage.District;
-import throng.model.EpochCoverage.Tile;
+import throng.model.EpochCoverage.Patch;
 import throng.model.Grid;
 import throng.model.HoldbackSpec;
 
 /** An epoch's coverage as storage may see it: its phones are held back like any count. */
 final class CoverageCloak {
-  /** A district's draws and a tile's may have the same key, so they are different parts of it. */
+  /** A district, a tile and a quarter may have the same key, so they are different parts of it. */
   private static final int DISTRICT = 0;
 
   private static final int TILE = 1;
+  private static final int QUARTER = 2;
 
   private final Grid grid;
   private final int k;
@@ -35,13 +36,14 @@ final class CoverageCloak {
   CoverageCloak(Holdback holdback, Grid grid, int k, long epoch, MissingPhones missing) {
     this.grid = grid;
     this.k = k;
-    presentNoise = holdback.noise(Stream.COVERAGE_PRESENT, HoldbackSpec.STILL, epoch);
+    presentNoise = holdback.noise(Holdback.Stream.COVERAGE_PRESENT, HoldbackSpec.STILL, epoch);
     unlocated = missing.unlocated();
     doubted = missing.doubted();
     missingByTile = missing.byTile();
     shownMissing =
         shownByDistrict(
-            missingByTile, holdback.noise(Stream.COVERAGE_MISSING, HoldbackSpec.STILL, epoch));
+            missingByTile,
+            holdback.noise(Holdback.Stream.COVERAGE_MISSING, HoldbackSpec.STILL, epoch));
   }
 
   /** Whether {@link #apply} needs each tile's phones. */
@@ -51,9 +53,10 @@ final class CoverageCloak {
 
   EpochCoverage apply(int admitted, long phones, Map<Integer, Integer> presentByTile) {
     Map<Integer, Integer> shownPresent = shownByDistrict(presentByTile, presentNoise);
-    ListMultimap<Integer, Tile> tiles =
+    ListMultimap<Integer, Patch> patches =
         Multimaps.index(
-            needsTiles() ? fullest(presentByTile) : List.of(), each -> grid.district(each.tile()));
+            needsTiles() ? patches(presentByTile) : List.of(),
+            each -> grid.district(Grid.tileOfPatch(each.patch())));
     List<District> districts =
         Sets.union(shownPresent.keySet(), shownMissing.keySet()).stream()
             .map(
@@ -62,7 +65,7 @@ final class CoverageCloak {
                         district,
                         shownPresent.getOrDefault(district, 0),
                         shownMissing.getOrDefault(district, 0),
-                        tiles.get(district)))
+                        patches.get(district)))
             .toList();
     double known = phones + shownMissing.values().stream().mapToLong(Integer::longValue).sum();
     int reached =
@@ -89,20 +92,33 @@ final class CoverageCloak {
     return shown;
   }
 
+  /** The fullest tiles, and then the quarters that are fullest without those. */
+  private List<Patch> patches(Map<Integer, Integer> presentByTile) {
+    Map<Integer, Double> tiles = new HashMap<>();
+    presentByTile.forEach((tile, phones) -> tiles.put(Grid.tilePatch(tile), (double) phones));
+    missingByTile.forEach((tile, phones) -> tiles.merge(Grid.tilePatch(tile), phones, Double::sum));
+    List<Patch> fullTiles = fullest(tiles, TILE);
+    fullTiles.forEach(each -> tiles.remove(each.patch()));
+    Map<Integer, Double> quarters = new HashMap<>();
+    tiles.forEach(
+        (patch, phones) ->
+            quarters.merge(grid.quarterPatch(Grid.tileOfPatch(patch)), phones, Double::sum));
+    return Stream.concat(fullTiles.stream(), fullest(quarters, QUARTER).stream()).toList();
+  }
+
   /** They are chosen by their noisy numbers, so the choice shows nothing more. */
-  private List<Tile> fullest(Map<Integer, Integer> presentByTile) {
-    return Sets.union(presentByTile.keySet(), missingByTile.keySet()).stream()
+  private List<Patch> fullest(Map<Integer, Double> byPatch, int part) {
+    return byPatch.entrySet().stream()
         .map(
-            tile -> {
-              double phones =
-                  presentByTile.getOrDefault(tile, 0) + missingByTile.getOrDefault(tile, 0.0);
-              return new Tile(tile, shown(phones, presentNoise, grid.globalTile(tile), TILE));
+            each -> {
+              long key = grid.globalTile(Grid.tileOfPatch(each.getKey()));
+              return new Patch(each.getKey(), shown(each.getValue(), presentNoise, key, part));
             })
-        .filter(tile -> tile.phones() > 0)
+        .filter(patch -> patch.phones() > 0)
         .collect(
             Comparators.greatest(
-                EpochCoverage.maxTiles(grid),
-                Comparator.comparingInt(Tile::phones).thenComparingInt(Tile::tile)));
+                EpochCoverage.maxPatches(grid) / 2,
+                Comparator.comparingInt(Patch::phones).thenComparingInt(Patch::patch)));
   }
 
   /** The count less its holdback, with the holdback's mean put back; 0 if that is under k. */

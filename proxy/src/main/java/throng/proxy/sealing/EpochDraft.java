@@ -6,6 +6,7 @@ import throng.model.Catalog;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
+import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Parameters;
@@ -40,15 +41,26 @@ record EpochDraft(
     return new Terms(epoch, rules(), catalog.version(), admitted, before.failing().toArray());
   }
 
-  Release gap() {
-    return new Release(
-        Decision.gap(manifest(Map.of(), EpochTotals.V2.ofGap(rules())), before), List.of());
+  Headcount lastHeadcount() {
+    Manifest last = before.last();
+    return last == null ? Headcount.NONE : last.headcount();
   }
 
-  Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals) {
+  /** Whether an earlier epoch's phones may still be carried into this one. */
+  boolean carriesFrom(long earlier) {
+    return earlier >= epoch - rules().carryMillis() / parameters.epochMillis();
+  }
+
+  Release gap() {
+    return new Release(
+        Decision.gap(manifest(Map.of(), EpochTotals.V2.ofGap(rules()), lastHeadcount()), before),
+        List.of());
+  }
+
+  Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals, Headcount headcount) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
-    return Manifest.of(epoch, parent, blocks, totals, expiryMark());
+    return Manifest.of(epoch, parent, blocks, totals, expiryMark(), headcount);
   }
 
   private long expiryMark() {

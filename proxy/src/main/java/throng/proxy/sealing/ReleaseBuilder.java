@@ -14,10 +14,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.client.wire.Shedding;
 import throng.cloak.RestObject;
 import throng.model.Digest;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
+import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.Partitions;
 import throng.proxy.catalog.Geography;
@@ -124,7 +126,8 @@ final class ReleaseBuilder {
         draft.manifest(
             digests,
             new EpochTotals.V2(
-                draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, covered));
+                draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, covered),
+            new Headcount(draft.epoch(), tallied.phones() * Shedding.ALL / draft.admitted()));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()

@@ -6,8 +6,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
+import throng.client.wire.Shedding;
 import throng.model.EpochTotals;
+import throng.model.Headcount;
 import throng.proxy.decisions.Decision;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
@@ -31,6 +34,12 @@ record TalliedEpoch(
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
     Map<String, List<Long>> tallies = new TreeMap<>();
     List<SourceCount> sources = new ArrayList<>();
+    long phones =
+        replies.stream()
+            .flatMap(each -> each.shards().stream())
+            .mapToLong(ShardTally::phones)
+            .sum();
+    Decision last = lastRelease(draft);
     for (int i = 0; i < tasks.size(); i++) {
       Task task = tasks.get(i);
       Tallied reply = replies.get(i);
@@ -46,7 +55,9 @@ record TalliedEpoch(
                 made.table(),
                 plan.since(duty.shard()),
                 made.phones(),
-                forgotten(draft, duty, made.phones()),
+                last == null
+                    ? lostWithLedger(draft, duty, phones)
+                    : forgotten(draft, last, duty, made.phones()),
                 plan.holders(duty.shard()));
       }
     }
@@ -62,19 +73,30 @@ record TalliedEpoch(
     return shards.stream().mapToLong(Decision.Shard::forgotten).sum();
   }
 
+  /** The newest decision that released anything, if the ledger has it and it is within carry. */
+  private static @Nullable Decision lastRelease(EpochDraft draft) {
+    return Lists.reverse(draft.before().recent()).stream()
+        .takeWhile(decision -> draft.carriesFrom(decision.epoch()))
+        .filter(decision -> !decision.manifest().gap())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A shard's even share of the epoch's shortfall, when only storage remembers the last total. */
+  private static int lostWithLedger(EpochDraft draft, Duty duty, long allPhones) {
+    Headcount last = draft.lastHeadcount();
+    long shortfall = last.phones() * draft.admitted() / Shedding.ALL - allPhones;
+    return shortfall > 0 && draft.carriesFrom(last.epoch())
+        ? (int) ((shortfall + duty.shard()) / Shards.COUNT)
+        : 0;
+  }
+
   /**
    * How far a shard falls short of the last released epoch, after its table was lost or lacked shed
    * phones. Each reports again in its own time, so what is left at least halves with every epoch.
    */
-  private static int forgotten(EpochDraft draft, Duty duty, int phones) {
-    long carried = draft.rules().carryMillis() / draft.parameters().epochMillis();
-    Decision last =
-        Lists.reverse(draft.before().recent()).stream()
-            .takeWhile(decision -> draft.epoch() - decision.epoch() <= carried)
-            .filter(decision -> !decision.manifest().gap())
-            .findFirst()
-            .orElse(null);
-    if (last == null || !(last.manifest().totals() instanceof EpochTotals.V2 totals)) {
+  private static int forgotten(EpochDraft draft, Decision last, Duty duty, int phones) {
+    if (!(last.manifest().totals() instanceof EpochTotals.V2 totals)) {
       return 0;
     }
     Decision.Shard before = last.shards().get(duty.shard());

@@ -1,0 +1,18 @@
+package throng.model;
+
+/**
+ * The phones of the newest epoch that was no gap, as if none had been shed. Each manifest carries
+ * it, so that proxies that have lost their ledger can tell how many phones they have forgotten.
+ * Storage could work it out from that epoch's weights.
+ */
+public record Headcount(long epoch, long phones) {
+  public static final Headcount NONE = new Headcount(Epochs.NONE, 0);
+
+  void write(Output out) {
+    out.signed(epoch).signed(phones);
+  }
+
+  static Headcount read(Input in) {
+    return new Headcount(in.signed(), in.signed());
+  }
+}
