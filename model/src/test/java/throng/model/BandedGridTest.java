@@ -132,6 +132,27 @@ class BandedGridTest {
   }
 
   @Test
+  void quartersShareOutEachDistrictsTiles() {
+    Seeds.check(
+        100,
+        random -> {
+          Grid grid = grid(bounds(random, 2));
+          Map<Integer, Box> boxes = new HashMap<>();
+          for (int tile = 0; tile < grid.tiles(); tile++) {
+            int quarter = grid.quarterPatch(tile);
+            boxes.merge(quarter, grid.servedTileBox(tile), Box::union);
+            assertThat(grid.district(Grid.tileOfPatch(quarter))).isEqualTo(grid.district(tile));
+            assertThat(grid.patchBox(Grid.tilePatch(tile))).isEqualTo(grid.servedTileBox(tile));
+          }
+          boxes.forEach(
+              (quarter, box) -> {
+                assertThat(grid.patchBox(quarter)).isEqualTo(box);
+                assertThat(grid.tilesIn(box)).isBetween(1, 16);
+              });
+        });
+  }
+
+  @Test
   void aRunOfTilesIsDealtOutAsEachTileIs() {
     Seeds.check(
         500,
