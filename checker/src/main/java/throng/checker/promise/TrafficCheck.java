@@ -247,7 +247,13 @@ public final class TrafficCheck implements Consumer<Message> {
     if (!(read.totals() instanceof EpochTotals.V2 totals)) {
       throw new IllegalArgumentException("a manifest of version 1");
     }
-    return Manifest.of(read.epoch(), read.parent(), read.blocks(), totals, read.expiredBefore())
+    return Manifest.of(
+            read.epoch(),
+            read.parent(),
+            read.blocks(),
+            totals,
+            read.expiredBefore(),
+            read.headcount())
         .encode();
   }
 
