@@ -125,8 +125,8 @@ final class Claim {
             watch.ifTrue = null;
             watch.ifFalse = null;
           } else if (step >= watch.from) {
-            int others = pools.get((long) pool) - (hidden.contains((long) pool) ? 1 : 0);
-            see(watch, pool, release, others, Math.min(1, chances.get((long) pool)));
+            int others = pools.get(pool) - (hidden.contains(pool) ? 1 : 0);
+            see(watch, pool, release, others, Math.min(1, chances.get(pool)));
           }
         });
   }

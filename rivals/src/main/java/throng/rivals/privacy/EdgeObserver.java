@@ -25,6 +25,7 @@ final class EdgeObserver {
 
   private static final int TRIES = 20_000;
 
+  @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
   private record Guest(long[] trail, Long2DoubleMap address, BitSet there) {
     long key(int step) {
       return there.get(step / SPELL) ? trail[step] : Phones.NOWHERE;

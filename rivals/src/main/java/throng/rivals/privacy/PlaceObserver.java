@@ -65,7 +65,7 @@ final class PlaceObserver {
     List<DoubleArrayList> ladders = changes.stream().map(unused -> new DoubleArrayList()).toList();
     for (int step = 0; step < NestedPlaces.STEPS; step++) {
       long epoch = phones.epoch(step);
-      if (epoch % (Epochs.SLOTS_PER_DAY * phones.epochs.perSlot()) == 0) {
+      if (epoch % ((long) Epochs.SLOTS_PER_DAY * phones.epochs.perSlot()) == 0) {
         visits = filters(PlaceHoldback.VISITS, holdback);
       }
       PlaceTally others = places.residents.get(step);

@@ -31,7 +31,7 @@ final class PoolScanner {
                   && Phones.motion(pool) == Motions.STILL
                   && release.grid().level(region) >= lowestLevel) {
                 NoiseFilter filter =
-                    filters.computeIfAbsent((long) pool, key -> NoiseFilter.ofPool(key, release));
+                    filters.computeIfAbsent(pool, key -> NoiseFilter.ofPool(key, release));
                 filter.see(release.epoch(), users, CHANCE, release.weight(pool));
                 odds.put(region, filter.odds());
               }

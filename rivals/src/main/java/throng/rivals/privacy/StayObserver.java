@@ -115,7 +115,7 @@ final class StayObserver {
   /** Phones in a cell, and at each higher level in a cell that first shares that region with it. */
   private LongStream surround(long cell) {
     return IntStream.rangeClosed(0, phones.grid.topLevel())
-        .mapToLong(level -> level == 0 ? cell : cell ^ 1L << 2 * (level - 1))
+        .mapToLong(level -> level == 0 ? cell : cell ^ (1L << (2 * (level - 1))))
         .flatMap(
             at ->
                 LongStream.generate(() -> CellTally.key(at, Motions.STILL))
