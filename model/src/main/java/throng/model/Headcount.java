@@ -1,9 +1,9 @@
 package throng.model;
 
 /**
- * The phones of the newest epoch that was no gap, as if none had been shed. Each manifest carries
+ * The weight of the newest epoch that was no gap, as if none had been shed. Each manifest carries
  * it, so that proxies that have lost their ledger can tell how many phones they have forgotten.
- * Storage could work it out from that epoch's weights.
+ * Storage could add it up for itself.
  */
 public record Headcount(long epoch, long phones) {
   public static final Headcount NONE = new Headcount(Epochs.NONE, 0);

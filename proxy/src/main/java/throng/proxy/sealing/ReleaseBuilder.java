@@ -122,12 +122,14 @@ final class ReleaseBuilder {
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
+    // Not the phones that were tallied, since fewer than k in all are not stored.
+    long stored = restWeight + blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
     Manifest manifest =
         draft.manifest(
             digests,
             new EpochTotals.V2(
                 draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, covered),
-            new Headcount(draft.epoch(), tallied.phones() * Shedding.ALL / draft.admitted()));
+            new Headcount(draft.epoch(), stored * Shedding.ALL / draft.admitted()));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()
