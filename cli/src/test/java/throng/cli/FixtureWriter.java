@@ -30,10 +30,13 @@ import throng.model.Parameters;
 
 /** Saves a new {@link Fixture}. It runs only when it is asked for by name; see docs/storage.md. */
 class FixtureWriter {
+  /** With no carry, an epoch that a test adds later has only its own phones. */
   private static final Parameters PARAMETERS =
-      Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
+      Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED).withCarry(0);
+
   private static final int PHONES = 5_000;
-  private static final int CONVOY = 60;
+  private static final int CONVOY = 300;
+  private static final int VISITORS = 400;
   private static final LaunchOptions EARLY_SNAPSHOTS =
       new LaunchOptions(List.of("-Dthrong.ledger.snapshotAfterBytes=50000"), List.of());
 
@@ -97,7 +100,10 @@ class FixtureWriter {
   private static void saveAnswers(GatewayClient partner, Path file) throws IOException {
     ArrayNode saved = Json.MAPPER.createArrayNode();
     for (JsonNode question : Json.MAPPER.readTree(QUESTIONS)) {
-      saved.addObject().putPOJO("question", question).set("answer", partner.count(question));
+      saved
+          .addObject()
+          .putPOJO("question", question)
+          .set("answer", SavedDataIT.withoutEstimatesOfTheFuture(partner.count(question)));
     }
     assertThat(saved.findValuesAsText("method"))
         .contains("snapshot", "visits", "distinct", "predicted");
@@ -121,7 +127,7 @@ class FixtureWriter {
       for (int phone = 0; phone < CONVOY; phone++) {
         rows.add("convoy%s,%s,44.85,%s,12,90".formatted(phone, time, 9.8 + n * 0.0015));
       }
-      for (int phone = n; phone < n + Crowd.SIZE; phone++) {
+      for (int phone = n; phone < n + VISITORS; phone++) {
         rows.add(Crowd.row("visitor" + phone, time));
       }
     }

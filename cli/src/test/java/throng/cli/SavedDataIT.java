@@ -86,7 +86,7 @@ class SavedDataIT {
   }
 
   /** An open window gains estimates, which no release promises to keep. A closed one gains none. */
-  private static JsonNode withoutEstimatesOfTheFuture(JsonNode answer) {
+  static JsonNode withoutEstimatesOfTheFuture(JsonNode answer) {
     if (!answer.get("closed").asBoolean()) {
       assertThat(answer.findParents("estimate"))
           .isNotEmpty()
