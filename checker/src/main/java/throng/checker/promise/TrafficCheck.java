@@ -26,8 +26,10 @@ import throng.model.Box;
 import throng.model.Catalog;
 import throng.model.CloakedObjects;
 import throng.model.Digest;
+import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -130,6 +132,8 @@ public final class TrafficCheck implements Consumer<Message> {
           Manifest sent = manifests.get(epoch);
           if (sent == null || !EpochSummary.of(sent).equals(held.summary())) {
             findings.add(Promise.P6, "epoch %d: storage serves a manifest it was not sent", epoch);
+          } else {
+            checkHeadcount(sent, held);
           }
         });
     findings.count("blocks_received", digests.size());
@@ -137,6 +141,22 @@ public final class TrafficCheck implements Consumer<Message> {
 
   private Set<Digest> served(StoredEpoch epoch) {
     return EncodedBlocks.of(epoch, k).stream().map(Digest::of).collect(toSet());
+  }
+
+  /** It must tell storage nothing that the weights do not. */
+  private void checkHeadcount(Manifest manifest, StoredEpoch held) {
+    Manifest parent = manifests.get(manifest.previous());
+    Headcount due = parent == null ? Headcount.NONE : parent.headcount();
+    if (!manifest.gap() && manifest.totals() instanceof EpochTotals.V2 totals) {
+      due =
+          new Headcount(
+              manifest.epoch(),
+              ReportCheck.weight(held) * EpochCoverage.WHOLE / totals.coverage().admitted());
+    }
+    if (!manifest.headcount().equals(due)) {
+      findings.add(
+          Promise.P5, "epoch %d has %s, and not %s", manifest.epoch(), manifest.headcount(), due);
+    }
   }
 
   /** An epoch that was on its way when the whole ledger was lost may become a gap, and no more. */
