@@ -126,8 +126,10 @@ What it found:
 |---|---|
 | Forgotten phones cost `coverage` for one epoch only, though rough phones take several to report again | After two of three proxies were killed: 0.66, then 1.0 while 14% and 2.4% were missing. Mended. |
 | Districts were weighed by the tiles that an area touched | 0.135 for a truth of 0.065, in a circle that touched one tile of a live district. They are weighed by area since. |
-| An area with parts of a dead and a live district | 0.31 for a truth of 0.075. The manifest did not say where in a district its phones are, and lists its fullest tiles since. |
-| A leader whose links are slow is kept | With 100 to 200 ms each way, 9.0 s from sending to counting, of 7 s allowed |
+| An area with parts of a dead and a live district | 0.31 for a truth of 0.075. The manifest did not say where in a district its phones are, and lists its fullest tiles since. That gave 0.119, as the other phones were still shared by area; they are placed by patches of 4 by 4 tiles since. |
+| A lost ledger forgot how many phones there had been | 1.0 for a truth of 0.939. Manifests carry a headcount since. As first written, it gave away the number of phones when that was under k. |
+| After every proxy has forgotten its phones, `coverage` is a guess for the whole service area | 1.0 for 0.06 in one run, and 0.69 for 0.98 in another of the same seed. Open. |
+| A leader whose links are slow is kept | With 100 to 200 ms each way, 9.0 s from sending to counting, of 7 s allowed. It hands over since, but the first epoch still took 9.5 s. |
 
 Three failures were the checker's own:
 
