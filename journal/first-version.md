@@ -29,3 +29,25 @@ variable handles instead of byte buffers, tried with it, showed no gain above th
 
 At 100 million phones the servers need only 4.6 cores, but the slowest report takes 15.9 s with a proxy killed. That run was
 not profiled. The likely cause is that a holder fetches, tallies and rules on one thread, a shard at a time.
+
+## Release 0.3.0 against it
+
+The first end-to-end version (`3152165`) and 0.3.0 ran in turn, three times each. The first is asked over plain HTTP, which favours it, and
+checks only a sample of its answers.
+
+```sh
+./throng bench --warmup 90s --duration 60s
+./throng bench --phones 40000000 --warmup 70s --duration 40s
+```
+
+| Phones | Version | Cores, all servers | Phones a core, millions | Count p99, ms | After the fault | Slowest to countable, s | All gates held |
+|---|---|---|---|---|---|---|---|
+| 4 million | first | 2.89, 2.79, 2.75 | 1.39, 1.44, 1.46 | 18, 18, 19 | 35, 18, 48 | 12.4, 12.2, 12.4 | 3 of 3 |
+| | 0.3.0 | 1.12, 1.09, 1.10 | **3.58, 3.67, 3.62** | 5.9, 6.3, 6.0 | 6.4, 6.9, 6.6 | 12.6, 12.6, 12.7 | 3 of 3 |
+| 40 million | first | 5.04, 4.99, 4.62 | 7.9, 8.0, 8.7 | 3,037, 2,724, 360 | 3,013, 3,164, 689 | 12.9, 12.8, 12.5 | 0 of 3 |
+| | 0.3.0 | 2.10, 2.10, 2.20 | **19.0, 19.0, 18.1** | 10.1, 9.7, 10.1 | 11.0, 9.8, 9.9 | 12.6, 12.7, 12.7 | 3 of 3 |
+
+At 4 million, 99.96% of reports are counted and the rest are `sparse`. Proxies take 0.41 cores, storage 0.20 and the gateway 0.50.
+On a noisy host, a commit just before it (`6833ef6`) gave 3.43, 3.73 and 3.76 million against 1.39, 1.31 and 1.03.
+These short runs include much compiling, but leave out most of the forecast's work, which needs five minutes of history.
+[The hour's run](../docs/benchmarks.md#an-hour) is the fairer figure for a cluster in service.
