@@ -6,12 +6,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
+import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Headcount;
 import throng.proxy.decisions.Decision;
+import throng.proxy.phones.PhoneTable;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.ShardTally;
@@ -40,6 +43,8 @@ record TalliedEpoch(
             .mapToLong(ShardTally::phones)
             .sum();
     Decision last = lastRelease(draft);
+    boolean noTables =
+        IntStream.range(0, Shards.COUNT).allMatch(shard -> plan.base(shard) == Decision.NONE);
     for (int i = 0; i < tasks.size(); i++) {
       Task task = tasks.get(i);
       Tallied reply = replies.get(i);
@@ -56,7 +61,7 @@ record TalliedEpoch(
                 plan.since(duty.shard()),
                 made.phones(),
                 last == null
-                    ? lostWithLedger(draft, duty, phones)
+                    ? shortOfHeadcount(draft, duty, phones, noTables)
                     : forgotten(draft, last, duty, made.phones()),
                 plan.holders(duty.shard()));
       }
@@ -82,13 +87,21 @@ record TalliedEpoch(
         .orElse(null);
   }
 
-  /** A shard's even share of the epoch's shortfall, when only storage remembers the last total. */
-  private static int lostWithLedger(EpochDraft draft, Duty duty, long allPhones) {
+  /**
+   * A shard's even share of the epoch's shortfall, when no recent decision tells its size. If no
+   * table is left, live phones are missed for as long as one would have remembered them.
+   */
+  private static int shortOfHeadcount(
+      EpochDraft draft, Duty duty, long allPhones, boolean noTables) {
     Headcount last = draft.lastHeadcount();
     long shortfall = last.phones() * draft.admitted() / Shedding.ALL - allPhones;
-    return shortfall > 0 && draft.carriesFrom(last.epoch())
-        ? (int) ((shortfall + duty.shard()) / Shards.COUNT)
-        : 0;
+    long remembered = PhoneTable.MISSING_MILLIS / draft.parameters().epochMillis();
+    boolean missed =
+        draft.carriesFrom(last.epoch())
+            || (noTables
+                && draft.parameters().clock() == ClockSource.WALL
+                && last.epoch() >= draft.epoch() - remembered);
+    return shortfall > 0 && missed ? (int) ((shortfall + duty.shard()) / Shards.COUNT) : 0;
   }
 
   /**

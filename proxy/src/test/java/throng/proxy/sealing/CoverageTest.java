@@ -90,6 +90,28 @@ class CoverageTest {
     assertThat(released.get(released.size() - 2).coverage()).isBetween(0.5 - DOUBT, 0.5 + DOUBT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, true", "60000, true", "60000, false"})
+  void aFeedThatDoesNotOutliveEveryProxyIsMissed(int downMillis, boolean disksLost) {
+    ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.WALL);
+    Feed steady = cluster.feed("steady");
+    load(cluster, 35_000, steady, cluster.feed("doomed"));
+    cluster.world.machine("doomed").crash();
+    cluster.proxies.forEach(SimMachine::crash);
+    if (disksLost) {
+      cluster.ledger.wipe();
+    }
+    int before = released(cluster).size();
+    load(cluster, downMillis, steady);
+    cluster.proxies.forEach(SimMachine::start);
+    load(cluster, 40_000, steady);
+
+    Manifest first = released(cluster).get(before);
+    assertThat(first.coverage())
+        .isCloseTo(cluster.archive.weight(first) / 2000.0, within(DOUBT))
+        .isLessThan(0.5 + DOUBT);
+  }
+
   @Test
   void twoProxiesThatAreOnlyDownCostNoCoverage() {
     ProxyCluster cluster = new ProxyCluster(1, 5, EPOCH_MILLIS, ClockSource.WALL);
