@@ -53,12 +53,17 @@ class StartGateTest {
       }
       forgetful.start();
       List<Proxy> usurpers = new ArrayList<>();
-      throughout(
-          A_WHILE,
+      Runnable watch =
           () ->
               cluster.votersBut(leader).stream()
                   .filter(proxy -> proxy.ledger().leading())
-                  .forEach(usurpers::add));
+                  .forEach(usurpers::add);
+      eventually(
+          () -> {
+            watch.run();
+            assertThat(forgetful.problems()).doesNotContain("the ledger is starting");
+          });
+      throughout(A_WHILE, watch);
       String waiting = forgetful.problems();
 
       cluster.heal();
