@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>throng</groupId>
   <artifactId>throng</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Throng</name>
   <description>Counts people in an area without learning where anyone is.</description>
@@ -237,6 +237,12 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
