@@ -41,7 +41,7 @@ public final class PlaceCloak {
     ladder = new LadderNoise(holdback.knots(Stream.PLACE_LADDER), starts, end);
     present = byDepth(holdback, Stream.PLACE_PRESENT, PlaceHoldback.PRESENT, epoch);
     visits = byDepth(holdback, Stream.PLACE_VISITS, PlaceHoldback.VISITS, epoch);
-    threshold = byDepth(holdback, Stream.PLACE_VISITS, PlaceHoldback.VISITS, 0);
+    threshold = byDepth(holdback, Stream.PLACE_VISITS, PlaceHoldback.VISITS, epoch);
   }
 
   /** One partition's block, from the tallies of all shards. */
@@ -67,7 +67,8 @@ public final class PlaceCloak {
     int key = depth << PlaceLocator.ID_BITS | place;
     int here = released(tally.present(place), present.get(depth - 1), key, 0);
     // A few phones can make k visits. So those stay blank until the day's different phones pass a
-    // secret threshold of k or more, which is fixed for the day. Each day has noise of its own.
+    // secret threshold of k or more. It moves like every holdback, since a fixed one would mark the
+    // phone that crosses it. Each day has noise of its own.
     long daily = day << Integer.SIZE | key;
     boolean crowd = released(tally.visitorsToday(place), threshold.get(depth - 1), daily, 1) > 0;
     int came = crowd ? released(tally.visits(place), visits.get(depth - 1), daily, 0) : 0;

@@ -8,6 +8,8 @@ import static throng.proxy.places.VisitsTest.units;
 import com.google.common.math.PairedStatsAccumulator;
 import com.google.common.math.StatsAccumulator;
 import com.google.common.primitives.Ints;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,11 @@ class PlaceCloakTest {
   private static final Epochs EPOCHS = new Epochs(10_000);
   private static final int K = 20;
   private static final long END_OF_SLOT = 180_000_029;
+  private static final long MORNING =
+      EPOCHS.at(Instant.parse("2027-01-04T08:00:00Z").toEpochMilli());
+  private static final long AFTERNOON = MORNING + 6 * 360;
+  private static final int EPOCHS_PER_VISITOR = 5;
+  private static final int SECRETS = 100;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -75,6 +82,63 @@ class PlaceCloakTest {
     assertThat(visits.tally().visits(1)).isEqualTo(6 * (K - 1));
     assertThat(release(index, END_OF_SLOT, visits.tally(), 1, 0).entries().get(0).visits())
         .isZero();
+  }
+
+  /**
+   * A new phone comes in every fifth epoch, so by luck one in five openings is in such an epoch.
+   */
+  @Test
+  void theEpochInWhichVisitsLeavesBlankMarksNobodysEntry() {
+    List<PlaceTally> morning = trickle(MORNING);
+    long marked =
+        IntStream.range(0, SECRETS)
+            .filter(secret -> opening(morning, MORNING, secret) % EPOCHS_PER_VISITOR == 0)
+            .count();
+
+    assertThat(marked).isLessThan(SECRETS * 3 / 10);
+  }
+
+  /** If the two counts were equal, one phone more or less in the afternoon would be certain. */
+  @Test
+  void afterARestartVisitsLeavesBlankAtAnotherCount() {
+    List<PlaceTally> morning = trickle(MORNING);
+    List<PlaceTally> afternoon = trickle(AFTERNOON);
+    StatsAccumulator differences = new StatsAccumulator();
+    for (int secret = 0; secret < SECRETS; secret++) {
+      differences.add(
+          morning.get(opening(morning, MORNING, secret)).visitorsToday(1)
+              - afternoon.get(opening(afternoon, AFTERNOON, secret)).visitorsToday(1));
+    }
+
+    assertThat(differences.sampleStandardDeviation()).isGreaterThan(12);
+  }
+
+  /** The tallies of a quiet place, from a start with no memory. Each visitor comes in twice. */
+  private static List<PlaceTally> trickle(long first) {
+    PlaceIndex index = nested(1);
+    List<PlaceTally> tallies = new ArrayList<>();
+    Visits visits = Visits.NONE;
+    for (int age = 0; age < 220 * EPOCHS_PER_VISITOR; age++) {
+      Visits.Step step = visits.step(first + age, index, 0);
+      int turn = age % EPOCHS_PER_VISITOR;
+      step.see(
+          age / EPOCHS_PER_VISITOR, units(turn == 0 || turn == 2 ? 100 : 1000), 0, false, true);
+      visits = step.finish();
+      tallies.add(visits.tally());
+    }
+    return tallies;
+  }
+
+  /** How many epochs pass before {@code visits} is first shown. */
+  private static int opening(List<PlaceTally> tallies, long first, int secret) {
+    PlaceIndex index = nested(1);
+    return IntStream.range(0, tallies.size())
+        .filter(
+            age ->
+                release(index, first + age, tallies.get(age), secret, 1).entries().get(0).visits()
+                    > 0)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
