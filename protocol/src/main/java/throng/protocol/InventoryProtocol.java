@@ -23,9 +23,15 @@ public final class InventoryProtocol {
    * @param shortSpans the spans in which it lacks blocks that it should hold
    * @param holes the epochs that it has no manifests for, each with the manifest that it has before
    * @param doubts why it may hold more than it can tell, in words for an operator
+   * @param catchingUp one doubt is that it has just started, which passes once its peers answer
    */
   public record Shortfall(
-      long catalog, int unchecked, List<Long> shortSpans, List<Gap> holes, List<String> doubts) {
+      long catalog,
+      int unchecked,
+      List<Long> shortSpans,
+      List<Gap> holes,
+      List<String> doubts,
+      boolean catchingUp) {
     public boolean isEmpty() {
       return unchecked == 0 && shortSpans.isEmpty() && holes.isEmpty() && doubts.isEmpty();
     }

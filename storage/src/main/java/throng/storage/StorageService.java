@@ -234,7 +234,8 @@ public final class StorageService implements Service {
                 catchUp.problem().isEmpty() && forks.isConfirmed()));
     new RestoreHandler(context.loop(), frames, assignment.replicas().placement(), store, writes)
         .serve(router);
-    new InventoryHandler(store, assignment.replicas().placement(), maintenance, audit, this::doubts)
+    new InventoryHandler(
+            store, assignment.replicas().placement(), maintenance, audit, catchUp, this::doubts)
         .serve(router);
   }
 

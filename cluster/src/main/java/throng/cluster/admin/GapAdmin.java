@@ -52,7 +52,7 @@ public final class GapAdmin {
 
   public Listing list() throws IOException {
     Catalog catalog = admin.catalog();
-    StorageSurvey survey = new StorageSurvey(admin, catalog, true);
+    StorageSurvey survey = StorageSurvey.settled(admin, catalog);
     List<Gap> losses = losses(survey, survey.suspects());
     List<Hour> hours = new ArrayList<>(hours(catalog.gaps(), State.DECLARED));
     hours.addAll(hours(losses, survey.doubts().isEmpty() ? State.LOST : State.MISSING));
@@ -105,7 +105,7 @@ public final class GapAdmin {
   }
 
   private Set<Gap> certainLosses(Catalog catalog, NavigableSet<Long> wanted) throws IOException {
-    StorageSurvey survey = new StorageSurvey(admin, catalog, true);
+    StorageSurvey survey = StorageSurvey.settled(admin, catalog);
     List<Gap> losses = losses(survey, wanted);
     if (!survey.doubts().isEmpty()) {
       throw new IOException(

@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -34,6 +35,7 @@ import throng.protocol.InventoryProtocol.Shortfall;
 /** What the storage servers lack at one moment, and which of it none that answers has. */
 final class StorageSurvey {
   private static final long CALL_MILLIS = 20_000;
+  private static final Duration TIME_TO_CATCH_UP = Duration.ofSeconds(60);
 
   private final AdminClient admin;
   private final Catalog catalog;
@@ -61,6 +63,20 @@ final class StorageSurvey {
             doubts.add(server.name() + " has an old catalog");
           }
         });
+  }
+
+  /**
+   * A survey in which each server looks at its folder again. If all answer, those that have just
+   * started are first given time to catch up, since until then they can't vouch for what they lack.
+   */
+  static StorageSurvey settled(AdminClient admin, Catalog catalog) throws IOException {
+    Polling.until(TIME_TO_CATCH_UP, () -> !new StorageSurvey(admin, catalog, false).isSettling());
+    return new StorageSurvey(admin, catalog, true);
+  }
+
+  private boolean isSettling() {
+    return shortfalls.keySet().containsAll(catalog.nodes(Role.STORAGE))
+        && shortfalls.values().stream().anyMatch(Shortfall::catchingUp);
   }
 
   /** Of each server that answered. */

@@ -27,6 +27,7 @@ public record InventoryHandler(
     Placement spans,
     MaintenanceScheduler maintenance,
     FolderAudit audit,
+    StartupCatchUp catchUp,
     Supplier<List<String>> doubts) {
   public void serve(Router router) {
     router.on(InventoryProtocol.SHORTFALL, this::shortfall);
@@ -43,7 +44,8 @@ public record InventoryHandler(
                 maintenance.spansUnchecked(),
                 maintenance.spansShort(),
                 store.chain().holes(),
-                doubts.get()));
+                doubts.get(),
+                catchUp.problem().isPresent()));
   }
 
   private InventoryProtocol.Holding holding(long span) {
