@@ -268,10 +268,12 @@ public final class ChaosCommand implements Callable<Integer> {
 
   private void report(SeedOutcome outcome) throws IOException {
     outcome.examples().forEach(this::say);
+    outcome.idleChecks().forEach(check -> say("this run gave nothing to check for " + check));
     Map<String, Object> line = new LinkedHashMap<>();
     line.put("seed", seed);
     line.put("passed", outcome.passed());
     line.put("broken", outcome.broken());
+    line.put("nothing_to_check", outcome.idleChecks());
     line.put("scenario", outcome.plan().scenario());
     line.put("phones", outcome.plan().phones());
     line.putAll(outcome.figures());

@@ -61,6 +61,9 @@ public final class Nemesis {
    * @param firstEpoch the first whose copies are counted
    */
   public FaultTimes run(long firstEpoch, long untilMillis) throws IOException {
+    if (schedule.isOnceEach()) {
+      awaitCarry(firstEpoch);
+    }
     if (schedule.uses(FaultKind.OLD_DISK)) {
       backUp();
     }
@@ -94,6 +97,15 @@ public final class Nemesis {
       }
     }
     return times;
+  }
+
+  /**
+   * The share of phones that an epoch counts can be checked only once the run is a carry old. A
+   * fault that comes only once must not come before then.
+   */
+  private void awaitCarry(long firstEpoch) {
+    long sealed = epochs.endMillis(firstEpoch + 2) + cluster.parameters().carryMillis();
+    clock.sleep(Math.max(0, sealed - clock.now()));
   }
 
   /** Keeps each disk as it is now. That pauses every node in turn, which is beyond the budget. */

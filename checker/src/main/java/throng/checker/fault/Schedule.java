@@ -149,6 +149,10 @@ public final class Schedule {
     return remaining == null ? timeLeft : !remaining.isEmpty();
   }
 
+  boolean isOnceEach() {
+    return remaining != null;
+  }
+
   public boolean uses(FaultKind kind) {
     return kinds.contains(kind);
   }
