@@ -1,5 +1,7 @@
 package throng.protocol;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import throng.model.Role;
@@ -9,6 +11,7 @@ import throng.net.rpc.RpcMethod;
 /** The calls by which storage servers keep each other whole. */
 public final class RepairProtocol {
   private static final Set<Role> PEERS = Set.of(Role.STORAGE);
+  private static final int ENOUGH_MANIFEST_BYTES = 2 << 20;
 
   /**
    * As {@link ReadProtocol#WATCH}, but answered at once, and also by a server that is catching up.
@@ -32,7 +35,7 @@ public final class RepairProtocol {
 
   /**
    * The encoded manifests that a server has in a range, newest first, no further back than the
-   * start of the span in which the range ends.
+   * start of the span in which the range ends, and only their first {@linkplain #pages page}.
    */
   public static final RpcMethod<ReadProtocol.Range, List<byte[]>> MANIFESTS =
       new RpcMethod<>(
@@ -68,4 +71,19 @@ public final class RepairProtocol {
           PEERS);
 
   private RepairProtocol() {}
+
+  /** Cuts encoded manifests into runs that each fit one call, as an hour's may not. */
+  public static List<List<byte[]>> pages(List<byte[]> manifests) {
+    List<List<byte[]>> pages = new ArrayList<>();
+    long room = 0;
+    for (byte[] manifest : manifests) {
+      if (room <= 0) {
+        pages.add(new ArrayList<>());
+        room = ENOUGH_MANIFEST_BYTES;
+      }
+      Iterables.getLast(pages).add(manifest);
+      room -= manifest.length;
+    }
+    return pages;
+  }
 }

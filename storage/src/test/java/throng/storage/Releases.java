@@ -52,6 +52,7 @@ public final class Releases {
   private final PrivateKey key;
   private final NavigableMap<Long, Release> all = new TreeMap<>();
   private long expiredBefore = Epochs.NONE;
+  private EpochCoverage coverage = EpochCoverage.FULL;
 
   Releases(ReferenceFrames frames, RandomGenerator random, PrivateKey key) {
     this.frames = frames;
@@ -75,6 +76,11 @@ public final class Releases {
 
   public void expireBefore(long epoch) {
     expiredBefore = epoch;
+  }
+
+  /** Has later releases state this coverage. */
+  public void setCoverage(EpochCoverage stated) {
+    coverage = stated;
   }
 
   public Release decide(long epoch, boolean gap) {
@@ -109,7 +115,7 @@ public final class Releases {
                 epoch,
                 parent,
                 digests,
-                new EpochTotals.V2(frame.rules(), 0, rest, OBJECTS, EpochCoverage.FULL),
+                new EpochTotals.V2(frame.rules(), 0, rest, OBJECTS, coverage),
                 expiredBefore);
     return new Release(manifest, blocks, places, encoded);
   }

@@ -24,6 +24,7 @@ import throng.net.rpc.RpcMethod;
 import throng.protocol.BackupProtocol;
 import throng.protocol.BackupProtocol.Holding;
 import throng.protocol.PublishProtocol;
+import throng.protocol.RepairProtocol;
 import throng.storage.backup.BackupSpan;
 
 /**
@@ -82,6 +83,16 @@ final class RestoreTarget {
     return gave;
   }
 
+  /** Returns what each server holds once it has taken them all. */
+  private Map<Node, Holding> giveManifests(List<Node> servers, List<byte[]> newestFirst)
+      throws IOException {
+    Map<Node, Holding> after = Map.of();
+    for (List<byte[]> page : RepairProtocol.pages(newestFirst)) {
+      after = call(servers, BackupProtocol.MANIFESTS, page);
+    }
+    return after;
+  }
+
   private boolean fillOnce(BackupSpan files, SpanChain chain, List<Restore.Copy> copies)
       throws IOException {
     List<Manifest> newestFirst = Lists.reverse(chain.manifests());
@@ -92,7 +103,7 @@ final class RestoreTarget {
             .filter(server -> !isWhole(holdings.get(server), server, files.number()))
             .toList();
     List<byte[]> encoded = newestFirst.stream().map(Manifest::encode).toList();
-    Map<Node, Holding> after = call(lacking, BackupProtocol.MANIFESTS, encoded);
+    Map<Node, Holding> after = giveManifests(lacking, encoded);
     List<Integer> named = chain.partitions();
     partitions.each(
         named,

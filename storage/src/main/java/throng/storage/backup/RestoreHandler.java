@@ -118,8 +118,7 @@ public final class RestoreHandler {
     if (!chain.isFinished(file.span())) {
       throw StorageErrors.unavailable("it lacks manifests of that hour");
     }
-    List<Manifest> manifests =
-        chain.files().of(file.span()).values().stream().map(ChainedManifest::manifest).toList();
+    List<Manifest> manifests = chain.files().manifests(file.span());
     return workers
         .run(
             () -> {

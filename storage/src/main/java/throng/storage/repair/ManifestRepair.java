@@ -67,15 +67,17 @@ public final class ManifestRepair {
       throw StorageErrors.invalid("a range must not be empty");
     }
     long span = assignment.get().replicas().placement().span(range.to() - 1);
-    return chain
-        .files()
-        .of(span)
-        .subMap(range.from(), true, range.to(), false)
-        .descendingMap()
-        .values()
-        .stream()
-        .map(chained -> chained.signed().content())
-        .toList();
+    List<byte[]> newestFirst =
+        chain
+            .files()
+            .of(span)
+            .subMap(range.from(), true, range.to(), false)
+            .descendingMap()
+            .values()
+            .stream()
+            .map(chained -> chained.signed().content())
+            .toList();
+    return Iterables.getFirst(RepairProtocol.pages(newestFirst), List.of());
   }
 
   private void fillBefore(long epoch) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Placement;
 import throng.net.node.NodeContext;
@@ -124,10 +125,15 @@ public final class SpanMaintenance {
     if (!chain.isFinished(span) || !copy.isWhole() || copy.held().isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
+    List<Manifest> manifests = chain.files().manifests(span);
+    if (!chain.isFinished(span)) {
+      // Reading them has just shown their file to be damaged.
+      return CompletableFuture.completedFuture(null);
+    }
     return tools
         .context
         .loop()
-        .offload(copy::compact)
+        .offload(() -> copy.compact(manifests))
         .handle(
             (segment, failure) -> {
               if (failure == null) {

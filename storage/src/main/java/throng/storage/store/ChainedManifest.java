@@ -1,7 +1,9 @@
 package throng.storage.store;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,8 +27,11 @@ import throng.storage.disk.LogRecords;
 /**
  * A manifest with the bytes that the next one vouches for. Only the newest needs its signature, so
  * those of finished spans, and those that came by repair, have none.
+ *
+ * <p>Decoded, it takes up to ten times those bytes. So that form is kept only while the heap has
+ * room for it, and callers keep this, not {@link #manifest}. Thread-safe.
  */
-public record ChainedManifest(Manifest manifest, Signed signed) {
+public final class ChainedManifest {
   private static final Format SPAN = new Format("span of manifests", "THMS", 1, 2);
 
   /** About what a decoded manifest takes, without its blocks, districts and place counts. */
@@ -38,8 +43,29 @@ public record ChainedManifest(Manifest manifest, Signed signed) {
   /** What stays in memory of a finished span. */
   record Ends(ManifestRun run, SpanLayout layout) {}
 
+  private final Signed signed;
+  private final ManifestId id;
+  private final int heapBytes;
+  private volatile SoftReference<Manifest> decoded;
+
+  private ChainedManifest(Signed signed) {
+    Manifest manifest = Manifest.decode(signed.content());
+    this.signed = signed;
+    id = manifest.id();
+    decoded = new SoftReference<>(manifest);
+    heapBytes =
+        HEAP_BYTES
+            + HEAP_BYTES_PER_BYTE * signed.content().length
+            + PlaceCount.HEAP_BYTES * manifest.places().size();
+  }
+
   public static ChainedManifest of(Signed signed) {
-    return new ChainedManifest(Manifest.decode(signed.content()), signed);
+    return new ChainedManifest(signed);
+  }
+
+  /** A view that decodes each as it is reached. */
+  public static List<Manifest> manifests(Collection<ChainedManifest> chaineds) {
+    return Lists.transform(List.copyOf(chaineds), ChainedManifest::manifest);
   }
 
   public static ChainedManifest unsigned(byte[] content) {
@@ -97,7 +123,7 @@ public record ChainedManifest(Manifest manifest, Signed signed) {
           ChainedManifest end = unsigned(last);
           return new Ends(
               ManifestRun.of(List.of(unsigned(first), end)),
-              SpanLayout.of(partitions, end.manifest));
+              SpanLayout.of(partitions, end.manifest()));
         });
   }
 
@@ -117,18 +143,29 @@ public record ChainedManifest(Manifest manifest, Signed signed) {
     return partitions;
   }
 
+  public Signed signed() {
+    return signed;
+  }
+
+  public Manifest manifest() {
+    Manifest manifest = decoded.get();
+    if (manifest == null) {
+      manifest = Manifest.decode(signed.content());
+      decoded = new SoftReference<>(manifest);
+    }
+    return manifest;
+  }
+
   public long epoch() {
-    return manifest.epoch();
+    return id.epoch();
   }
 
   int heapBytes() {
-    return HEAP_BYTES
-        + HEAP_BYTES_PER_BYTE * signed.content().length
-        + PlaceCount.HEAP_BYTES * manifest.places().size();
+    return heapBytes;
   }
 
   ManifestId id() {
-    return manifest.id();
+    return id;
   }
 
   public Digest digest() {
@@ -140,7 +177,7 @@ public record ChainedManifest(Manifest manifest, Signed signed) {
   }
 
   ManifestRun run() {
-    return new ManifestRun(manifest.parent(), id());
+    return new ManifestRun(manifest().parent(), id());
   }
 
   /** Whether one chain can hold this and its nearest known neighbour. */

@@ -39,7 +39,6 @@ public final class LoggedCopy implements PartitionCopy {
   private final BitSet held = new BitSet();
   private final BitSet lacking = new BitSet();
   private final BitSet covered;
-  private final List<Manifest> manifests;
   private final @Nullable SpanLayout layout;
 
   LoggedCopy(
@@ -68,7 +67,6 @@ public final class LoggedCopy implements PartitionCopy {
         entries.put(epoch, new Entry(digest, location));
       }
     }
-    manifests = chain.files().of(span).values().stream().map(ChainedManifest::manifest).toList();
     covered = chain.gaps(span, partition);
     layout = chain.files().layout(span);
     covered.or(held);
@@ -141,8 +139,8 @@ public final class LoggedCopy implements PartitionCopy {
     }
   }
 
-  /** Builds the segment, and shows that it gives back exactly the blocks that were published. */
-  public byte[] compact() throws IOException {
+  /** Builds the segment, and shows that it gives back exactly what its span's manifests name. */
+  public byte[] compact(List<Manifest> manifests) throws IOException {
     Digest last = Iterables.getLast(manifests).id().digest();
     byte[] segment =
         Partitions.holdsPlaces(partition)

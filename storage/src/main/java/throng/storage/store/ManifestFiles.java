@@ -27,6 +27,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import throng.model.FormatException;
+import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Placement;
 import throng.storage.disk.DamageListener;
@@ -40,7 +41,13 @@ import throng.storage.disk.StorageFiles;
  */
 public final class ManifestFiles {
   /** For sealed spans that are kept decoded. One takes 0.5 MB, or 8 with 2,000 named places. */
-  private static final long MAX_CACHED_BYTES = 16 << 20;
+  private static final int MAX_CACHED_BYTES = 16 << 20;
+
+  /**
+   * So many are kept however large, unless the heap runs short: the one that is being worked on,
+   * which is read for each partition, and its neighbours.
+   */
+  private static final int FEWEST_CACHED = 3;
 
   private final StorageFiles folder;
   private final DiskWriter disk;
@@ -64,10 +71,9 @@ public final class ManifestFiles {
   private final Cache<Long, NavigableMap<Long, ChainedManifest>> cache =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
+          .softValues()
           .maximumWeight(MAX_CACHED_BYTES)
-          .weigher(
-              (Long span, NavigableMap<Long, ChainedManifest> chaineds) ->
-                  chaineds.values().stream().mapToInt(ChainedManifest::heapBytes).sum())
+          .weigher((Long span, NavigableMap<Long, ChainedManifest> chaineds) -> weigh(chaineds))
           .build();
 
   /**
@@ -87,6 +93,11 @@ public final class ManifestFiles {
     this.damage = damage;
     this.onLost = onLost;
     this.regain = regain;
+  }
+
+  private static int weigh(Map<Long, ChainedManifest> chaineds) {
+    long bytes = chaineds.values().stream().mapToLong(ChainedManifest::heapBytes).sum();
+    return (int) Math.min(bytes, MAX_CACHED_BYTES / FEWEST_CACHED);
   }
 
   /** Notes the sealed spans, and returns what the logs hold, for the caller to {@link #add}. */
@@ -214,6 +225,11 @@ public final class ManifestFiles {
       }
     }
     return read;
+  }
+
+  /** A span's manifests in order, for any thread to read. */
+  public List<Manifest> manifests(long span) {
+    return ChainedManifest.manifests(of(span).values());
   }
 
   /** As {@link #of}, for another thread to call. */

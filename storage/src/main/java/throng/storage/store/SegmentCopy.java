@@ -162,8 +162,7 @@ public final class SegmentCopy implements PartitionCopy {
 
   /** Gives the digest of the span's last manifest, if the segment has the blocks that it should. */
   private Digest compareBlocks(CompactedBlocks segment) throws IOException {
-    List<Manifest> all =
-        manifests.readSealed(span).stream().map(ChainedManifest::manifest).toList();
+    List<Manifest> all = ChainedManifest.manifests(manifests.readSealed(span));
     if (!SegmentCheck.matches(segment, partition, all)) {
       throw new ForeignFileException(file());
     }
