@@ -45,13 +45,14 @@ final class CountRoute implements RequestPipeline.Handler {
             follower.history(), caller.key().hash(), csv, ByteBuffer.wrap(request.body()));
     AnswerCache.Last last = answerCache.find(asking);
     if (last == null) {
-      return caller
-          .read(request.body(), body -> read(body, csv))
-          .thenCompose(
-              question ->
-                  countExecutor
-                      .plan(question)
-                      .thenCompose(plan -> count(caller, asking, question, plan)));
+      return caller.read(
+          request.body(),
+          body -> read(body, csv),
+          Question::vertices,
+          question ->
+              countExecutor
+                  .plan(question)
+                  .thenCompose(plan -> count(caller, asking, question, plan)));
     }
     return countExecutor
         .plan(last.question())

@@ -13,13 +13,8 @@ import throng.net.http.Response;
 record KeyAdmission(
     Function<Request, PartnerKey> authenticate, BiFunction<Request, Problem, Response> errors)
     implements Admission {
-  /** A question that has been read and waits for its turn, such as a circle with its outline. */
+  /** A question that waits for its turn, without its shape, which is charged once it is known. */
   private static final int QUESTION_BYTES = 24 << 10;
-
-  /** A polygon takes this many times its text, up to what the most vertices take. */
-  private static final int AREA_BYTES_PER_BYTE = 10;
-
-  private static final int MAX_AREA_BYTES = 2 << 20;
 
   @Override
   public @Nullable String client(Request head) {
@@ -32,8 +27,7 @@ record KeyAdmission(
 
   @Override
   public long bytesFor(int bodyBytes) {
-    long area = Math.min(MAX_AREA_BYTES, (long) AREA_BYTES_PER_BYTE * bodyBytes);
-    return area + bodyBytes + QUESTION_BYTES;
+    return (long) bodyBytes + QUESTION_BYTES;
   }
 
   @Override

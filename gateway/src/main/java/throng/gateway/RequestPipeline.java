@@ -42,12 +42,9 @@ public final class RequestPipeline {
       return List.of(AnswerFormat.JSON);
     }
 
-    /** Refuses what {@link #handle} would ignore: parameters, and the body of a GET. */
+    /** Refuses what {@link #handle} would ignore in the address. */
     default void check(Request request) {
       AnswerFormat.of(request, formats());
-      if (!request.method().equals("POST") && request.body().length > 0) {
-        Fields.read(request.body(), List.of());
-      }
     }
 
     /** What the audit log may keep of a request's body. */
@@ -199,8 +196,16 @@ public final class RequestPipeline {
           admitted -> {
             caller = admitted;
             handler.check(request);
-            return follower.inOneHistory(() -> handler.handle(admitted, request));
+            return refuseUnusedBody(admitted)
+                .thenCompose(
+                    none -> follower.inOneHistory(() -> handler.handle(admitted, request)));
           });
+    }
+
+    private CompletableFuture<?> refuseUnusedBody(Caller admitted) {
+      return request.method().equals("POST") || request.body().length == 0
+          ? completedFuture(null)
+          : admitted.read(request.body(), body -> Fields.read(body, List.of()));
     }
 
     /** Only admitted requests are logged, so nobody can flush the log faster than their limit. */

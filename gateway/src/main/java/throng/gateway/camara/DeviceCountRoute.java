@@ -42,8 +42,11 @@ record DeviceCountRoute(
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
-        .read(request.body(), body -> DeviceCountQuestion.read(frame.get(), body))
-        .thenCompose(question -> ask(caller, question))
+        .read(
+            request.body(),
+            body -> DeviceCountQuestion.read(frame.get(), body),
+            question -> question.served().map(Area::keptVertices).orElse(0),
+            question -> ask(caller, question))
         .thenApply(AnswerJson::response);
   }
 

@@ -2,6 +2,7 @@ package throng.gateway.partner;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
 import throng.gateway.question.Problem;
@@ -42,13 +43,39 @@ public final class Caller {
   /** The same for work that knows about how many bytes it holds. */
   public <T> CompletableFuture<T> spend(
       double cost, long bytes, Function<QuestionWorker, CompletableFuture<T>> work) {
-    CompletableFuture<T> result = partners.spend(key, cost, bytes, work);
-    this.cost += cost;
+    CompletableFuture<T> result = partners.scheduler().run(key.hash(), cost, bytes, work);
+    charge(cost);
     return result;
   }
 
-  /** Charges for a request's body by its size, and parses it in its turn. */
+  /** Charges for a body whose shape, if any, has few vertices, and parses it in its turn. */
   public <T> CompletableFuture<T> read(byte[] body, Function<byte[], T> parser) {
-    return spend(Cost.ofBody(body.length), worker -> worker.compute(() -> parser.apply(body)));
+    return read(body, parser, question -> 0, CompletableFuture::completedFuture);
+  }
+
+  /** The same for any shape, whose memory is the key's until {@code use} has ended. */
+  public <T, R> CompletableFuture<R> read(
+      byte[] body,
+      Function<byte[], T> parser,
+      ToIntFunction<T> vertices,
+      Function<T, CompletableFuture<R>> use) {
+    double ofBody = Cost.ofBody(body.length);
+    charge(ofBody);
+    return partners
+        .scheduler()
+        .read(
+            key.hash(),
+            ofBody,
+            () -> parser.apply(body),
+            question -> Footprint.ofShape(vertices.applyAsInt(question)),
+            question -> {
+              charge(Cost.ofShape(body.length, vertices.applyAsInt(question)));
+              return use.apply(question);
+            });
+  }
+
+  private void charge(double amount) {
+    partners.charge(key, amount);
+    cost += amount;
   }
 }

@@ -10,7 +10,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Decimals;
 import throng.gateway.question.Problem;
-import throng.gateway.question.QuestionWorker;
 import throng.gateway.read.ManifestFollower;
 import throng.model.Catalog;
 import throng.model.PartnerKey;
@@ -113,14 +112,12 @@ public final class Partners {
     return scheduler.waiting();
   }
 
-  <T> CompletableFuture<T> spend(
-      PartnerKey key,
-      double cost,
-      long bytes,
-      Function<QuestionWorker, CompletableFuture<T>> work) {
-    CompletableFuture<T> result = scheduler.run(key.hash(), cost, bytes, work);
+  QuestionScheduler scheduler() {
+    return scheduler;
+  }
+
+  void charge(PartnerKey key, double cost) {
     usageOf(key).cost.charge(cost);
-    return result;
   }
 
   private static Problem unauthorized(String cause) {

@@ -3,6 +3,8 @@ package throng.gateway.partner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import throng.gateway.question.Footprint;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionWorker;
 import throng.net.MemoryBudget;
@@ -14,6 +16,9 @@ import throng.net.loop.Loop;
  * does its arithmetic on a few threads that the keys take in turn, and holds none while it waits
  * for storage. A heavy one also waits for its turn to start, which bounds what one key can ask of
  * storage. Any question waits while those under way fill the memory for them.
+ *
+ * <p>A body's size says little of the work in it, so every body is read off the loop. A key's next
+ * is read only when there is room to hold what the last ones came to.
  */
 final class QuestionScheduler {
   static final double MAX_LIGHT_COST = 16;
@@ -22,6 +27,11 @@ final class QuestionScheduler {
 
   /** For all questions that are being worked out. One key may use half. */
   private static final long MAX_WORKING_BYTES = MemoryBudget.partOfMemory(4);
+
+  /** For the shapes of all requests under way. One key may use a quarter. */
+  private static final long MAX_SHAPE_BYTES = MemoryBudget.partOfMemory(16);
+
+  static final int MAX_READING_PER_KEY = 2;
 
   private record Inline(QuestionWorker offLoop) implements QuestionWorker {
     @Override
@@ -38,8 +48,42 @@ final class QuestionScheduler {
   private final FairQueue heavy = new FairQueue(4, 2);
   private final FairQueue memory = new FairQueue(MAX_WORKING_BYTES, MAX_WORKING_BYTES / 2);
 
+  private final FairQueue reading = new FairQueue(Partners.MAX_IN_FLIGHT, MAX_READING_PER_KEY);
+  private final FairQueue shapes = new FairQueue(MAX_SHAPE_BYTES, MAX_SHAPE_BYTES / 4);
+
   QuestionScheduler(Loop loop) {
     this.loop = loop;
+  }
+
+  /** Parses a body of some cost, and holds the {@code bytes} of its result while that is used. */
+  <T, R> CompletableFuture<R> read(
+      String key,
+      double cost,
+      Supplier<T> parser,
+      ToLongFunction<T> bytes,
+      Function<T, CompletableFuture<R>> use) {
+    return reading
+        .run(
+            key,
+            () ->
+                run(key, cost, Footprint.ofOther(cost), worker -> worker.offLoop().compute(parser))
+                    .thenCompose(read -> hold(key, bytes.applyAsLong(read), () -> use.apply(read))))
+        .thenCompose(Function.identity());
+  }
+
+  /** Gives the job's future once the job has its room. */
+  private <R> CompletableFuture<CompletableFuture<R>> hold(
+      String key, long bytes, Supplier<CompletableFuture<R>> job) {
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    CompletableFuture<R> result =
+        shapes.run(
+            key,
+            bytes,
+            () -> {
+              started.complete(null);
+              return job.get();
+            });
+    return started.thenApply(now -> result);
   }
 
   <T> CompletableFuture<T> run(

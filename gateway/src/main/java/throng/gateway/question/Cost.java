@@ -3,8 +3,9 @@ package throng.gateway.question;
 import throng.index.prediction.Forecast;
 
 /**
- * What work is charged to a key, in units of one small count. It is known before the work starts,
- * and follows what the indexes do: an area's outline times the epochs that are read.
+ * What work is charged to a key, in units of one small count. But for a shape's crossings it is
+ * known before the work starts, and follows what the indexes do: an area's outline times the epochs
+ * that are read.
  */
 public final class Cost {
   /** An answer that the gateway has already worked out. */
@@ -14,6 +15,8 @@ public final class Cost {
   private static final double EPOCHS_PER_UNIT = 500;
   private static final double POINTS_PER_UNIT = 200;
   private static final double SWEPT_VERTICES_PER_UNIT = 8;
+  private static final double STILL_VERTICES_PER_UNIT = 100;
+  private static final double READ_VERTICES_PER_UNIT = 25;
   private static final double BODY_BYTES_PER_UNIT = 512;
   private static final double GRID_CELLS_PER_UNIT = 100;
 
@@ -36,6 +39,11 @@ public final class Cost {
     return bytes / BODY_BYTES_PER_UNIT;
   }
 
+  /** What reading a body costs beyond {@link #ofBody}, if its shape has more vertices than text. */
+  public static double ofShape(int bodyBytes, int vertices) {
+    return Math.max(0, Math.floor(vertices / READ_VERTICES_PER_UNIT - ofBody(bodyBytes)));
+  }
+
   public static double ofCount(QuestionPlan plan) {
     Window window = plan.window();
     long ahead = (window.end() - window.split()) * READS_PER_PREDICTED_EPOCH;
@@ -49,7 +57,9 @@ public final class Cost {
     }
     return 1
         + cellReads / CELL_READS_PER_UNIT
-        + (window.closed() ? 0 : plan.area().vertices() / SWEPT_VERTICES_PER_UNIT)
+        + (window.closed()
+            ? Math.floor(plan.area().vertices() / STILL_VERTICES_PER_UNIT)
+            : plan.area().vertices() / SWEPT_VERTICES_PER_UNIT)
         + window.length() / EPOCHS_PER_UNIT
         + plan.points() / POINTS_PER_UNIT;
   }

@@ -15,7 +15,15 @@ public final class Footprint {
 
   private static final int MAX_OTHER_BYTES = 24 << 20;
 
+  /** In degrees, projected, in the outline and encoded. */
+  private static final int BYTES_PER_VERTEX = 400;
+
   private Footprint() {}
+
+  /** A shape that has been read, and not yet used. */
+  public static long ofShape(int vertices) {
+    return (long) BYTES_PER_VERTEX * vertices;
+  }
 
   public static int ofAreas(QuestionPlan plan) {
     long bytes = 0;

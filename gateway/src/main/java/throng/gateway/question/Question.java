@@ -24,6 +24,11 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
     return new Question(where(frame, fields), when, stepMillis, forecast);
   }
 
+  /** Of the partner's own area, if it has one. */
+  public int vertices() {
+    return where instanceof Where.Drawn drawn ? drawn.area().keptVertices() : 0;
+  }
+
   private static Where where(ReferenceFrame frame, Fields fields) {
     String place = fields.text("place");
     JsonNode area = fields.get("area");

@@ -70,6 +70,7 @@ public final class Area {
   private final Map<Rules, Optional<Area>> inOtherFrames = new ConcurrentHashMap<>(1);
   private final Supplier<AreaCover> cover;
   private final Supplier<OutlineBand[]> bands = Suppliers.memoize(this::findBands);
+  private final int keptVertices;
   private final int outlineCells;
   private final int innerCells;
 
@@ -78,7 +79,7 @@ public final class Area {
 
   /**
    * {@code shapeOf} picks the best way to measure the geometry, given its outline. {@code source}
-   * reads the same input in another frame.
+   * reads the same input in another frame, and keeps its {@code drawnVertices} for that.
    */
   Area(
       ReferenceFrame frame,
@@ -86,8 +87,10 @@ public final class Area {
       Function<Outline, Shape> shapeOf,
       boolean clipped,
       byte[] encoded,
-      Function<ReferenceFrame, Area> source) {
+      Function<ReferenceFrame, Area> source,
+      int drawnVertices) {
     this.source = source;
+    keptVertices = Math.max(drawnVertices, geometry.getNumPoints());
     this.frame = frame;
     this.geometry = geometry;
     rings = Polygons.rings(geometry);
@@ -168,9 +171,17 @@ public final class Area {
     return geometry.getNumPoints();
   }
 
+  /**
+   * The vertices that reading it made, before or after clipping. Where rings cross, they can be
+   * many times those that were written.
+   */
+  public int keptVertices() {
+    return keptVertices;
+  }
+
   /** About what it holds in memory once it has been used. */
   public int heapBytes() {
-    return BYTES_PER_CELL * (MIN_CELLS + innerCells + vertices())
+    return BYTES_PER_CELL * (MIN_CELLS + innerCells + keptVertices)
         + BYTES_PER_EDGE_CELL * outlineCells;
   }
 

@@ -69,7 +69,7 @@ final class AreaFactory {
     boolean clipped = !isServed(projected);
     Geometry served = clipped ? Polygons.clip(projected, frame.extent()) : projected;
     if (served.getArea() > 0) {
-      return limited(polygons(served.norm(), clipped, source), field);
+      return limited(polygons(served.norm(), clipped, source, lonLat.getNumPoints()), field);
     }
     if (!clipped) {
       throw AreaException.invalid(field, "is too thin to enclose any area");
@@ -107,7 +107,8 @@ final class AreaFactory {
         outline -> new Disc(circle, whole, outline, frame.extent()),
         clipped,
         FORMAT.wrap(out.toByteArray()),
-        source);
+        source,
+        whole.getNumPoints());
   }
 
   Area decode(byte[] bytes) {
@@ -129,14 +130,16 @@ final class AreaFactory {
     }
     Function<ReferenceFrame, Area> source =
         other -> Area.of(other, Polygons.map(served, grid::longitude, grid::latitude), "area");
-    return limited(polygons(served, kind == CLIPPED_POLYGONS, source), "area");
+    return limited(
+        polygons(served, kind == CLIPPED_POLYGONS, source, served.getNumPoints()), "area");
   }
 
   private static double number(Input in) {
     return Double.longBitsToDouble(in.unsigned());
   }
 
-  private Area polygons(Geometry served, boolean clipped, Function<ReferenceFrame, Area> source) {
+  private Area polygons(
+      Geometry served, boolean clipped, Function<ReferenceFrame, Area> source, int drawnVertices) {
     Output out = new Output().unsigned(clipped ? CLIPPED_POLYGONS : POLYGONS);
     Polygons.write(served, out);
     return new Area(
@@ -145,7 +148,8 @@ final class AreaFactory {
         outline -> served.isRectangle() ? outline.envelope() : outline,
         clipped,
         FORMAT.wrap(out.toByteArray()),
-        source);
+        source,
+        drawnVertices);
   }
 
   private static Area limited(Area area, String field) {

@@ -36,6 +36,10 @@ final class GeoJsonShapeReader {
           "Circle", List.of("center", "radius"));
   private static final List<String> SHAPE_MEMBERS =
       MEMBERS.values().stream().flatMap(List::stream).toList();
+
+  /** Matching takes time by the square of the length. An OGC address has about 50 characters. */
+  private static final int MAX_CRS_NAME = 200;
+
   private static final int MAX_QUOTED = 60;
   private static final int CLOSED_TRIANGLE = 4;
   private static final int BEYOND_ANY_DEGREES = 360;
@@ -84,7 +88,8 @@ final class GeoJsonShapeReader {
   static void checkCrs(JsonNode json, String field) {
     if (json.hasNonNull("crs")) {
       JsonNode properties = json.path("crs").path("properties");
-      if (!WGS84.matcher(properties.path("name").asText()).matches()
+      String name = properties.path("name").asText();
+      if (!(name.length() <= MAX_CRS_NAME && WGS84.matcher(name).matches())
           && properties.path("code").asInt() != 4326) {
         throw AreaException.invalid(field + ".crs", "must name WGS84 (EPSG:4326) or be left out");
       }

@@ -1,0 +1,23 @@
+# leak-3: one key within its limits stalled or ended a gateway
+
+**Found by** the `partner` and `reading` testers, both models.
+
+**How it showed.** A valid 8 KB MultiPolygon of 98 strips that cross, like a street grid, cost 19 units and took 0.2 s on the event loop. At a twentieth of one key's limits, another key's small counts took 10 s.
+Four hundred of them at once ran the gateway out of memory. A bad `crs` name of 8 KB took 0.7 s before its 400, and one of 32 KB took 9 s.
+
+**Cause.** Both the time and the memory of reading a body were guessed from its length. 392 positions that cross become 9,600 vertices, which is some megabytes. Bodies under 8 KiB were read on the loop.
+Reading and counting were separate jobs, so every waiting body was read, and held, before any was counted. The pattern for `crs` names takes time by the square of the length.
+The same mistake stood in one more place: the body of a GET, of up to 2 MiB, was parsed on the loop and not charged.
+
+**Fix.** A body's length is no longer believed.
+
+- Every body is read off the loop, two at a time for a key.
+- What it came to is then charged by its real vertices, in cost and in a memory budget of its own, until its answer is made. A key whose share is full has no more read. This replaces the guess of ten bytes for each byte of text.
+- A closed count pays for its vertices too, so one with thousands is not worked out on the loop.
+- A `crs` name of over 200 characters is not WGS84.
+
+**An option that lost.** Refusing areas that grow much when they are repaired would keep the old guess true, but a network of streets is a fair question and is within the stated limits.
+
+**Tests.** `CostlyShapesTest`, both of whose cases failed before, and `QuestionSchedulerTest`.
+
+**Cost.** Each question that is not a repeat passes to a worker thread and back once more. The street grid costs about 500 units, not 19.
