@@ -12,18 +12,25 @@ import java.util.random.RandomGenerator;
  * their calls fail, and a few arrive late all the same.
  */
 final class SimLink {
+  private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final int FRAME_BYTES = 40;
   private static final int USUAL_MICROS = 1_500;
   private static final int SLOW_MICROS = 25_000;
   private static final int SLOW_ONE_IN = 50;
   private static final int STRAGGLER_MICROS = 2_000_000;
   private static final int STRAGGLER_ONE_IN = 4;
 
-  private record Message(boolean control, Runnable arrive, Runnable lose) {}
+  /** Each end opens two connections: one for control calls, and one for the rest. */
+  record Connection(boolean control, boolean replies) {}
+
+  private record Message(Connection connection, int bytes, Runnable arrive, Runnable lose) {}
 
   private final EventQueue events;
   private final RandomGenerator random;
   private final List<Message> held = new ArrayList<>();
   private final Map<Boolean, Long> lastArrivalMicros = new HashMap<>();
+  private final Map<Connection, Long> sentMicros = new HashMap<>();
+  private long bytesPerSecond;
   private boolean cut;
   private long delayMicros;
 
@@ -32,16 +39,24 @@ final class SimLink {
     this.random = random;
   }
 
-  /** Control calls have a connection of their own. */
-  void send(boolean control, Runnable arrive, Runnable lose) {
+  void send(Connection connection, int bytes, Runnable arrive, Runnable lose) {
     if (cut) {
-      held.add(new Message(control, arrive, lose));
+      held.add(new Message(connection, bytes, arrive, lose));
       return;
     }
     int latency = 1 + random.nextInt(random.nextInt(SLOW_ONE_IN) == 0 ? SLOW_MICROS : USUAL_MICROS);
+    long now = events.nowMicros();
     long arrivalMicros =
-        lastArrivalMicros.merge(control, events.nowMicros() + latency + delayMicros, Math::max);
-    events.after(arrivalMicros - events.nowMicros(), arrive);
+        lastArrivalMicros.merge(connection.control, now + latency + delayMicros, Math::max);
+    long sent = Math.max(now, sentMicros.getOrDefault(connection, now));
+    sent += bytesPerSecond == 0 ? 0 : (bytes + FRAME_BYTES) * MICROS_PER_SECOND / bytesPerSecond;
+    sentMicros.put(connection, sent);
+    events.after(arrivalMicros - now + sent - now, arrive);
+  }
+
+  /** Limits each connection, or none if it is 0. */
+  void throttle(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
   }
 
   void delay(long micros) {
@@ -57,7 +72,7 @@ final class SimLink {
     boolean survived = held.isEmpty() || random.nextBoolean();
     for (Message message : held) {
       if (survived) {
-        send(message.control, message.arrive, message.lose);
+        send(message.connection, message.bytes, message.arrive, message.lose);
       } else {
         message.lose.run();
         if (random.nextInt(STRAGGLER_ONE_IN) == 0) {

@@ -19,6 +19,7 @@ import throng.net.rpc.Dispatcher.Reply;
 import throng.net.rpc.Frames;
 import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
+import throng.testkit.SimLink.Connection;
 
 /** One run of a {@link SimMachine}: makes and answers calls as a real process would, in bytes. */
 final class SimProcess implements Network {
@@ -42,13 +43,19 @@ final class SimProcess implements Network {
     }
 
     void send(byte[] request) {
-      world.wire(self.name(), to.name()).send(method.control(), () -> arrive(request), this::lose);
+      world
+          .wire(self.name(), to.name())
+          .send(
+              new Connection(method.control(), false),
+              request.length,
+              () -> arrive(request),
+              this::lose);
     }
 
     private void arrive(byte[] request) {
       SimProcess callee = world.process(to.name());
       if (callee == null || callee.self.role() != to.role() || callee.hasRevoked(self.name())) {
-        sendBack(() -> fail(new CallException(Code.UNREACHABLE, to.name() + ": refused")));
+        sendBack(0, () -> fail(new CallException(Code.UNREACHABLE, to.name() + ": refused")));
         return;
       }
       callee.unanswered.add(this);
@@ -71,10 +78,11 @@ final class SimProcess implements Network {
                 }
                 if (failure == null) {
                   sendBack(
+                      bytes.length,
                       () -> result.complete(method.response().read(Unpooled.wrappedBuffer(bytes))));
                 } else {
                   CallException explained = callee.dispatcher.explain(failure);
-                  sendBack(() -> fail(explained));
+                  sendBack(0, () -> fail(explained));
                 }
               });
     }
@@ -84,13 +92,17 @@ final class SimProcess implements Network {
     }
 
     void reset() {
-      sendBack(this::lose);
+      sendBack(0, this::lose);
     }
 
-    private void sendBack(Runnable onCaller) {
+    private void sendBack(int bytes, Runnable onCaller) {
       world
           .wire(to.name(), self.name())
-          .send(method.control(), () -> loop.execute(onCaller), this::lose);
+          .send(
+              new Connection(method.control(), true),
+              bytes,
+              () -> loop.execute(onCaller),
+              this::lose);
     }
 
     private void lose() {

@@ -161,12 +161,28 @@ public final class World {
 
   /** Sets the delay, each way, between one machine and all that there are so far. */
   public void delay(String name, long millis) {
-    for (String other : machines.keySet()) {
-      if (!other.equals(name)) {
-        wire(name, other).delay(millis * MICROS_PER_MILLI);
-        wire(other, name).delay(millis * MICROS_PER_MILLI);
-      }
-    }
+    others(name).forEach(other -> delay(name, other, millis));
+  }
+
+  /** Sets the delay, each way, between two machines. */
+  public void delay(String one, String other, long millis) {
+    wire(one, other).delay(millis * MICROS_PER_MILLI);
+    wire(other, one).delay(millis * MICROS_PER_MILLI);
+  }
+
+  /** Limits what each of a machine's connections carries, each way. 0 lifts the limit. */
+  public void throttle(String name, long bytesPerSecond) {
+    others(name).forEach(other -> throttle(name, other, bytesPerSecond));
+  }
+
+  /** The same, between two machines. */
+  public void throttle(String one, String other, long bytesPerSecond) {
+    wire(one, other).throttle(bytesPerSecond);
+    wire(other, one).throttle(bytesPerSecond);
+  }
+
+  private List<String> others(String name) {
+    return machines.keySet().stream().filter(other -> !other.equals(name)).toList();
   }
 
   public void heal(String from, String to) {
