@@ -360,7 +360,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!active) {
       channel.close();
     }
-    active = false;
+    active = isWorking();
   }
 
   private static FullHttpResponse encode(Response response, boolean keepAlive) {
