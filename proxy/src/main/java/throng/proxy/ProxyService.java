@@ -110,7 +110,7 @@ public final class ProxyService implements Service {
 
   /** The route for JSON feeds, which reaches the proxies as any other feed does. */
   public JsonIntake jsonIntake(NodeContext node, byte[] phoneKey) {
-    return new JsonIntake(node, phoneKey, peers::all, sources::turnedAway);
+    return new JsonIntake(node, phoneKey, peers, sources::turnedAway);
   }
 
   ProxyService(
@@ -197,6 +197,9 @@ public final class ProxyService implements Service {
     publisher.problem().ifPresent(problems::add);
     if (!alone && !peers.unreachable().isEmpty()) {
       problems.add("can't reach " + String.join(", ", peers.unreachable()));
+    }
+    if (!peers.lastinglySlow().isEmpty()) {
+      problems.add("has slow links to " + String.join(", ", peers.lastinglySlow()));
     }
     if (holder.underReplicated()) {
       problems.add("may have the only copy of some reports, until their epoch is published");

@@ -189,11 +189,11 @@ class LateReportsTest {
     assertThat(released().subList(3, 6)).allMatch(each -> Math.abs(each.coverage() - 0.5) < 0.02);
   }
 
-  private static JsonIntake intake(SimMachine<ProxyService> proxy) {
+  static JsonIntake intake(SimMachine<ProxyService> proxy) {
     return proxy.service().jsonIntake(proxy.context(), new byte[16]);
   }
 
-  private static Request request(String certificate, String phones, long timeMillis) {
+  static Request request(String certificate, String phones, long timeMillis) {
     String report = "{\"phone\": \"%s%d\", \"time\": %d, \"lat\": 45.0005, \"lon\": 10.0005}";
     String body =
         IntStream.range(0, 4 * CROWD)

@@ -18,7 +18,6 @@ class SlowLeaderTest {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, proxies, 10_000, ClockSource.WALL);
     String slow = cluster.ledger.leader();
     cluster.world.delay(slow, 100);
-    cluster.world.runFor(4000);
 
     assertThat(leadersUnderLoad(cluster)).hasSize(1).doesNotContain(slow);
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
@@ -30,7 +29,7 @@ class SlowLeaderTest {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
     String leader = cluster.ledger.leader();
     cluster.world.delay(leader, 100);
-    cluster.world.runFor(1000);
+    cluster.world.runFor(2000);
     cluster.world.delay(leader, 0);
     assertThat(leadersUnderLoad(cluster)).containsExactly(leader);
 

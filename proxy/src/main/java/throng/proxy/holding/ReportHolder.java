@@ -17,7 +17,6 @@ import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.loop.StallDetector;
 import throng.net.node.NodeContext;
-import throng.net.rpc.Empty;
 import throng.net.rpc.Router;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
@@ -32,6 +31,7 @@ import throng.proxy.wire.ProxyProtocol.Freeze;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Tallied;
 import throng.proxy.wire.ProxyProtocol.TallyTask;
+import throng.proxy.wire.ProxyProtocol.United;
 
 /**
  * Holds reports until their epoch is decided. Then each phone's newest stays in the {@link
@@ -99,11 +99,7 @@ public final class ReportHolder {
     router.on(ProxyProtocol.TALLY, this::tally);
     router.on(
         ProxyProtocol.UNITE,
-        task ->
-            frozen(task.terms().epoch())
-                .reports()
-                .unite(task.duties())
-                .thenApply(unreached -> Empty.VALUE));
+        task -> frozen(task.terms().epoch()).reports().unite(task).thenApply(United::new));
     router.answer(ProxyProtocol.FETCH_TALLIES, request -> existing(request.epoch()).fetch(request));
   }
 
@@ -266,12 +262,21 @@ public final class ReportHolder {
         sources.turnedAway());
   }
 
+  /** Only the scan tells this proxy's capacity. Fetching takes as long as the slowest link. */
   private CompletableFuture<Tallied> tally(TallyTask task) {
     long epoch = task.terms().epoch();
-    long start = loop.elapsedMillis();
-    return frozen(epoch)
-        .tally(task)
-        .whenComplete((tallied, failure) -> shedder.tallied(epoch, loop.elapsedMillis() - start));
+    Tallier tallier = frozen(epoch);
+    return tallier
+        .reports()
+        .unite(task)
+        .thenCompose(
+            unreached -> {
+              long start = loop.elapsedMillis();
+              return tallier
+                  .tally(task, unreached)
+                  .whenComplete(
+                      (tallied, failure) -> shedder.tallied(epoch, loop.elapsedMillis() - start));
+            });
   }
 
   private Tallier existing(long epoch) {

@@ -60,11 +60,6 @@ final class Tallier {
     return reports;
   }
 
-  CompletableFuture<Tallied> tally(TallyTask task) {
-    return reports.retaining(
-        () -> reports.unite(task.duties()).thenCompose(unreached -> tally(task, unreached)));
-  }
-
   /** Some partitions of earlier tallies. */
   Tallies fetch(TallyRequest request) {
     List<PartitionTally> found = new ArrayList<>();
@@ -124,7 +119,8 @@ final class Tallier {
     reports.release();
   }
 
-  private CompletableFuture<Tallied> tally(TallyTask task, Set<String> unreached) {
+  /** Scans what is here, once all that could be fetched is. */
+  CompletableFuture<Tallied> tally(TallyTask task, Set<String> unreached) {
     if (closed) {
       throw unavailable("that epoch is decided");
     }

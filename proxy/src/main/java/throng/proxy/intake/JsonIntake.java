@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.Report;
@@ -28,6 +27,7 @@ import throng.net.http.Routes;
 import throng.net.node.NodeContext;
 import throng.proxy.intake.JsonReportParser.Body;
 import throng.proxy.intake.JsonReportParser.Row;
+import throng.proxy.peers.PeerClient;
 
 /**
  * {@code POST /v1/reports}, for feeds that can't use the Java library. Each request is a
@@ -51,11 +51,14 @@ public final class JsonIntake implements Admission {
   /** The text of a valid report is hardly ever shorter. */
   private static final int SHORT_REPORT_BYTES = 64;
 
+  /** A request that has not found the other proxies by then is better sent to one of them. */
+  private static final long CONNECT_MILLIS = 1000;
+
   private static final int SERIAL_BITS = 22;
 
   private final NodeContext context;
   private final byte[] phoneKey;
-  private final Supplier<List<Node>> proxies;
+  private final PeerClient peers;
   private final IntConsumer turnedAway;
   private final Epochs epochs;
   private final Multiset<String> requests = HashMultiset.create();
@@ -72,9 +75,9 @@ public final class JsonIntake implements Admission {
 
   /** {@code turnedAway} hears the source of each request that gets a 429 or 503. */
   public JsonIntake(
-      NodeContext context, byte[] phoneKey, Supplier<List<Node>> proxies, IntConsumer turnedAway) {
+      NodeContext context, byte[] phoneKey, PeerClient peers, IntConsumer turnedAway) {
     this.context = context;
-    this.proxies = proxies;
+    this.peers = peers;
     this.turnedAway = turnedAway;
     serial = context.random().nextInt();
     this.phoneKey = phoneKey.clone();
@@ -107,7 +110,7 @@ public final class JsonIntake implements Admission {
    * Random numbers would soon clash within a source, so each proxy counts in a range of its own.
    */
   private long nextFeed(Request request) {
-    int place = Lists.transform(proxies.get(), Node::name).indexOf(context.self().name());
+    int place = Lists.transform(peers.all(), Node::name).indexOf(context.self().name());
     int run = place << SERIAL_BITS | (serial++ & ((1 << SERIAL_BITS) - 1));
     return (long) source(request) << Integer.SIZE | Integer.toUnsignedLong(run);
   }
@@ -144,6 +147,10 @@ public final class JsonIntake implements Admission {
     if (body.status() != 200) {
       return problem(body.status(), body.problem());
     }
+    if (peers.apart().isEmpty() || peers.passedOver()) {
+      return CompletableFuture.completedFuture(
+          later(request, 503, "this proxy can't pass reports on in time; try another"));
+    }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
     return request.memory().resize(bytesForReports(body.rows().size()) + details)
         ? send(request, body.rows())
@@ -173,10 +180,13 @@ public final class JsonIntake implements Admission {
                     distinct.computeIfAbsent(
                         answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
-    return feed.connected()
+    CompletableFuture<Void> waited = feed.connected();
+    return context
+        .loop()
+        .hedged(waited, CONNECT_MILLIS, () -> waited.complete(null))
         .thenCompose(
-            connected -> {
-              if (feed.clockEpoch() == Epochs.NONE) {
+            over -> {
+              if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
                 return feed.finish()
                     .thenApply(
                         done -> later(request, 503, "too few proxies answer to tell the time"));

@@ -3,12 +3,14 @@ package throng.proxy.intake;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -29,14 +31,18 @@ final class ParcelReplicator {
   /** A holder that takes longer than this is given a substitute. */
   private static final long HEDGE_MILLIS = 200;
 
-  private final String self;
+  /** After so many, the feed tries another proxy. Each further try adds to an overload. */
+  private static final int MAX_HOLDERS = 4;
+
   private final Loop loop;
   private final PeerClient peers;
   private final long hedgeMillis;
 
+  /** The holder of each copy that is late. */
+  private final Multiset<Node> overdue = HashMultiset.create();
+
   ParcelReplicator(NodeContext context, PeerClient peers) {
     this.peers = peers;
-    self = context.self().name();
     loop = context.loop();
     hedgeMillis = context.settings().parameters().clock().timeoutMillis(HEDGE_MILLIS);
   }
@@ -47,22 +53,24 @@ final class ParcelReplicator {
   }
 
   private CompletableFuture<Boolean> copy(Batch batch, Set<Node> tried) {
-    List<Node> candidates = new ArrayList<>(peers.others());
-    candidates.removeIf(
-        node ->
-            tried.contains(node)
-                || !peers.up(node)
-                || !peers.shards().sites().apart(self, node.name()));
+    List<Node> candidates = peers.apart().stream().filter(node -> !tried.contains(node)).toList();
+    if (candidates.isEmpty() || tried.size() >= MAX_HOLDERS) {
+      return completedFuture(false);
+    }
+    // More copies would only lengthen the queue before a holder that is behind.
+    Set<String> slow = peers.slow();
+    boolean congested = congested();
+    Comparator<Node> promptFirst =
+        Comparator.<Node, Boolean>comparing(node -> slow.contains(node.name()))
+            .thenComparing(node -> !congested && overdue.contains(node));
     Map<Node, List<Parcel>> shares = new LinkedHashMap<>();
     for (Parcel parcel : batch.parcels()) {
-      Optional<Node> holder =
+      Node holder =
           peers.shards().preference(parcel.shard()).stream()
               .filter(candidates::contains)
-              .findFirst();
-      if (holder.isEmpty()) {
-        return completedFuture(false);
-      }
-      shares.computeIfAbsent(holder.get(), unused -> new ArrayList<>()).add(parcel);
+              .min(promptFirst)
+              .orElseThrow();
+      shares.computeIfAbsent(holder, unused -> new ArrayList<>()).add(parcel);
     }
     CompletableFuture<Boolean> all = completedFuture(true);
     for (Map.Entry<Node, List<Parcel>> share : shares.entrySet()) {
@@ -74,15 +82,30 @@ final class ParcelReplicator {
     return all;
   }
 
-  /** Races a holder against its substitutes, which are tried once it fails or is slow. */
+  /** When most holders are late, the cause is load, and substitutes would only add to it. */
+  private boolean congested() {
+    int late = overdue.elementSet().size();
+    return late > 1 && 2L * late > peers.apart().size();
+  }
+
+  /**
+   * Races a holder against its substitutes, which are tried once it fails, or the first is slow.
+   */
   private CompletableFuture<Boolean> copyTo(Node holder, Batch batch, Set<Node> tried) {
     CompletableFuture<Boolean> copied = new CompletableFuture<>();
     Supplier<CompletableFuture<Boolean>> substitutes =
         Suppliers.memoize(() -> copy(batch, Sets.union(tried, Set.of(holder))));
+    CompletableFuture<Receipt> call = peers.call(holder, ProxyProtocol.HOLD, batch);
     Runnable onSlow =
-        () -> loop.when(substitutes.get(), held -> completeIf(held, copied), failure -> {});
+        () -> {
+          overdue.add(holder);
+          loop.when(call, late -> overdue.remove(holder), failure -> overdue.remove(holder));
+          if (tried.isEmpty() && !congested()) {
+            loop.when(substitutes.get(), held -> completeIf(held, copied), failure -> {});
+          }
+        };
     loop.when(
-        loop.hedged(peers.call(holder, ProxyProtocol.HOLD, batch), hedgeMillis, onSlow)
+        loop.hedged(call, hedgeMillis, onSlow)
             .handle((receipt, failure) -> receipt == Receipt.HELD)
             .thenCompose(held -> held ? completedFuture(true) : substitutes.get()),
         copied::complete,

@@ -1,8 +1,8 @@
 package throng.proxy.peers;
 
-import java.util.ArrayList;
+import com.google.common.collect.ImmutableSet;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +12,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import throng.client.wire.Shards;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.loop.StallDetector;
 import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.shedding.LoadShedder;
@@ -25,14 +29,18 @@ import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
 /**
- * The proxies, and which of them answer. Calls between proxies may be long, so they end not by a
- * short timeout but as soon as the peer's heartbeats stop. A wrong guess here only costs time.
+ * The proxies, which of them answer, and which are slow. Calls between proxies may be long, so they
+ * end not by a short timeout but as soon as the peer's heartbeats stop. A wrong guess here only
+ * costs time.
  */
 public final class PeerClient {
   private static final long HEARTBEAT_MILLIS = 200;
   private static final long SILENCE_MILLIS = 700;
   private static final long CALL_MILLIS = 20_000;
   private static final long HEARTBEAT_CALL_MILLIS = 2000;
+
+  /** A peer that has sent nothing for this long says nothing about this proxy's own links. */
+  private static final long CONTACT_MILLIS = 3000;
 
   private final NodeContext context;
   private final Loop loop;
@@ -42,6 +50,7 @@ public final class PeerClient {
   private final Runnable onTime;
   private final Map<String, Peer> peers = new HashMap<>();
   private final Set<Call> calls = new LinkedHashSet<>();
+  private final Set<Reliance> reliances = new LinkedHashSet<>();
   private List<Node> nodes = List.of();
   private Shards shards = new Shards(nodes);
   private final StallDetector stalls;
@@ -52,21 +61,38 @@ public final class PeerClient {
 
   private record Call(Node to, CompletableFuture<?> result) {}
 
+  private record Reliance(Collection<String> proxies, CompletableFuture<?> result) {}
+
   private static final class Peer {
+    final RoundTrips heartbeats;
+
+    /** These share the work's connection. Heartbeats stay quick while copies pile up on it. */
+    final RoundTrips probes;
+
+    final Slowness slowness = new Slowness();
     long heardAt;
     boolean failed;
-    int pulses;
     long heldMillis;
 
-    /** Of the last heartbeat that it answered. */
-    long roundTripMillis;
+    /** When its last heartbeat came, whether as a call or as an answer. */
+    long toldAt;
 
     /** Its own {@link #roundTripMillis()}. */
     long toldRoundTripMillis;
 
+    /** Whether it finds this proxy slow. */
+    boolean toldSlow;
+
     /** A peer is taken to be up until it has had the time to say so. */
-    Peer(long now) {
-      heardAt = now;
+    Peer(Loop loop) {
+      heartbeats = new RoundTrips(loop, HEARTBEAT_MILLIS);
+      probes = new RoundTrips(loop, HEARTBEAT_MILLIS);
+      heardAt = loop.elapsedMillis();
+      toldAt = heardAt - CONTACT_MILLIS;
+    }
+
+    long roundTripMillis() {
+      return Math.max(heartbeats.millis(), probes.millis());
     }
   }
 
@@ -88,6 +114,7 @@ public final class PeerClient {
     pulsedAt = loop.elapsedMillis();
     loop.repeat(HEARTBEAT_MILLIS, this::tick);
     context.router().answer(ProxyProtocol.HEARTBEAT, heartbeat -> onHeartbeat(heartbeat, false));
+    context.router().answer(ProxyProtocol.PROBE, nothing -> nothing);
   }
 
   public void adopt(List<Node> proxies) {
@@ -145,23 +172,70 @@ public final class PeerClient {
         .reduce(0, Math::max);
   }
 
-  /** The time within which half of the others that are up last answered a heartbeat. */
-  public long roundTripMillis() {
-    long[] sorted =
-        others().stream()
-            .filter(this::up)
-            .mapToLong(node -> peer(node).roundTripMillis)
-            .sorted()
-            .toArray();
+  /** The time within which half of the others answer. */
+  private long roundTripMillis() {
+    return median(Peer::roundTripMillis);
+  }
+
+  /** The same, by each one's worst of the last second. A thin link is slow only on and off. */
+  public long peakRoundTripMillis() {
+    return median(peer -> Math.max(peer.heartbeats.peakMillis(), peer.probes.peakMillis()));
+  }
+
+  private long median(ToLongFunction<Peer> millis) {
+    long[] sorted = inContact().map(this::peer).mapToLong(millis).sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 
   /** The least {@link #roundTripMillis} of any other that could lead, or {@link Long#MAX_VALUE}. */
   public long bestRoundTripMillis() {
-    return others().stream()
-        .filter(node -> node.voter() && !node.draining() && up(node))
+    return inContact()
+        .filter(node -> node.voter() && !node.draining())
         .mapToLong(node -> peer(node).toldRoundTripMillis)
         .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** How slowly a proxy answers this one, or most others answer it, whichever is worse. */
+  public long lagMillis(String name) {
+    return find(name)
+        .filter(node -> !isSelf(node))
+        .map(this::peer)
+        .map(peer -> Math.max(peer.roundTripMillis(), peer.toldRoundTripMillis))
+        .orElse(0L);
+  }
+
+  /** The others that are up, but much slower than the rest. */
+  public Set<String> slow() {
+    return slow(Slowness::slow);
+  }
+
+  /** Those of them that have been so for over ten seconds. */
+  public Set<String> lastinglySlow() {
+    return slow(Slowness::lasting);
+  }
+
+  private Set<String> slow(Predicate<Slowness> test) {
+    return others().stream()
+        .filter(node -> up(node) && test.test(peer(node).slowness))
+        .map(Node::name)
+        .collect(ImmutableSet.toImmutableSet());
+  }
+
+  /** Whether most of the others find this proxy slow, and not just for a moment. */
+  public boolean passedOver() {
+    List<Peer> judges = inContact().map(this::peer).toList();
+    return Quorum.reached(judges.stream().filter(peer -> peer.toldSlow).count(), judges.size());
+  }
+
+  /** The proxies that are up in other sites, and so may hold a second copy. */
+  public List<Node> apart() {
+    return others().stream()
+        .filter(node -> up(node) && shards.sites().apart(context.self().name(), node.name()))
+        .toList();
+  }
+
+  private Stream<Node> inContact() {
+    return others().stream().filter(node -> pulsedAt - peer(node).toldAt < CONTACT_MILLIS);
   }
 
   /** Names this run of this proxy. */
@@ -204,19 +278,13 @@ public final class PeerClient {
         .orElseGet(() -> CompletableFuture.failedFuture(unknown(name)));
   }
 
-  /** Calls several proxies at once, and gives the responses of those that gave one, by name. */
-  public <Q, R> CompletableFuture<Map<String, R>> gather(
-      List<Node> from, RpcMethod<Q, R> method, Q request) {
-    Map<String, R> responses = new LinkedHashMap<>();
-    List<CompletableFuture<?>> all = new ArrayList<>();
-    for (Node node : from) {
-      all.add(
-          call(node, method, request)
-              .thenAccept(response -> responses.put(node.name(), response))
-              .exceptionally(failure -> null));
-    }
-    return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new))
-        .thenApply(done -> responses);
+  /** As some work, but fails as soon as one of these proxies is slow. The work itself goes on. */
+  public <T> CompletableFuture<T> unlessSlow(
+      Collection<String> proxies, CompletableFuture<T> work) {
+    CompletableFuture<T> result = work.copy();
+    Reliance reliance = new Reliance(proxies, result);
+    reliances.add(reliance);
+    return result.whenComplete((response, failure) -> reliances.remove(reliance));
   }
 
   /** Tells every peer this proxy's time at once. */
@@ -233,12 +301,38 @@ public final class PeerClient {
       if (paused > 0 && up(node)) {
         peer.heardAt = Math.min(now, peer.heardAt + paused - HEARTBEAT_MILLIS);
       }
-      if (peer.pulses == 0) {
+      peer.heartbeats.tick();
+      peer.probes.tick();
+      if (peer.heartbeats.idle()) {
         heartbeat(node);
+      }
+      if (peer.probes.idle()) {
+        peer.probes.time(
+            context.network().call(node, ProxyProtocol.PROBE, Empty.VALUE, CALL_MILLIS));
       }
     }
     pulsedAt = now;
     failCallsTo(node -> !up(node));
+    judgeSlowness();
+  }
+
+  private void judgeSlowness() {
+    long usual = roundTripMillis();
+    for (Node node : others()) {
+      if (up(node)) {
+        peer(node).slowness.tick(lagMillis(node.name()), usual, timeout(Slowness.LAG_MILLIS));
+      }
+    }
+    Set<String> slow = slow();
+    for (Reliance reliance : List.copyOf(reliances)) {
+      reliance.proxies.stream()
+          .filter(slow::contains)
+          .findFirst()
+          .ifPresent(
+              name ->
+                  reliance.result.completeExceptionally(
+                      new CallException(CallException.Code.LOST, name + " is slow")));
+    }
   }
 
   private void failCallsTo(Predicate<Node> gone) {
@@ -251,25 +345,23 @@ public final class PeerClient {
 
   private void heartbeat(Node node) {
     Peer peer = peer(node);
-    peer.pulses++;
     long sentAt = loop.elapsedMillis();
-    loop.when(
+    CompletableFuture<Heartbeat> call =
         context
             .network()
-            .call(node, ProxyProtocol.HEARTBEAT, own(), timeout(HEARTBEAT_CALL_MILLIS)),
+            .call(node, ProxyProtocol.HEARTBEAT, own(), timeout(HEARTBEAT_CALL_MILLIS));
+    loop.when(
+        call,
         heartbeat -> {
-          peer.pulses--;
           peer.failed = false;
           peer.heldMillis = heartbeat.heldMillis();
           peer.heardAt = loop.elapsedMillis();
-          peer.roundTripMillis = peer.heardAt - sentAt;
-          peer.toldRoundTripMillis = heartbeat.roundTripMillis();
           onHeartbeat(heartbeat, peer.heardAt - sentAt < SILENCE_MILLIS);
         },
-        failure -> {
-          peer.pulses--;
-          peer.failed = true;
-        });
+        failure -> peer.failed = true);
+    if (peer.heartbeats.idle()) {
+      peer.heartbeats.time(call);
+    }
   }
 
   private Heartbeat onHeartbeat(Heartbeat heartbeat, boolean fresh) {
@@ -279,6 +371,15 @@ public final class PeerClient {
       // A machine that lost its power may be back before it seemed silent, and resets nothing.
       failCallsTo(node -> before != null && node.name().equals(heartbeat.proxy()));
     }
+    find(heartbeat.proxy())
+        .map(this::peer)
+        .ifPresent(
+            peer -> {
+              peer.toldAt = loop.elapsedMillis();
+              peer.toldRoundTripMillis = heartbeat.roundTripMillis();
+              peer.toldSlow =
+                  heartbeat.slow() != null && heartbeat.slow().contains(context.self().name());
+            });
     clock.heard(heartbeat, fresh);
     shedder.heard(heartbeat.admitted());
     onTime.run();
@@ -297,6 +398,7 @@ public final class PeerClient {
         loop.wallMillis(),
         heldMillis.getAsLong(),
         roundTripMillis(),
+        slow(Slowness::remembered),
         shedder.shares());
   }
 
@@ -305,7 +407,7 @@ public final class PeerClient {
   }
 
   private Peer peer(Node node) {
-    return peers.computeIfAbsent(node.name(), unused -> new Peer(loop.elapsedMillis()));
+    return peers.computeIfAbsent(node.name(), unused -> new Peer(loop));
   }
 
   private static CallException silent(Node node) {

@@ -54,9 +54,9 @@ public final class LeaderCheck {
 
   /** To be called several times a second. */
   public void tick() {
-    long own = peers.roundTripMillis();
+    long own = peers.peakRoundTripMillis();
     long best = peers.bestRoundTripMillis();
-    if (slowness.shouldHandOver(loop.elapsedMillis(), leading, own, best)) {
+    if (slowness.shouldHandOver(loop.elapsedMillis(), leading, own, best, peers.passedOver())) {
       LOG.info("stands aside: its round trips take {} ms, and another voter's {} ms", own, best);
       ledgerClient.ledger().standAside();
     }

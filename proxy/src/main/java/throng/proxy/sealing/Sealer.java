@@ -1,16 +1,20 @@
 package throng.proxy.sealing;
 
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Shedding;
 import throng.model.Epochs;
+import throng.model.Node;
 import throng.model.Parameters;
 import throng.net.CallException;
 import throng.net.loop.Loop;
@@ -24,6 +28,7 @@ import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.publishing.LedgerReconciler;
+import throng.proxy.sealing.Attempts.BadLink;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Freeze;
@@ -49,7 +54,9 @@ public final class Sealer {
   /** What is at hand is sealed this long before it would become a gap, whoever is missing. */
   private static final long LAST_CALL_MILLIS = 15_000;
 
-  private static final long UNITE_MILLIS = 500;
+  /** Long enough for a standby to find that a source is slow. */
+  private static final long UNITE_MILLIS = 700;
+
   private static final long APPLY_MILLIS = 2000;
 
   private final String self;
@@ -112,16 +119,15 @@ public final class Sealer {
         || ledgerState.unpublished().size() >= MAX_UNPUBLISHED) {
       return;
     }
-    if (attempts == null || !attempts.follow(ledgerState)) {
-      attempts = new Attempts(ledgerState.lastEpoch());
+    if (attempts == null || attempts.after != ledgerState.lastEpoch()) {
+      attempts = new Attempts(ledgerState.lastEpoch(), peers);
     }
     Attempts current = attempts;
     byte[] last = ledgerState.lastDecision().map(Decision::encode).orElse(null);
     Freeze freeze = new Freeze(Math.max(ledgerState.lastEpoch(), expired(clock, 0)), through, last);
     busy = true;
     loop.when(
-        peers
-            .gather(peers.all(), ProxyProtocol.FREEZE, freeze)
+        freeze(current, freeze)
             .thenCompose(inventories -> choose(current, ledgerState, through, inventories)),
         this::end,
         failure -> {
@@ -137,6 +143,25 @@ public final class Sealer {
     }
   }
 
+  /** Gives the inventories of the proxies that are not passed over, and answer. */
+  private CompletableFuture<Map<String, Inventory>> freeze(Attempts current, Freeze freeze) {
+    Set<String> passedOver = current.patient ? Set.of() : current.shunned();
+    Map<String, Inventory> inventories = new LinkedHashMap<>();
+    return CompletableFuture.allOf(
+            peers.all().stream()
+                .map(Node::name)
+                .filter(name -> !passedOver.contains(name))
+                .map(
+                    name ->
+                        current
+                            .relyingOn(
+                                List.of(name), peers.call(name, ProxyProtocol.FREEZE, freeze))
+                            .thenAccept(inventory -> inventories.put(name, inventory))
+                            .exceptionally(failure -> null))
+                .toArray(CompletableFuture[]::new))
+        .thenApply(done -> inventories);
+  }
+
   /** Picks the epoch and seals it; gives false if that should be tried again a little later. */
   private CompletableFuture<Boolean> choose(
       Attempts current, LedgerState ledgerState, long through, Map<String, Inventory> inventories) {
@@ -149,11 +174,15 @@ public final class Sealer {
     EpochDraft draft = draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories));
     HolderSurvey survey = new HolderSurvey(draft.epoch(), peers.all(), peers.shards(), inventories);
     TallyPlan plan =
-        new TallyPlan(draft, peers.shards(), inventories, current.suspect, current.tasks);
+        new TallyPlan(draft, peers.shards(), inventories, current.shunned(), current.tasks);
     Set<String> silent = survey.silent();
-    boolean needed = needs(survey, silent) || (plan.hasReports() && plan.needsTableOf(silent));
-    if ((oldest != Epochs.NONE && survey.tooEarly())
-        || (needed && worthWaiting(current, draft, silent))) {
+    boolean needed =
+        needs(current, survey, silent) || (plan.hasReports() && plan.needsTableOf(silent));
+    if (oldest != Epochs.NONE && survey.tooEarly()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (needed && worthWaiting(current, draft, silent)) {
+      current.patient = true;
       return CompletableFuture.completedFuture(false);
     }
     if (oldest == Epochs.NONE && !clock.hasDeadlines()) {
@@ -179,30 +208,48 @@ public final class Sealer {
       Attempts current, EpochDraft draft, HolderSurvey survey, TallyPlan plan) {
     List<Task> tasks = plan.tallies();
     current.tasks = tasks;
-    CompletableFuture<Void> united = unite(draft, plan);
+    Set<String> talliers = tasks.stream().map(Task::proxy).collect(Collectors.toSet());
+    CompletableFuture<Set<BadLink>> united = unite(current, draft, plan);
     CompletableFuture<Geography> geography =
         geographies.get(draft.rules(), draft.catalog().version());
-    return Futures.all(tasks.stream().map(task -> tally(current, draft, task)).toList())
+    return current
+        .relyingOn(
+            talliers, Futures.all(tasks.stream().map(task -> tally(current, draft, task)).toList()))
         .thenCompose(
             replies -> CompletableFuture.allOf(united, geography).thenApply(done -> replies))
         .thenCompose(
             replies -> {
               Set<String> unheard = new HashSet<>(survey.silent());
-              replies.forEach(reply -> unheard.addAll(reply.unreached()));
-              if (needs(survey, unheard) && worthWaiting(current, draft, unheard)) {
+              Set<BadLink> badLinks = new HashSet<>(united.join());
+              for (int i = 0; i < tasks.size(); i++) {
+                unheard.addAll(replies.get(i).unreached());
+                badLinks.addAll(badLinks(tasks.get(i), replies.get(i).unreached()));
+              }
+              // A standby that lacks some of its tallier's parcels would leave it the only table.
+              boolean alone =
+                  !current.hasSuspect()
+                      && united.join().stream().anyMatch(link -> talliers.contains(link.source()));
+              if (alone
+                  || (needs(current, survey, unheard) && worthWaiting(current, draft, unheard))) {
+                current.patient |= current.hasSuspect() || badLinks.isEmpty();
+                current.suspect(badLinks);
                 return CompletableFuture.completedFuture(false);
               }
               TalliedEpoch tallied = TalliedEpoch.of(draft, plan, tasks, replies);
               MissingPhones missing =
                   new MissingPhones(draft, survey.inventories(), tallied, survey.reach(unheard));
-              return new ReleaseBuilder(peers, draft, geography.join(), tallied, missing, secret)
-                  .build(cloakers(current, tallied))
+              ReleaseBuilder builder =
+                  new ReleaseBuilder(peers, draft, geography.join(), tallied, missing, secret);
+              return current
+                  .relyingOn(talliers, builder.build(cloakers(current, tallied)))
                   .thenCompose(release -> decide(draft.before(), release));
             });
   }
 
-  private boolean needs(HolderSurvey survey, Set<String> unheard) {
-    return survey.needsOneOf(unheard, peers.heldMillis(unheard));
+  /** Whether sealing without these proxies may lose reports, or do so only for being in a hurry. */
+  private boolean needs(Attempts current, HolderSurvey survey, Set<String> unheard) {
+    return survey.needsOneOf(unheard, peers.heldMillis(unheard))
+        || (!current.patient && unheard.stream().anyMatch(peers::up) && survey.reach(unheard) < 1);
   }
 
   /** A holder that shows any sign of life is waited for. A wrong guess costs only time. */
@@ -218,37 +265,48 @@ public final class Sealer {
   }
 
   /** Has the standbys fetch what they lack. One that is slow is not waited for long. */
-  private CompletableFuture<Void> unite(EpochDraft draft, TallyPlan plan) {
-    CompletableFuture<Void> done = new CompletableFuture<>();
+  private CompletableFuture<Set<BadLink>> unite(
+      Attempts current, EpochDraft draft, TallyPlan plan) {
+    Set<BadLink> badLinks = new HashSet<>();
+    CompletableFuture<Set<BadLink>> done = new CompletableFuture<>();
+    Runnable end = () -> done.complete(Set.copyOf(badLinks));
     CompletableFuture<?>[] calls =
         plan.unions().stream()
             .map(
                 task ->
-                    peers.call(
-                        task.proxy(),
-                        ProxyProtocol.UNITE,
-                        new TallyTask(draft.terms(), task.duties())))
+                    peers
+                        .call(task.proxy(), ProxyProtocol.UNITE, request(current, draft, task))
+                        .thenAccept(united -> badLinks.addAll(badLinks(task, united.unreached()))))
             .toArray(CompletableFuture[]::new);
     long patience = parameters.clock().timeoutMillis(UNITE_MILLIS);
     loop.when(
-        loop.hedged(CompletableFuture.allOf(calls), patience, () -> done.complete(null)),
-        done::complete,
-        failure -> done.complete(null));
+        loop.hedged(CompletableFuture.allOf(calls), patience, end),
+        all -> end.run(),
+        failure -> end.run());
     return done;
   }
 
   private CompletableFuture<Tallied> tally(Attempts current, EpochDraft draft, Task task) {
     return peers
-        .call(task.proxy(), ProxyProtocol.TALLY, new TallyTask(draft.terms(), task.duties()))
+        .call(task.proxy(), ProxyProtocol.TALLY, request(current, draft, task))
         .whenComplete(
             (tallied, failure) -> {
               // One that only seemed silent keeps its tasks, if it answers the next attempt.
-              if (failure == null
-                  ? tallied.unreached().stream().anyMatch(peers::up)
-                  : peers.up(task.proxy())) {
-                current.suspect = task.proxy();
+              if (failure != null && peers.up(task.proxy())) {
+                current.suspect(task.proxy());
               }
             });
+  }
+
+  private static TallyTask request(Attempts current, EpochDraft draft, Task task) {
+    return new TallyTask(draft.terms(), task.duties(), current.patient);
+  }
+
+  private List<BadLink> badLinks(Task task, Collection<String> unreached) {
+    return unreached.stream()
+        .filter(peers::up)
+        .map(source -> new BadLink(task.proxy(), source))
+        .toList();
   }
 
   /** This proxy, then the talliers. If attempts keep failing, some may not reach each other. */
@@ -264,25 +322,5 @@ public final class Sealer {
         .thenCompose(
             done -> ledgerClient.await(now -> now.lastEpoch() != before.lastEpoch(), APPLY_MILLIS))
         .thenApply(now -> true);
-  }
-
-  /** What the attempts at the next decision have learned. */
-  private static final class Attempts {
-    final long after;
-
-    /** The proxy that last let a tally down. Others are given its shards, and fetch from it. */
-    @Nullable String suspect;
-
-    long waitingSince = Long.MAX_VALUE;
-    int failures;
-    List<Task> tasks = List.of();
-
-    Attempts(long after) {
-      this.after = after;
-    }
-
-    boolean follow(LedgerState ledgerState) {
-      return after == ledgerState.lastEpoch();
-    }
   }
 }

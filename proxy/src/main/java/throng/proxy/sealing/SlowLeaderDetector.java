@@ -3,7 +3,7 @@ package throng.proxy.sealing;
 /**
  * Says when a leader's links are so much slower than another voter's that it should hand over.
  * Sealing and publishing take a dozen round trips, and a slow leader adds its delay to each, though
- * it is never silent for long enough to lose an election.
+ * it may never be silent for long enough to lose an election.
  */
 final class SlowLeaderDetector {
   /** Round trips under this cost too little to be worth a change of leader. */
@@ -11,25 +11,40 @@ final class SlowLeaderDetector {
 
   private static final int TIMES_SLOWER = 3;
 
-  /** A burst of work also delays heartbeats, but not for this long. */
-  private static final long LASTING_MILLIS = 1500;
+  /**
+   * The slower it is, the sooner it goes: round trips times how long they last, in square
+   * milliseconds. So 200 ms are borne for about 3 s, and 600 ms for 1 s.
+   */
+  private static final long BORNE = 650_000;
+
+  /** The same burden fades in 30 s, since a thin link may be slow only while it seals. */
+  private static final long RELIEF_MILLIS = 20;
+
+  /** One look stands for at most this long, so that a pause of the process adds little. */
+  private static final long LOOK_MILLIS = 200;
 
   /** Its successor may be as slow, and hand the lead back. */
-  private static final long AGAIN_MILLIS = 60_000;
+  private static final long AGAIN_MILLIS = 10_000;
 
-  private long fineAt;
+  private long lookedAt;
+  private long burden;
   private long handedOverAt = Long.MIN_VALUE / 2;
 
   SlowLeaderDetector(long now) {
-    fineAt = now;
+    lookedAt = now;
   }
 
-  /** To be called several times a second, with this proxy's round trip and the best of the rest. */
-  boolean shouldHandOver(long now, boolean leading, long ownMillis, long bestMillis) {
-    if (ownMillis < SLOW_MILLIS || ownMillis / TIMES_SLOWER <= bestMillis) {
-      fineAt = now;
-    }
-    boolean due = leading && now - fineAt >= LASTING_MILLIS && now - handedOverAt >= AGAIN_MILLIS;
+  /**
+   * To be called several times a second, with this proxy's round trip, the best of the rest, and
+   * whether they find it slow.
+   */
+  boolean shouldHandOver(
+      long now, boolean leading, long ownMillis, long bestMillis, boolean passedOver) {
+    boolean slow = ownMillis >= SLOW_MILLIS && ownMillis / TIMES_SLOWER > bestMillis;
+    long passed = Math.min(now - lookedAt, LOOK_MILLIS);
+    lookedAt = now;
+    burden = Math.min(BORNE, Math.max(0, burden + passed * (slow ? ownMillis : -RELIEF_MILLIS)));
+    boolean due = leading && (passedOver || burden == BORNE) && now - handedOverAt >= AGAIN_MILLIS;
     handedOverAt = due ? now : handedOverAt;
     return due;
   }

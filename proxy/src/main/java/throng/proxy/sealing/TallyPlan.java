@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -49,7 +48,7 @@ final class TallyPlan {
   /**
    * Ranks the proxies for each shard.
    *
-   * @param lastChoice tallies only what no other proxy can tally as well
+   * @param lastChoices tally only what no other proxy can tally as well
    * @param earlier the last attempt's tasks, which are kept where they can be, since their results
    *     are ready or on their way
    */
@@ -57,7 +56,7 @@ final class TallyPlan {
       EpochDraft draft,
       Shards shards,
       Map<String, Inventory> inventories,
-      @Nullable String lastChoice,
+      Set<String> lastChoices,
       List<Task> earlier) {
     earlier.forEach(task -> task.duties().forEach(duty -> earlierTasks.put(duty.shard(), task)));
     this.shards = shards;
@@ -73,7 +72,8 @@ final class TallyPlan {
               new Candidate(
                   proxy.name(),
                   table != Decision.NONE && held.tables()[shard] == table,
-                  held.catalog() >= draft.catalog().version() && !proxy.name().equals(lastChoice),
+                  held.catalog() >= draft.catalog().version()
+                      && !lastChoices.contains(proxy.name()),
                   earlierTask(shard, proxy.name()).isPresent(),
                   holds ? held.digests()[shard] : Decision.NONE,
                   holds ? held.rows()[shard] : 0));

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Ask;
@@ -34,7 +35,9 @@ public final class ProxyProtocol {
    *     throng.proxy.clock.ClusterClock#NO_TIME}
    * @param machineMillis what its machine's clock says
    * @param heldMillis the time since it got the first parcel of its oldest epoch, or 0
-   * @param roundTripMillis within which half of the others last answered its heartbeats
+   * @param roundTripMillis within which half of the others answer it
+   * @param slow the proxies that it has found slow for more than a moment; an older release does
+   *     not say
    * @param admitted the share of phones that each epoch takes, where that is not all
    */
   public record Heartbeat(
@@ -44,10 +47,14 @@ public final class ProxyProtocol {
       long machineMillis,
       long heldMillis,
       long roundTripMillis,
+      @Nullable Set<String> slow,
       Map<Long, Integer> admitted) {}
 
   public static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       cbor(110, "pulse", Heartbeat.class, Heartbeat.class).asControl();
+
+  /** Does nothing, behind whatever waits on the same connection. */
+  public static final RpcMethod<Empty, Empty> PROBE = cbor(111, "probe", Empty.class, Empty.class);
 
   /** A second copy of some parcels. */
   public static final RpcMethod<Batch, Receipt> HOLD =
@@ -107,7 +114,8 @@ public final class ProxyProtocol {
    */
   public record Duty(int shard, long base, boolean sampled, List<String> sources) {}
 
-  public record TallyTask(Terms terms, List<Duty> duties) {}
+  /** Unless it is {@code patient}, a source that is slow is not waited for. */
+  public record TallyTask(Terms terms, List<Duty> duties, boolean patient) {}
 
   /**
    * What became of a task. The tally itself stays with its holder, under its name.
@@ -144,9 +152,12 @@ public final class ProxyProtocol {
   public static final RpcMethod<TallyTask, Tallied> TALLY =
       cbor(122, "tally", TallyTask.class, Tallied.class);
 
+  /** The sources that could not be asked. */
+  public record United(Set<String> unreached) {}
+
   /** Fetch what you lack from the sources, so that you too can make the tables and verdicts. */
-  public static final RpcMethod<TallyTask, Empty> UNITE =
-      cbor(123, "unite", TallyTask.class, Empty.class);
+  public static final RpcMethod<TallyTask, United> UNITE =
+      cbor(123, "unite", TallyTask.class, United.class);
 
   /**
    * Cloak some partitions.
@@ -189,11 +200,14 @@ public final class ProxyProtocol {
   public static final RpcMethod<TableRequest, TablePart> FETCH_TABLE =
       cbor(126, "fetch-table", TableRequest.class, TablePart.class);
 
-  /** Asks for a shard's parcels, other than those with these fingerprints. */
-  public record Pull(long epoch, int shard, long[] except) {}
+  /** An answer to a {@link Pull} ends with the parcel that reaches this size. More may be left. */
+  public static final int PULL_BYTES = 4 << 20;
+
+  /** Asks for some shards' parcels, in order, other than those with these fingerprints. */
+  public record Pull(long epoch, SortedMap<Integer, long[]> except) {}
 
   public static final RpcMethod<Pull, Batch> PULL =
-      new RpcMethod<>(127, "pull", Codec.cbor(Pull.class), HELD, PROXIES);
+      new RpcMethod<>(128, "pull", Codec.cbor(Pull.class), HELD, PROXIES);
 
   /** The rulings that the called proxy can prove by itself. */
   public static final RpcMethod<Ask, Rulings> RULE = cbor(116, "rule", Ask.class, Rulings.class);

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.client.wire.Shards;
@@ -59,7 +60,7 @@ class TallyPlanTest {
     EpochDraft draft =
         new EpochDraft(EPOCH, Shedding.ALL, parameters, catalog, LedgerState.NOTHING);
     Map<String, Inventory> inventories = Maps.toMap(List.of(answering), name -> held);
-    return new TallyPlan(draft, new Shards(PROXIES), inventories, null, earlier).tallies();
+    return new TallyPlan(draft, new Shards(PROXIES), inventories, Set.of(), earlier).tallies();
   }
 
   private static Node proxy(String name) {

@@ -1,0 +1,49 @@
+package throng.proxy.peers;
+
+/**
+ * Whether one peer is slow: much slower than the others, now or lately. A thin link drains as soon
+ * as it is spared, so a lag that lasts is remembered for a while.
+ */
+final class Slowness {
+  /** Sealing and verdicts take about eight round trips to a holder, and have 4 s. */
+  static final long LAG_MILLIS = 300;
+
+  /** When all are slow the cause is load or distance, and passing one over would not help. */
+  private static final int TIMES_SLOWER = 3;
+
+  /** A tick with a lag is remembered for this many without. */
+  private static final int REMEMBERED_TICKS = 5;
+
+  /** A collection or a restart shows in one or two ticks, which are not held against a peer. */
+  private static final int FORGIVEN_TICKS = 2 * REMEMBERED_TICKS;
+
+  private static final int MAX_TICKS = 50;
+
+  private boolean lagging;
+  private int owedTicks;
+  private int slowTicks;
+
+  boolean slow() {
+    return lagging || remembered();
+  }
+
+  /** Whether it has lagged for more than a moment. */
+  boolean remembered() {
+    return owedTicks > FORGIVEN_TICKS;
+  }
+
+  /** Whether it has been slow for longer than one lag is remembered. */
+  boolean lasting() {
+    return slowTicks > FORGIVEN_TICKS + MAX_TICKS;
+  }
+
+  /** Takes the peer's round trip, that of most peers, and the least that counts as a lag. */
+  void tick(long lagMillis, long usualMillis, long limitMillis) {
+    lagging = lagMillis >= limitMillis && lagMillis > TIMES_SLOWER * usualMillis;
+    owedTicks =
+        lagging
+            ? Math.min(owedTicks + REMEMBERED_TICKS, FORGIVEN_TICKS + MAX_TICKS)
+            : Math.max(owedTicks - 1, 0);
+    slowTicks = slow() ? slowTicks + 1 : 0;
+  }
+}

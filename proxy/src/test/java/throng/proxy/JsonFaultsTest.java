@@ -1,0 +1,85 @@
+package throng.proxy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.ClockSource;
+import throng.net.http.Response;
+import throng.proxy.intake.JsonIntake;
+import throng.testkit.World;
+
+/**
+ * A proxy that can't pass reports on says so at once, and a client that tries the next loses none.
+ */
+class JsonFaultsTest {
+  private final ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+  private final World world = cluster.world;
+  private final List<JsonIntake> intakes =
+      cluster.proxies.stream().map(LateReportsTest::intake).toList();
+  private final int follower = cluster.ledger.leader().equals("proxy-0") ? 1 : 0;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 5000})
+  void aProxyThatIsCutOffAnswers503(int sinceMillis) {
+    world.isolate(List.of("proxy-" + follower));
+    world.runFor(sinceMillis);
+
+    CompletableFuture<Response> response = post(follower, "a");
+    world.runUntil(response::isDone, 1100);
+    assertThat(response.join().status()).isEqualTo(503);
+
+    world.heal();
+    world.runFor(30_000);
+    assertThat(cluster.archive.manifests()).as("a 503 adds nothing").allMatch(each -> each.gap());
+  }
+
+  @Test
+  void soDoesTheOnlyProxyThatIsUp() {
+    cluster.proxies.get(1).crash();
+    cluster.proxies.get(2).crash();
+    world.runFor(1000);
+
+    CompletableFuture<Response> response = post(0, "a");
+    world.runUntil(response::isDone, 100);
+    assertThat(response.join().status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 140, 190, 250, 330, 500})
+  void aClientOfASlowProxyIsCountedInTime(int delayMillis) {
+    world.delay("proxy-" + follower, delayMillis);
+    world.runFor(3000);
+
+    List<CompletableFuture<Long>> waits = new ArrayList<>();
+    for (int body = 0; body < 100; body++) {
+      String phones = "b" + body + "-";
+      long sentAt = world.nowMillis();
+      waits.add(
+          post(follower, phones)
+              .thenCompose(
+                  first ->
+                      first.status() == 503
+                          ? post(2, phones)
+                          : CompletableFuture.completedFuture(first))
+              .thenApply(
+                  response -> {
+                    assertThat(new String(response.body(), UTF_8))
+                        .contains("counted")
+                        .doesNotContain("refused", "unknown");
+                    return world.nowMillis() - sentAt;
+                  }));
+      world.runFor(230);
+    }
+    assertThat(waits.stream().map(world::await)).allMatch(millis -> millis <= 14_000);
+  }
+
+  private CompletableFuture<Response> post(int proxy, String phones) {
+    return intakes.get(proxy).handle(LateReportsTest.request("x", phones, world.nowMillis()));
+  }
+}

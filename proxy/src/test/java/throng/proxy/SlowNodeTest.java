@@ -1,0 +1,198 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.model.Node;
+import throng.testkit.SimMachine;
+import throng.testkit.World;
+
+/**
+ * One node turns slow under steady load, at many moments of an epoch. Every report is still counted
+ * in time. {@code -Dseeds=N} tries more moments.
+ */
+class SlowNodeTest {
+  /** Of the 15 s, the rest is for what takes no time here: the work, and the ledger's links. */
+  private static final long IN_TIME_MILLIS = 14_000;
+
+  private static final int PHONES = 20_000;
+
+  /** What the feed sends. */
+  private static final long LOAD_BYTES_PER_SECOND = PHONES * 24 / 10;
+
+  private static final int SITES_APART_MILLIS = 25;
+  private static final int SEEDS = Integer.getInteger("seeds", 2);
+
+  enum Victim {
+    LEADER,
+    FOLLOWER,
+    STORAGE
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abc, LEADER", "abc, FOLLOWER", "abc, STORAGE", "abcab, LEADER", "abcab, FOLLOWER"})
+  void noDelayOfOneNodeMakesAReportLate(String racks, Victim victim) {
+    sweep(
+        racks,
+        victim,
+        List.of(20, 60, 100, 140, 190, 250, 330, 500),
+        millis -> (cluster, name) -> cluster.world.delay(name, millis));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abc, LEADER", "abc, FOLLOWER", "abc, STORAGE", "abcab, LEADER", "abcab, FOLLOWER"})
+  void noThinLinksOfOneNodeMakeAReportLate(String racks, Victim victim) {
+    sweep(
+        racks,
+        victim,
+        List.of(2, 5, 10, 16, 30, 60),
+        percent ->
+            (cluster, name) -> cluster.world.throttle(name, LOAD_BYTES_PER_SECOND * percent / 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abc, LEADER", "abc, FOLLOWER", "abcab, LEADER", "abcab, FOLLOWER"})
+  void norDoesOneThinLinkBetweenTwoProxies(String racks, Victim victim) {
+    sweep(
+        racks,
+        victim,
+        List.of(2, 5, 10, 30),
+        percent ->
+            (cluster, name) ->
+                cluster.world.throttle(
+                    name, follower(cluster, name), LOAD_BYTES_PER_SECOND * percent / 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abc, FOLLOWER", "abcab, LEADER", "abcab, FOLLOWER"})
+  void norDoesAPause(String racks, Victim victim) {
+    sweep(
+        racks,
+        victim,
+        List.of(300, 1000, 30_000),
+        millis ->
+            (cluster, name) -> {
+              SimMachine<?> machine = cluster.world.machine(name);
+              machine.pause();
+              cluster.world.schedule(millis, machine::resume);
+            });
+  }
+
+  @Test
+  void aSlowProxyIsWaitedForIfItHasTheOnlyCopies() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = cluster.feed("feed");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+    cluster.sendCrowd(feed, PHONES, world.nowMillis());
+    world.runFor(5000);
+    String slow = follower(cluster, "");
+    world.delay(slow, 190);
+    world.runFor(5500);
+    world.machine(follower(cluster, slow)).restart();
+    cluster.finish(feed);
+
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt < 20_000);
+  }
+
+  @Test
+  void aProxyThatStaysSlowIsAProblemUntilItIsMended() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    String slow = follower(cluster, "");
+    cluster.world.delay(slow, 190);
+    cluster.world.runFor(15_000);
+    assertThat(
+            cluster.proxies.stream().flatMap(each -> each.service().status().problems().stream()))
+        .contains("has slow links to " + slow);
+
+    cluster.world.delay(slow, 0);
+    cluster.world.runUntil(cluster::healthy, 11_000);
+  }
+
+  private interface Fault {
+    BiConsumer<ProxyCluster, String> of(int size);
+  }
+
+  private static void sweep(String racks, Victim victim, List<Integer> sizes, Fault fault) {
+    List<String> failures =
+        IntStream.range(0, sizes.size() * SEEDS)
+            .parallel()
+            .mapToObj(seed -> run(seed, racks, victim, sizes.get(seed % sizes.size()), fault))
+            .flatMap(List::stream)
+            .toList();
+    assertThat(failures).isEmpty();
+  }
+
+  /** Gives what went wrong. */
+  private static List<String> run(int seed, String racks, Victim victim, int size, Fault fault) {
+    ProxyCluster cluster = ProxyCluster.inRacks(seed, racks, Long.MAX_VALUE);
+    World world = cluster.world;
+    if (racks.length() > 3) {
+      spreadSites(world);
+    }
+    Feed feed = cluster.feed("feed");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+    // Half of the faults strike as an epoch ends or is sealed.
+    long onset =
+        world.random().nextBoolean()
+            ? world.random().nextInt(10_000, 20_000)
+            : world.random().nextInt(19_500, 21_500);
+    world.schedule(onset, () -> fault.of(size).accept(cluster, name(cluster, victim)));
+
+    for (int report = 0; report < 5 * PHONES; report++) {
+      int phone = report % PHONES;
+      cluster.send(feed, new Report("p" + phone, world.nowMillis(), 45.0005, 10.0005, 0, 0));
+      if (phone % 20 == 19) {
+        world.runFor(10_000 * 20 / PHONES);
+      }
+    }
+    cluster.finish(feed);
+
+    long slowest =
+        cluster.sent.stream().mapToLong(each -> each.answeredAt - each.sentAt).max().orElseThrow();
+    List<String> failures = new ArrayList<>();
+    if (slowest > IN_TIME_MILLIS
+        || !List.of(Verdict.COUNTED).containsAll(cluster.totals().keySet())) {
+      failures.add(
+          "seed %d, %d from %d ms: %s within %d ms"
+              .formatted(seed, size, onset, cluster.totals(), slowest));
+    }
+    return failures;
+  }
+
+  private static void spreadSites(World world) {
+    for (Node one : world.catalog().nodes()) {
+      for (Node other : world.catalog().nodes()) {
+        if (!one.rack().equals(other.rack())) {
+          world.delay(one.name(), other.name(), SITES_APART_MILLIS);
+        }
+      }
+    }
+  }
+
+  private static String name(ProxyCluster cluster, Victim victim) {
+    return switch (victim) {
+      case LEADER -> cluster.ledger.leader();
+      case FOLLOWER -> follower(cluster, "");
+      case STORAGE -> cluster.storage.get(0).name();
+    };
+  }
+
+  private static String follower(ProxyCluster cluster, String except) {
+    return cluster.proxies.stream()
+        .map(SimMachine::name)
+        .filter(name -> !name.equals(cluster.ledger.leader()) && !name.equals(except))
+        .findFirst()
+        .orElseThrow();
+  }
+}
