@@ -65,12 +65,12 @@ groups:
         annotations:
           summary: The proxies take only some of the phones. Add proxies, or memory.
       - alert: ThrongCoverageLow
-        # A gap has no coverage; other alerts are for those.
-        expr: (0 < throng_coverage < 0.99) and on(instance) throng_ledger_leader == 1
+        # A gap gives 0, and other alerts are for those. Unknown gives NaN, which differs from itself.
+        expr: (0 < throng_coverage < 0.99 or throng_coverage != throng_coverage) and on(instance) throng_ledger_leader == 1
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: Counts are short. A feed has fallen silent, or proxies are cut off.
+          summary: Counts are short, or may be. A feed has fallen silent, or proxies are cut off.
       - alert: ThrongCountsFailing
         expr: >
           sum(rate(throng_gateway_requests_total{status=~"5.."}[5m]))

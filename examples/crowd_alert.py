@@ -66,7 +66,7 @@ def verdict(answer, threshold):
     peak = answer["peak"].get("estimate")
     if peak and peak["value"] > threshold:
         return f"CROWD: about {peak['value']:,} people"
-    if answer["coverage"] < 0.99:
+    if answer["coverage"] is None or answer["coverage"] < 0.99:
         return "UNKNOWN: some reports may have been lost"
     if answer["clipped"]:
         return "UNKNOWN: part of the circle is outside the service area"

@@ -34,13 +34,17 @@ final class AnswerText {
     if (gaps.size() > MAX_GAPS_SHOWN) {
       table.add("no data", "in " + (gaps.size() - MAX_GAPS_SHOWN) + " more gaps");
     }
-    if (answer.path("coverage").asDouble(1) < 1) {
+    if (unknownCoverage(answer, people)) {
+      table.add("coverage", "unknown: after a fault, any number of phones may be left out");
+    } else if (answer.path("coverage").asDouble(1) < 1) {
       table.add("coverage", text(answer, "coverage") + ": a fault may have lost some reports");
     }
     if (answer.path("withheld_at_most").asLong() > 0) {
       table.add("withheld", "at most " + text(answer, "withheld_at_most") + ", where too few are");
     }
-    if (people.path("estimate").isNull() && answer.path("withheld_at_most").asLong() > 0) {
+    if (people.path("estimate").isNull()
+        && !unknownCoverage(answer, people)
+        && answer.path("withheld_at_most").asLong() > 0) {
       WHY_WITHHELD.forEach(line -> table.add("", line));
     }
     if (answer.path("clipped").asBoolean()) {
@@ -74,10 +78,16 @@ final class AnswerText {
       BigDecimal percent = share.movePointRight(2).round(new MathContext(2, RoundingMode.DOWN));
       remarks.add("data in " + percent.toPlainString() + "% of its epochs");
     }
-    if (point.path("coverage").asDouble(1) < 1) {
+    if (unknownCoverage(point, point)) {
+      remarks.add("coverage unknown");
+    } else if (point.path("coverage").asDouble(1) < 1) {
       remarks.add("coverage " + text(point, "coverage"));
     }
     return String.join("; ", remarks);
+  }
+
+  private static boolean unknownCoverage(JsonNode caveats, JsonNode figure) {
+    return caveats.path("coverage").isNull() && figure.path("count").isNumber();
   }
 
   private static String span(JsonNode window) {

@@ -23,6 +23,20 @@ class AnswerTextTest {
   }
 
   @Test
+  void aNullCoverageBesideACountIsUnknown() throws Exception {
+    String answer =
+        """
+        {"people": {"count": 20, "min": 20, "max": 20, "estimate": null}, "coverage": null,
+         "series": [{"time": "T", "count": 20, "coverage": null}, {"time": "U", "coverage": null}]}
+        """;
+
+    assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
+        .containsPattern("coverage +unknown")
+        .containsPattern("T .*coverage unknown")
+        .doesNotContainPattern("U .*coverage");
+  }
+
+  @Test
   void leadsWithTheEstimate() throws IOException {
     String answer =
         """

@@ -172,6 +172,15 @@ abstract class MapPageChecks {
   }
 
   @Test
+  void unknownCoverageIsMissingData() throws Exception {
+    alterAnswers("Response.json({...await response.json(), coverage: null})");
+
+    browser.awaitText("#map-note", "No data", "nobody can tell");
+    browser.awaitText("#moment", "No data", "nobody can tell");
+    browser.find(".service-area:not(.known)");
+  }
+
+  @Test
   void staleDataIsNeitherDrawnNorCalledLive() throws Exception {
     alterAnswers("Response.json({field: 'max_staleness', detail: 'too old'}, {status: 503})");
 

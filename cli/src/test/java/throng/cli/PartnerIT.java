@@ -106,6 +106,8 @@ class PartnerIT {
 
       assertThat(run(key, "python3", "-B", "-c", verdict).out())
           .startsWith("UNKNOWN: some reports");
+      assertThat(run(key, "python3", "-B", "-c", verdict.replace("0.75", "None")).out())
+          .startsWith("UNKNOWN: some reports");
     }
 
     @Test

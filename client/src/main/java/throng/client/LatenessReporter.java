@@ -7,13 +7,14 @@ import throng.client.wire.Shards;
 import throng.net.loop.Loop;
 
 /**
- * Tells one proxy, for its metrics, how many reports were late. No proxy would otherwise hear of
- * those that the feed refuses itself. Nothing is told twice, so a failed call loses its numbers.
+ * Tells one proxy, for coverage and its metrics, how many reports were late. No proxy would
+ * otherwise hear of those that the feed refuses itself. Nothing is told twice, so a failed call
+ * loses its numbers.
  */
 final class LatenessReporter {
   private static final long INTERVAL_MILLIS = 1000;
 
-  private final int shard;
+  private final long feed;
   private final Loop loop;
   private final ProxyMetadata proxies;
   private final Runnable onTold;
@@ -23,7 +24,7 @@ final class LatenessReporter {
   private boolean telling;
 
   LatenessReporter(long feed, Loop loop, ProxyMetadata proxies, Runnable onTold) {
-    this.shard = Shards.of(feed);
+    this.feed = feed;
     this.loop = loop;
     this.proxies = proxies;
     this.onTold = onTold;
@@ -51,10 +52,10 @@ final class LatenessReporter {
       return;
     }
     proxies
-        .pick(shard)
+        .pick(Shards.of(feed))
         .ifPresent(
             proxy -> {
-              Lateness lateness = new Lateness(moved, refused.getAndSet(0));
+              Lateness lateness = new Lateness(moved, refused.getAndSet(0), feed);
               moved = 0;
               telling = true;
               toldAt = loop.elapsedMillis();

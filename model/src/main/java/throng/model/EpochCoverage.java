@@ -9,8 +9,10 @@ import java.util.function.IntToDoubleFunction;
  * How many phones a fault or overload kept out of an epoch, and where.
  *
  * @param admitted the share of phones that were not shed, of {@link #WHOLE}
- * @param reached the share of those that were not lost in unknown places, of {@link #WHOLE}
- * @param districts every district with phones, or none if no district shows missing phones
+ * @param reached {@link #WHOLE}, or 0 if the coverage is unknown. Older epochs may have a share
+ *     between: those that were not lost in unknown places.
+ * @param districts every district with phones, each in one part or several; or none if no district
+ *     shows missing phones
  */
 public record EpochCoverage(int admitted, int reached, List<District> districts) {
   public static final int WHOLE = 10_000;
@@ -54,6 +56,15 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     }
   }
 
+  /** Of an epoch whose proxies could not tell who was missing. */
+  public static EpochCoverage unknown(int admitted) {
+    return new EpochCoverage(admitted, 0, List.of());
+  }
+
+  public boolean known() {
+    return reached > 0;
+  }
+
   /** The most patches that an epoch lists. */
   public static int maxPatches(Grid grid) {
     return (int) Math.min(4096, 32L * grid.districts());
@@ -66,8 +77,14 @@ public record EpochCoverage(int admitted, int reached, List<District> districts)
     }
   }
 
-  /** The coverage of an area that holds these shares of each district and patch. */
+  /**
+   * The coverage of an area that holds these shares of each district and patch; NaN if it is
+   * unknown.
+   */
   public double of(IntToDoubleFunction shareOfDistrict, IntToDoubleFunction shareOfPatch) {
+    if (!known()) {
+      return Double.NaN;
+    }
     double present = 0;
     double missing = 0;
     for (District each : districts) {

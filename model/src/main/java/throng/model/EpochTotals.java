@@ -20,7 +20,7 @@ public sealed interface EpochTotals {
         : (this instanceof V1 && other instanceof V1);
   }
 
-  /** The coverage of the whole service area. */
+  /** The coverage of the whole service area; NaN if it is unknown. */
   double overallCoverage();
 
   /**

@@ -132,7 +132,7 @@ public final class ProxyService implements Service {
     RulingStore rulings = new RulingStore(context, metrics);
     GeographyCache geographies = new GeographyCache(context, ledgerClient);
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
-    new ReportIntake(context, clock, peers, holder, metrics);
+    new ReportIntake(context, clock, peers, holder, sources, metrics);
     reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
     leaderCheck = new LeaderCheck(loop, peers, ledgerClient, reconciler);
     HoldbackSecret secret = new HoldbackSecret(signingKey);
@@ -312,6 +312,6 @@ public final class ProxyService implements Service {
 
   private double coverage() {
     Manifest last = ledgerClient.now().last();
-    return last == null ? 0 : last.coverage();
+    return last == null || last.gap() ? 0 : last.coverage();
   }
 }

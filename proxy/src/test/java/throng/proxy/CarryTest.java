@@ -84,7 +84,7 @@ class CarryTest {
   }
 
   @Test
-  void phonesWhoseTablesAreLostShowInCoverage() {
+  void coverageIsUnknownForACarryAfterTheTablesAreLost() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.feed("a");
     cluster.sendCrowd(feed, PHONES, cluster.world.nowMillis());
@@ -99,9 +99,8 @@ class CarryTest {
 
     assertThat(weights(cluster)).containsExactly(PHONES, 600, 900, PHONES);
     assertThat(released(cluster))
-        .allMatch(
-            each ->
-                Math.abs(each.coverage() - cluster.archive.weight(each) / (double) PHONES) < 0.02);
+        .extracting(Manifest::coverage)
+        .containsExactly(1.0, Double.NaN, Double.NaN, Double.NaN);
   }
 
   /**

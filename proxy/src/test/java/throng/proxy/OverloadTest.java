@@ -73,10 +73,20 @@ class OverloadTest {
     assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000, "P2");
     for (int epoch = 3; epoch < phones.length; epoch++) {
       Manifest manifest = manifest(cluster, epoch);
-      assertThat(manifest.coverage())
-          .as("epoch %d", epoch)
-          .isBetween(0.35, 0.6)
-          .isCloseTo(cluster.archive.weight(manifest) / (2.0 * PEAK), within(0.02));
+      int least =
+          IntStream.rangeClosed(epoch - 3, epoch)
+              .map(each -> ProxyCluster.coverage(manifest(cluster, each)).admitted())
+              .min()
+              .orElseThrow();
+      int admitted = ProxyCluster.coverage(manifest).admitted();
+      assertThat(admitted).as("epoch %d", epoch).isBetween(3500, 6000);
+      if (admitted > least + 200) {
+        assertThat(manifest.coverage()).as("epoch %d, in which shedding eased", epoch).isNaN();
+      } else {
+        assertThat(manifest.coverage())
+            .as("epoch %d", epoch)
+            .isCloseTo(cluster.archive.weight(manifest) / (2.0 * PEAK), within(0.02));
+      }
     }
   }
 

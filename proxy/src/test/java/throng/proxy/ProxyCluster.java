@@ -111,6 +111,14 @@ public final class ProxyCluster {
         seed, racks, small(10_000, ClockSource.WALL).withHoldback(0.05), 1 << 26, maxReports);
   }
 
+  /** As {@link #withDefaults}, with three proxies, 10 s epochs and another grace. */
+  public static ProxyCluster withGrace(long seed, long graceMillis) {
+    Parameters parameters =
+        new Parameters(
+            BOUNDS, K, 100, 400, List.of(1.4), 10_000, graceMillis, 3_600_000, ClockSource.WALL);
+    return new ProxyCluster(seed, "   ", parameters.withHoldback(0.05), 1 << 24, Long.MAX_VALUE);
+  }
+
   private static Parameters small(long epochMillis, ClockSource clock) {
     return new Parameters(BOUNDS, K, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock);
   }
@@ -151,7 +159,7 @@ public final class ProxyCluster {
     return Hashing.sipHash24(0, 0).hashString(name, StandardCharsets.UTF_8).asLong();
   }
 
-  static EpochCoverage coverage(Manifest manifest) {
+  public static EpochCoverage coverage(Manifest manifest) {
     return ((EpochTotals.V2) manifest.totals()).coverage();
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,7 +44,7 @@ class SealingTest {
   }
 
   @Test
-  void losingBothHoldersOfSomeShardsShowsInCoverage() {
+  void losingBothHoldersOfSomeNewPhonesMakesCoverageUnknown() {
     ProxyCluster cluster = new ProxyCluster(1, 5, 10_000, ClockSource.WALL);
     Feed feed = cluster.feed("a");
     cluster.world.runFor(2000);
@@ -58,14 +57,13 @@ class SealingTest {
     Manifest manifest = cluster.archive.manifests().get(cluster.archive.manifests().size() - 1);
     assertThat(manifest.epoch()).isEqualTo(sent.get(0).epoch);
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED, Verdict.UNAVAILABLE);
-    assertThat(cluster.totals().get(Verdict.COUNTED) / 2000.0)
-        .isCloseTo(manifest.coverage(), Offset.offset(0.03));
-    assertThat(manifest.coverage()).isLessThan(0.95);
+    assertThat(cluster.totals().get(Verdict.COUNTED) / 2000.0).isLessThan(0.95);
+    assertThat(manifest.coverage()).isNaN();
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1.0", "3, 0.0"})
-  void withoutSentCountsCoverageFallsIfEveryHolderStandsStillThroughAnEpochsEnd(
+  @CsvSource({"1, 1.0", "3, NaN"})
+  void withoutSentCountsCoverageIsUnknownIfEveryHolderStandsStillThroughAnEpochsEnd(
       int paused, double coverage) {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.mute("a");
@@ -85,7 +83,7 @@ class SealingTest {
   }
 
   @Test
-  void reportsThatOnlyACutOffMinorityHoldsShowInCoverage() {
+  void newPhonesThatOnlyACutOffMinorityHoldsMakeCoverageUnknown() {
     ProxyCluster cluster = new ProxyCluster(1, 5, 10_000, ClockSource.WALL);
     Feed feed = cluster.mute("a");
     Feed other = cluster.mute("other");
@@ -110,7 +108,7 @@ class SealingTest {
     assertThat(cluster.archive.manifests())
         .filteredOn(manifest -> manifest.epoch() == epoch)
         .singleElement()
-        .matches(manifest -> Math.abs(manifest.coverage() - counted) < 0.03);
+        .matches(manifest -> Double.isNaN(manifest.coverage()));
   }
 
   @Test

@@ -79,10 +79,7 @@ public final class ScanBenchmark {
       for (int shard = 0; shard < shards; shard++) {
         inputs.add(
             new EpochScanner.Input(
-                shard,
-                tables[shard],
-                true,
-                parcels(rough, members.get(shard), shard, epoch, arena)));
+                shard, tables[shard], parcels(rough, members.get(shard), shard, epoch, arena)));
       }
       ScanContext context =
           new ScanContext(new Terms(epoch, rules, 1, Shedding.ALL, new int[0]), epochs, geography);

@@ -72,6 +72,7 @@ public final class CoverageCheck {
    * Checks the coverage that the scan finds for some areas, since their answers are held to that.
    */
   public void check(Map<String, ScanArea> areas) {
+    new UnknownCoverageCheck(history, times, findings).check(phones.keySet());
     areas.entrySet().parallelStream()
         .forEach(
             area -> {

@@ -143,15 +143,20 @@ public final class TrafficCheck implements Consumer<Message> {
     return EncodedBlocks.of(epoch, k).stream().map(Digest::of).collect(toSet());
   }
 
-  /** It must tell storage nothing that the weights do not. */
+  /** It must tell storage nothing that the weights and the coverage do not. */
   private void checkHeadcount(Manifest manifest, StoredEpoch held) {
     Manifest parent = manifests.get(manifest.previous());
     Headcount due = parent == null ? Headcount.NONE : parent.headcount();
-    if (!manifest.gap() && manifest.totals() instanceof EpochTotals.V2 totals) {
+    if (!manifest.gap()
+        && manifest.totals() instanceof EpochTotals.V2 totals
+        && totals.coverage().reached() > 0) {
+      long missing = totals.coverage().districts().stream().mapToLong(each -> each.missing()).sum();
       due =
           new Headcount(
               manifest.epoch(),
-              ReportCheck.weight(held) * EpochCoverage.WHOLE / totals.coverage().admitted());
+              (ReportCheck.weight(held) + missing)
+                  * EpochCoverage.WHOLE
+                  / totals.coverage().admitted());
     }
     if (!manifest.headcount().equals(due)) {
       findings.add(

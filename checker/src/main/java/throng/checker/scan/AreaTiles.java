@@ -97,6 +97,9 @@ final class AreaTiles {
     }
     double admitted = (double) current.coverage().admitted() / EpochCoverage.WHOLE;
     double reached = (double) current.coverage().reached() / EpochCoverage.WHOLE;
+    if (reached == 0) {
+      return Double.NaN;
+    }
     return admitted * reached * (missing == 0 ? 1 : present / (present + missing));
   }
 

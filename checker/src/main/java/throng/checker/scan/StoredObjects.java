@@ -228,7 +228,7 @@ public final class StoredObjects {
     return objects.get(epoch);
   }
 
-  @Nullable EpochSummary manifest(long epoch) {
+  public @Nullable EpochSummary manifest(long epoch) {
     return manifests.get(epoch);
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,11 +69,54 @@ class CoverageCheckTest {
     assertThat(broken(10_000, 0.9999)).isEmpty();
   }
 
+  @Test
+  void itMayBeUnknownOnlyBeyondTheBudget() {
+    run.send(10_000, 0, 0, COUNTED);
+    run.times.all().add(TimeInterval.ALWAYS);
+    assertThat(broken(10_000, 0)).containsExactly(Promise.P3);
+
+    run.times.addBeyondBudget(TimeInterval.ALWAYS);
+    assertThat(broken(10_000, 0)).isEmpty();
+  }
+
+  @Test
+  void itMayBeUnknownForACarryAndTwoEpochsAfterTheFault() {
+    run.times.addBeyondBudget(new TimeInterval(1_000, 2_000));
+
+    assertThat(brokenIfUnknown(5, 10_000)).isEmpty();
+    assertThat(brokenIfUnknown(6, 10_000)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void afterALostLedgerItMayBeUnknownUntilTheCountIsBack() {
+    run.publish(0, 10_000, EpochCoverage.FULL);
+    TimeInterval lost = new TimeInterval(21_000, 22_000);
+    run.times.addBeyondBudget(lost);
+    assertThat(brokenIfUnknown(20, 9_800)).containsExactly(Promise.P3);
+
+    run.times.ledgerLost().add(lost);
+    assertThat(brokenIfUnknown(20, 9_800)).isEmpty();
+    assertThat(brokenIfUnknown(25, 9_950)).isEmpty();
+    assertThat(brokenIfUnknown(26, 9_950)).containsExactly(Promise.P3);
+  }
+
+  private Set<Promise> brokenIfUnknown(long epoch, int weight) {
+    run.publish(epoch, weight, EpochCoverage.unknown(EpochCoverage.WHOLE));
+    Findings findings = new Findings();
+    new UnknownCoverageCheck(history(), run.times, findings)
+        .check(LongStream.rangeClosed(0, epoch).boxed().toList());
+    return findings.broken().keySet();
+  }
+
+  private StoredObjects history() {
+    StoredObjects history = new StoredObjects(run.parameters);
+    run.stored.values().forEach(history::add);
+    return history;
+  }
+
   private Set<Promise> broken(int weight, double coverage) {
     int reached = (int) Math.round(coverage * EpochCoverage.WHOLE);
     run.publish(0, weight, new EpochCoverage(EpochCoverage.WHOLE, reached, List.of()));
-    StoredObjects history = new StoredObjects(run.parameters);
-    run.stored.values().forEach(history::add);
     Reading middle = run.at(0, 0, 0);
     Map<String, Object> circle =
         Map.of(
@@ -83,7 +127,7 @@ class CoverageCheckTest {
             "radius",
             30);
     Findings findings = new Findings();
-    new CoverageCheck(history, run.phones(findings), run.times, findings)
+    new CoverageCheck(history(), run.phones(findings), run.times, findings)
         .check(Map.of("the cell", ScanArea.read(Json.MAPPER.<JsonNode>valueToTree(circle), 0)));
     return findings.broken().keySet();
   }

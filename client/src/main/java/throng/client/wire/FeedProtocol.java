@@ -126,8 +126,9 @@ public final class FeedProtocol {
    *
    * @param moved those that went into a later epoch than their own
    * @param refused those whose verdict was {@code late}
+   * @param feed lets the proxies tell that its source lags; null if it won't say
    */
-  public record Lateness(long moved, long refused) {}
+  public record Lateness(long moved, long refused, @Nullable Long feed) {}
 
   public static final RpcMethod<Lateness, Empty> LATENESS =
       cbor(105, "lateness", Lateness.class, Empty.class);

@@ -101,7 +101,7 @@ public final class CsvDump {
         stated.map(totals -> number(totals.releasingTiles())).orElse(""),
         stated.map(totals -> share(totals.coverage().admitted())).orElse(""),
         stated.map(totals -> share(totals.coverage().reached())).orElse(""),
-        number(summary.coverage()));
+        Double.isNaN(summary.coverage()) ? "" : number(summary.coverage()));
   }
 
   /** The districts of the epochs in which some show missing phones, each with its patches. */

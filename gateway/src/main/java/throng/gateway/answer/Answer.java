@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asOf the newest epoch, if the window is open
  * @param forecast there only if it was asked for and the window is open
- * @param coverage the lowest share of reports tallied in any epoch used
+ * @param coverage the lowest of any epoch used; null if there is none, or one is unknown
  * @param withheldAtMost k-1 for each blank tile that the area overlaps, in the worst epoch
  * @param dataShare the share of its epochs that are not gaps
  * @param clipped whether part of the area was outside the service area

@@ -15,7 +15,6 @@ import throng.gateway.question.GridQuestion;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
 import throng.index.area.Area;
-import throng.index.geometry.Polygons;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
@@ -55,10 +54,11 @@ public record GridAnswer(
   /** Takes sums that have all their partitions. */
   public static GridAnswer of(Window window, GridSums sums) {
     sums.addRest();
+    double coverage = coverage(sums.question().raster(), sums.source());
     return of(
         sums.question(),
         window,
-        coverage(sums.question().raster(), sums.source()),
+        Double.isNaN(coverage) ? null : coverage,
         cells(sums),
         sums.regions());
   }
@@ -96,8 +96,7 @@ public record GridAnswer(
             raster.longitude(raster.columns()),
             raster.latitude(0),
             raster.latitude(raster.rows()));
-    return Area.of(snapshot.frame(), Polygons.FACTORY.toGeometry(view), "bbox")
-        .coverage(snapshot.summary().totals());
+    return Area.ofView(snapshot.frame(), view).coverage(snapshot.summary().totals());
   }
 
   private static List<BigDecimal> edges(int cells, IntToDoubleFunction edge) {

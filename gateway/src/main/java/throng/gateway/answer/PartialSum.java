@@ -87,8 +87,9 @@ final class PartialSum {
             estimates.statedMean());
   }
 
+  /** Null if that of any epoch is unknown. */
   @Nullable Double coverage() {
-    return isEmpty() ? null : coverage;
+    return isEmpty() || Double.isNaN(coverage) ? null : coverage;
   }
 
   @Nullable Long withheldAtMost() {

@@ -1,6 +1,6 @@
 // People present over time, with their range. What is not known is shaded, and has no line.
 
-import { best, byId, clock, isWithheld, range, shortClock, whole } from "./format.js";
+import { best, byId, clock, isUnknown, isWithheld, range, shortClock, whole } from "./format.js";
 import uPlot from "./lib/uplot.js";
 
 const HEIGHT = 230;
@@ -15,12 +15,13 @@ function pointsOf(answer) {
     ...point,
     from: Date.parse(point.time),
     to: Date.parse(series[i + 1]?.time ?? answer.to),
+    unknown: isUnknown(point.count, point.coverage),
     withheld: isWithheld(point, point.withheld_at_most),
   }));
 }
 
 function describe(point) {
-  if (point.count === null) return `${clock(point.time)}: no data`;
+  if (point.count === null || point.unknown) return `${clock(point.time)}: no data`;
   if (point.withheld) return `${clock(point.time)}: withheld`;
   return `${clock(point.time)}: ${whole(best(point))} (${range(point)})${caveat(point)}`;
 }
@@ -93,8 +94,10 @@ export class Chart {
     this.#points = [...counted, ...pointsOf(future).filter((point) => point.from >= end)];
     this.#gaps = [past, future]
       .flatMap((answer) => answer?.gaps ?? [])
-      .map((gap) => ({ from: Date.parse(gap.from), to: Date.parse(gap.to) }));
-    const column = (value) => this.#points.map((point) => (point.withheld ? null : value(point)));
+      .map((gap) => ({ from: Date.parse(gap.from), to: Date.parse(gap.to) }))
+      .concat(this.#points.filter((point) => point.unknown));
+    const column = (value) =>
+      this.#points.map((point) => (point.withheld || point.unknown ? null : value(point)));
     this.#plot.setData([
       this.#points.map((point) => point.from),
       column((point) => point.estimate?.high ?? point.max),

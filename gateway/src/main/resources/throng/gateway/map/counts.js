@@ -7,10 +7,12 @@ import {
   clock,
   date,
   element,
+  isUnknown,
   isWithheld,
   partialCoverage,
   range,
   shortClock,
+  UNKNOWN_COVERAGE,
   whole,
 } from "./format.js";
 import { Refresher } from "./refresher.js";
@@ -23,8 +25,8 @@ const UNITS = {
   predicted: "expected to pass",
 };
 
-function headline({ people, withheld_at_most }) {
-  if (people.count === null) return [element("strong", "No data", "missing")];
+function headline({ people, coverage, withheld_at_most }) {
+  if (coverage === null) return [element("strong", "No data", "missing")];
   if (isWithheld(people, withheld_at_most)) return [element("strong", "Withheld", "missing")];
   return [element("strong", whole(best(people))), element("span", ` ${UNITS[people.method]}`)];
 }
@@ -42,6 +44,7 @@ const WHY_WITHHELD =
 function details(answer) {
   const { people, peak, forecast, series, withheld_at_most, gaps, coverage, clipped } = answer;
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
+  if (isUnknown(people.count, coverage)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
   const shown = !isWithheld(people, withheld_at_most);
   return [
     shown && certainty(people),

@@ -39,5 +39,10 @@ export const range = (figure) =>
 export const isWithheld = ({ estimate, count, min }, withheldAtMost) =>
   !estimate && min === 0 && count < withheldAtMost;
 
+/** Whether there are counts, but nobody can tell how many phones they lack. */
+export const isUnknown = (count, coverage) => count !== null && coverage === null;
+
+export const UNKNOWN_COVERAGE = "After a fault, nobody can tell how many phones were left out.";
+
 export const partialCoverage = (coverage) =>
   `Coverage fell to ${Math.floor(coverage * 100)}%: some reports may have been lost.`;

@@ -1,6 +1,6 @@
 // The map, and the question to /v1/grid that fills what is in view.
 
-import { byId, clock, partialCoverage } from "./format.js";
+import { byId, clock, partialCoverage, UNKNOWN_COVERAGE } from "./format.js";
 import { HeatLayer } from "./heat.js";
 import * as L from "./lib/leaflet.js";
 import { Refresher } from "./refresher.js";
@@ -71,9 +71,10 @@ export class MapView extends Refresher {
 
   /** Without data the service area turns grey, so that it can't be read as empty. */
   #show(grid, problem) {
-    this.#heat.show(grid);
-    this.#regions.show(grid?.cells && grid.regions);
-    this.#outline.getElement().classList.toggle("known", Boolean(grid?.cells));
+    const known = grid?.coverage === null ? null : grid;
+    this.#heat.show(known);
+    this.#regions.show(known?.cells && known.regions);
+    this.#outline.getElement().classList.toggle("known", Boolean(known?.cells));
     this.#point(this.#pointer);
     document.body.classList.toggle("stale", problem?.field === "max_staleness");
     byId("map-problem").textContent = problem?.message ?? "";
@@ -91,6 +92,7 @@ export class MapView extends Refresher {
 
 function noteOn(grid) {
   if (!grid.cells) return `No data for ${clock(grid.time)}. This is a gap, not an empty city.`;
+  if (grid.coverage === null) return `No data for ${clock(grid.time)}. ${UNKNOWN_COVERAGE}`;
   const notes = [
     grid.predicted && `Predicted from ${clock(grid.as_of)}, as if everyone goes straight on.`,
     grid.coverage < 1 && partialCoverage(grid.coverage),

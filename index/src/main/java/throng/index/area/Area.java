@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
@@ -116,6 +117,11 @@ public final class Area {
   /** Takes valid polygons in longitude and latitude. */
   public static Area of(ReferenceFrame frame, Geometry lonLat, String field) {
     return new AreaFactory(frame).polygons(lonLat, field);
+  }
+
+  /** A heat map's view, in degrees. No region is measured by it, so it may be of any size. */
+  public static Area ofView(ReferenceFrame frame, Envelope view) {
+    return new AreaFactory(frame).view(view);
   }
 
   public static Area of(ReferenceFrame frame, Place place) {
@@ -243,7 +249,7 @@ public final class Area {
     return last.share;
   }
 
-  /** The share of this area's phones that an epoch counted. */
+  /** The share of this area's phones that an epoch counted; NaN if that is unknown. */
   public double coverage(EpochTotals totals) {
     return totals instanceof EpochTotals.V2 second
         ? second

@@ -63,13 +63,21 @@ final class AreaFactory {
     return polygons(lonLat, field, other -> Area.of(other, lonLat, field));
   }
 
+  Area view(Envelope view) {
+    return unlimited(Polygons.FACTORY.toGeometry(view), "bbox", other -> Area.ofView(other, view));
+  }
+
   private Area polygons(Geometry lonLat, String field, Function<ReferenceFrame, Area> source) {
+    return limited(unlimited(lonLat, field, source), field);
+  }
+
+  private Area unlimited(Geometry lonLat, String field, Function<ReferenceFrame, Area> source) {
     Geometry projected =
         Polygons.map(lonLat, x -> Polygons.snap(grid.x(x)), y -> Polygons.snap(grid.y(y)));
     boolean clipped = !isServed(projected);
     Geometry served = clipped ? Polygons.clip(projected, frame.extent()) : projected;
     if (served.getArea() > 0) {
-      return limited(polygons(served.norm(), clipped, source, lonLat.getNumPoints()), field);
+      return polygons(served.norm(), clipped, source, lonLat.getNumPoints());
     }
     if (!clipped) {
       throw AreaException.invalid(field, "is too thin to enclose any area");

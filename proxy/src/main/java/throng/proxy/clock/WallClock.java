@@ -20,13 +20,16 @@ final class WallClock implements ClusterClock {
   /** Feeds send up to one epoch ahead; one more allows for their idea of the time. */
   private static final int EPOCHS_AHEAD = 2;
 
+  /** However short the grace, feeds need this long to say what they sent in an epoch. */
+  private static final long PROGRESS_MILLIS = 500;
+
   private final Epochs epochs;
   private final long graceMillis;
   private final SteadyTime time;
 
   WallClock(NodeContext context, StorageClient storage) {
     epochs = context.settings().parameters().epochs();
-    graceMillis = context.settings().parameters().graceMillis();
+    graceMillis = Math.max(PROGRESS_MILLIS, context.settings().parameters().graceMillis());
     time = new SteadyTime(context.self().name(), context.loop(), storage);
     context.router().answer(AdminProtocol.ACCEPT_CLOCKS, request -> time.acceptClocks());
   }

@@ -2,11 +2,13 @@ package throng.proxy.decisions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 import throng.model.EpochTotals;
@@ -20,8 +22,9 @@ import throng.model.Output;
  *
  * @param catalog the version whose rules and places were used
  * @param failedBefore the {@code failing} of the decision before
- * @param failing the sources that were silent or turned away, rising
+ * @param failing the sources whose silent phones were missing, rising
  * @param denseTiles the tiles with k or more phones, rising
+ * @param memory null if an earlier release made the decision
  */
 public record Decision(
     Manifest manifest,
@@ -29,9 +32,10 @@ public record Decision(
     long catalog,
     ImmutableIntArray failedBefore,
     ImmutableIntArray failing,
-    ImmutableIntArray denseTiles) {
+    ImmutableIntArray denseTiles,
+    @Nullable CoverageMemory memory) {
   /** The layout that this release writes. Ledger entries and states give it as their version. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** The digest of no parcels, and the name of no table. */
   public static final long NONE = 0;
@@ -42,31 +46,29 @@ public record Decision(
    * @param parcels a digest of the parcels that were tallied
    * @param base the name of the phone table that the scan started from
    * @param table the name of the table that it made; in a gap, of the one that still stands
-   * @param since the first epoch that this table has heard of
    * @param phones how many it counted
-   * @param forgotten about how many more it would have counted, had no table lost them
    * @param holders the proxy that made the table, and the standby that can make it too
    */
-  public record Shard(
-      long parcels,
-      long base,
-      long table,
-      long since,
-      int phones,
-      int forgotten,
-      List<String> holders) {
-    public static final Shard EMPTY = new Shard(NONE, NONE, NONE, 0, 0, 0, List.of());
+  public record Shard(long parcels, long base, long table, int phones, List<String> holders) {
+    public static final Shard EMPTY = new Shard(NONE, NONE, NONE, 0, List.of());
   }
 
   /** A gap, which leaves the tables as they are. */
-  public static Decision gap(Manifest manifest, LedgerState before) {
+  public static Decision gap(Manifest manifest, LedgerState before, CoverageMemory memory) {
     List<Shard> shards =
         IntStream.range(0, Shards.COUNT)
             .mapToObj(before::shard)
-            .map(last -> new Shard(NONE, last.table, last.table, last.since, 0, 0, last.holders))
+            .map(last -> new Shard(NONE, last.table, last.table, 0, last.holders))
             .toList();
     ImmutableIntArray failing = before.failing();
-    return new Decision(manifest, shards, 0, failing, failing, ImmutableIntArray.of());
+    return new Decision(manifest, shards, 0, failing, failing, ImmutableIntArray.of(), memory);
+  }
+
+  /** Without the bulk of its memory, which only the next epoch's sealer needs. */
+  public Decision withoutTiles() {
+    CoverageMemory lean =
+        memory == null ? null : memory.withTiles(ImmutableSortedMap.of(), ImmutableSortedMap.of());
+    return new Decision(manifest, shards, catalog, failedBefore, failing, denseTiles, lean);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */
@@ -97,14 +99,14 @@ public record Decision(
     out.unsigned(names.size());
     names.forEach(name -> out.bytes(name.getBytes(UTF_8)));
     for (Shard shard : shards) {
-      out.signed(shard.parcels)
-          .signed(shard.base)
-          .signed(shard.table)
-          .signed(shard.since)
-          .unsigned(shard.phones)
-          .unsigned(shard.forgotten);
+      out.signed(shard.parcels).signed(shard.base).signed(shard.table).unsigned(shard.phones);
+
       out.unsigned(shard.holders.size());
       shard.holders.forEach(name -> out.unsigned(names.indexOf(name)));
+    }
+    out.unsigned(memory == null ? 0 : 1);
+    if (memory != null) {
+      memory.write(out);
     }
   }
 
@@ -126,16 +128,23 @@ public record Decision(
       long parcels = in.signed();
       long base = in.signed();
       long table = in.signed();
-      long since = in.signed();
+      // Version 2 has the table's first epoch before its phones, and those it had forgotten after.
+      if (version == 2) {
+        in.signed();
+      }
       int phones = in.upTo(Integer.MAX_VALUE);
-      int forgotten = in.upTo(Integer.MAX_VALUE);
+      if (version == 2) {
+        in.unsigned();
+      }
       List<String> holders = new ArrayList<>();
       for (int left = in.length(); left > 0; left--) {
         holders.add(names.get(in.upTo(names.size() - 1)));
       }
-      shards.add(new Shard(parcels, base, table, since, phones, forgotten, List.copyOf(holders)));
+      shards.add(new Shard(parcels, base, table, phones, List.copyOf(holders)));
     }
-    return new Decision(manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles);
+    CoverageMemory memory = version > 2 && in.upTo(1) == 1 ? CoverageMemory.read(in) : null;
+    return new Decision(
+        manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles, memory);
   }
 
   /** Version 1 has the attempt's name, a bit for each tile, and each shard's digest. */
@@ -144,10 +153,10 @@ public record Decision(
     ImmutableIntArray tiles = ImmutableIntArray.copyOf(BitSet.valueOf(in.bytes()).stream());
     List<Shard> shards = new ArrayList<>();
     while (shards.size() < Shards.COUNT) {
-      shards.add(new Shard(in.signed(), NONE, NONE, 0, 0, 0, List.of()));
+      shards.add(new Shard(in.signed(), NONE, NONE, 0, List.of()));
     }
     ImmutableIntArray none = ImmutableIntArray.of();
-    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles);
+    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, null);
   }
 
   private static void writeRising(ImmutableIntArray values, Output out) {

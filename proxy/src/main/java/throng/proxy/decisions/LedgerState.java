@@ -87,7 +87,11 @@ public record LedgerState(
       if (manifest.previous() == lastEpoch()
           && manifest.epoch() > lastEpoch()
           && (manifest.gap() || !recovered)) {
-        List<Decision> kept = recent.subList(recent.size() < RECENT ? 0 : 1, recent.size());
+        List<Decision> kept =
+            recent.stream()
+                .skip(recent.size() < RECENT ? 0 : 1)
+                .map(Decision::withoutTiles)
+                .toList();
         return new LedgerState(
             catalog, manifest, with(kept, release.decision()), with(unpublished, release), false);
       }

@@ -182,7 +182,7 @@ public final class ReportHolder {
       }
     }
     fetcher.follow(decision);
-    sources.onDecided(decision.epoch());
+    sources.onDecided(decision);
     forgetThrough(decision.epoch());
   }
 
@@ -259,7 +259,8 @@ public final class ReportHolder {
         reports != null && reports.missed(),
         shedder.shares(),
         sources.progress(),
-        sources.turnedAway());
+        sources.turnedAway(),
+        sources.late());
   }
 
   /** Only the scan tells this proxy's capacity. Fetching takes as long as the slowest link. */

@@ -25,8 +25,7 @@ final class ScanRunner {
   private final EpochScanner scanner;
 
   /** One shard's scan. */
-  record Job(
-      int shard, @Nullable TableRef base, boolean sampled, long digest, List<HeldParcel> parcels) {
+  record Job(int shard, @Nullable TableRef base, long digest, List<HeldParcel> parcels) {
     /** The name of the table that it makes, which says nothing about any phone. */
     long tableName(Terms terms) {
       long name = base == null ? 0 : base.name;
@@ -64,7 +63,7 @@ final class ScanRunner {
               List<EpochScanner.Input> inputs = new ArrayList<>();
               for (Job job : jobs) {
                 PhoneTable base = job.base == null ? null : job.base.table.join();
-                inputs.add(new EpochScanner.Input(job.shard, base, job.sampled, job.parcels));
+                inputs.add(new EpochScanner.Input(job.shard, base, job.parcels));
               }
               ScanContext context = new ScanContext(terms, epochs, known);
               long rows =

@@ -1,21 +1,31 @@
 package throng.proxy.holding;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import throng.client.wire.FeedProtocol.Due;
+import throng.client.wire.FeedProtocol.Lateness;
 import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Parcel;
 import throng.model.Epochs;
 import throng.net.CallException;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.clock.FeedLeases;
+import throng.proxy.decisions.CoverageMemory;
+import throng.proxy.decisions.Decision;
+import throng.proxy.wire.ProxyProtocol.LateRows;
 
-/** What each feed last said that it had sent, and which sources this proxy has turned away. */
+/** What each feed last said that it had sent, and which reports were turned away or late. */
 public final class SourceTracker {
-  /** Longer than any phone is remembered, so that those of a feed that closed are never missed. */
+  /** A silent feed is remembered for longer than its phones. */
   private static final long MEMORY_MILLIS = 3_900_000;
 
   private static final Comparator<Progress> AGE =
@@ -27,6 +37,9 @@ public final class SourceTracker {
 
   /** The last epoch in which each source was turned away. */
   private final Map<Integer, Long> turnedAway = new HashMap<>();
+
+  /** For each undecided epoch, the reports that each source refused as late. */
+  private final Table<Long, Integer, Integer> late = HashBasedTable.create();
 
   public SourceTracker(Epochs epochs, ClusterClock clock) {
     this.epochs = epochs;
@@ -52,6 +65,27 @@ public final class SourceTracker {
     }
   }
 
+  /**
+   * Notes the reports that a feed has just refused as late. A replay's say nothing of its health.
+   */
+  public void heard(Lateness lateness) {
+    Long feed = lateness.feed();
+    if (feed != null
+        && lateness.refused() > 0
+        && clock.hasDeadlines()
+        && late.size() < FeedLeases.MAX_FEEDS) {
+      late.row(clock.current())
+          .merge(
+              Parcel.source(feed), Ints.saturatedCast(lateness.refused()), IntMath::saturatedAdd);
+    }
+  }
+
+  List<LateRows> late() {
+    return late.cellSet().stream()
+        .map(each -> new LateRows(each.getColumnKey(), each.getRowKey(), each.getValue()))
+        .toList();
+  }
+
   List<Progress> progress() {
     return List.copyOf(feeds.values());
   }
@@ -61,9 +95,23 @@ public final class SourceTracker {
     return List.copyOf(turnedAway.keySet());
   }
 
-  void onDecided(long epoch) {
+  /** A feed that has closed is forgotten once the ledger knows of that. */
+  void onDecided(Decision decision) {
+    long epoch = decision.epoch();
     long forgotten = epochs.at(epochs.startMillis(epoch) - MEMORY_MILLIS);
     feeds.values().removeIf(feed -> feed.epoch() < forgotten);
+    CoverageMemory memory = decision.memory();
+    if (memory != null) {
+      Set<Integer> open = memory.openSources();
+      feeds
+          .values()
+          .removeIf(
+              feed ->
+                  feed.done()
+                      && feed.epoch() <= epoch
+                      && !open.contains(Parcel.source(feed.feed())));
+    }
+    late.rowKeySet().removeIf(each -> each <= epoch);
     turnedAway.values().removeIf(last -> last <= epoch);
   }
 }

@@ -151,7 +151,7 @@ final class Tallier {
             : tables
                 .find(duty.shard(), duty.base())
                 .orElseThrow(() -> unavailable("that table is not here"));
-    return new Job(duty.shard(), base, duty.sampled(), held.digest(), held.parcels());
+    return new Job(duty.shard(), base, held.digest(), held.parcels());
   }
 
   /** The scan that was decided, if this proxy has its very table and parcels. */
@@ -163,7 +163,7 @@ final class Tallier {
         .get(shard)
         .asOf(decided.parcels())
         .filter(parcels -> base.isPresent() || fromNothing)
-        .map(parcels -> new Job(shard, base.orElse(null), false, decided.parcels(), parcels));
+        .map(parcels -> new Job(shard, base.orElse(null), decided.parcels(), parcels));
   }
 
   private CompletableFuture<EpochScanner.Output> start(Terms terms, List<Job> jobs, boolean tally) {

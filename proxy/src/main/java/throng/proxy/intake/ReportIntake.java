@@ -11,6 +11,7 @@ import throng.net.node.NodeContext;
 import throng.net.rpc.Empty;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.holding.ReportHolder;
+import throng.proxy.holding.SourceTracker;
 import throng.proxy.metrics.ProxyMetrics;
 import throng.proxy.peers.PeerClient;
 
@@ -26,6 +27,7 @@ public final class ReportIntake {
       ClusterClock clock,
       PeerClient peers,
       ReportHolder holder,
+      SourceTracker sources,
       ProxyMetrics metrics) {
     this.clock = clock;
     this.holder = holder;
@@ -40,6 +42,7 @@ public final class ReportIntake {
             FeedProtocol.LATENESS,
             lateness -> {
               metrics.late(lateness);
+              sources.heard(lateness);
               return Empty.VALUE;
             });
   }

@@ -25,12 +25,8 @@ public final class EpochScanner {
 
   private record Scratch(SortedReports reports, LongArrayList keys) {}
 
-  /**
-   * A shard's last table, if it has one, and its parcels in any order. Only a sampled one's silent
-   * phones are counted.
-   */
-  public record Input(
-      int shard, @Nullable PhoneTable base, boolean sampled, List<HeldParcel> parcels) {}
+  /** A shard's last table, if it has one, and its parcels in any order. */
+  public record Input(int shard, @Nullable PhoneTable base, List<HeldParcel> parcels) {}
 
   /** What a shard comes to. {@code phones} are those that the epoch counts, wherever they are. */
   public record Scanned(PhoneTable table, RowOutcomes outcomes, int phones) {}

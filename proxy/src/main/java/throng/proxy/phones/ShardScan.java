@@ -138,10 +138,12 @@ final class ShardScan {
       }
       motion = pack(source, (int) motion);
       if (fixTime >= window.oldest()) {
+        sources.addPhone(source);
         locate(rank, position, (int) motion, fixTime, winner);
         next.add(rank, position, motion, pack(fixTime, heardTime));
       } else if (heardTime >= window.oldest()) {
         phones++;
+        sources.addPhone(source);
         next.add(rank, 0, pack(source, 0), pack(NO_FIX, heardTime));
       } else if (fixTime != NO_FIX) {
         miss(rank, position, source, fixTime == SILENT, heardTime);
@@ -186,14 +188,16 @@ final class ShardScan {
    * sealer knows whether it is, and only after the scan.
    */
   private void miss(long rank, long position, int source, boolean silentBefore, int heardTime) {
-    if (heardTime < -MISSING_MILLIS || (silentBefore && Arrays.binarySearch(failing, source) < 0)) {
+    if (silentBefore && Arrays.binarySearch(failing, source) < 0) {
+      return;
+    }
+    if (heardTime < -MISSING_MILLIS) {
+      sources.addExpiredPhone(source);
       return;
     }
     long cell = grid.cellAt((int) position, high(position));
     if (cell >= 0) {
-      if (input.sampled()) {
-        sources.addAbsentPhone(source, grid.tileOfCell(cell));
-      }
+      sources.addAbsentPhone(source, grid.tileOfCell(cell));
       next.add(rank, position, pack(source, 0), pack(SILENT, heardTime));
     }
   }

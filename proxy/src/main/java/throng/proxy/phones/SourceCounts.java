@@ -12,12 +12,22 @@ final class SourceCounts {
 
   private static final class Counts {
     long rows;
+    long phones;
     long newPhones;
+    long expired;
     final Int2IntOpenHashMap absent = new Int2IntOpenHashMap(0);
   }
 
   void addRows(int source, int rows) {
     of(source).rows += rows;
+  }
+
+  void addPhone(int source) {
+    of(source).phones++;
+  }
+
+  void addExpiredPhone(int source) {
+    of(source).expired++;
   }
 
   void addNewPhone(int source) {
@@ -34,7 +44,12 @@ final class SourceCounts {
             each -> {
               Counts counts = each.getValue();
               return new SourceCount(
-                  each.getIntKey(), counts.rows, counts.newPhones, counts.absent);
+                  each.getIntKey(),
+                  counts.rows,
+                  counts.phones,
+                  counts.newPhones,
+                  counts.expired,
+                  counts.absent);
             })
         .toList();
   }

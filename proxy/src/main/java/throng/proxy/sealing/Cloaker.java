@@ -107,9 +107,10 @@ public final class Cloaker {
               cloaked.weight(),
               cloaked.releasedTiles(),
               cloaked.denseTiles().toArray()));
-      if (task.tiles()) {
-        cells.forEach(tally -> tally.addTo(tiles, grid));
-      }
+      cells.forEach(tally -> tally.addTo(tiles, grid));
+    }
+    if (!task.thinTiles()) {
+      tiles.values().removeIf(phones -> phones < rules.k());
     }
     return new Cloaked(blocks, tiles);
   }

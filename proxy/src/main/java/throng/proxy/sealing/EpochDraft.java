@@ -1,5 +1,8 @@
 package throng.proxy.sealing;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import throng.model.Catalog;
@@ -15,6 +18,8 @@ import throng.model.Rules;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /**
@@ -48,13 +53,31 @@ record EpochDraft(
 
   /** Whether an earlier epoch's phones may still be carried into this one. */
   boolean carriesFrom(long earlier) {
-    return earlier >= epoch - rules().carryMillis() / parameters.epochMillis();
+    return earlier >= epoch - carryEpochs();
   }
 
-  Release gap() {
+  /** The carry, rounded up. */
+  int carryEpochs() {
+    return (int) LongMath.divide(rules().carryMillis(), parameters.epochMillis(), RoundingMode.UP);
+  }
+
+  /** For how long the tables remember a missing phone. */
+  long missingEpochs() {
+    return PhoneTable.MISSING_MILLIS / parameters.epochMillis();
+  }
+
+  /** The least share that was admitted by an epoch whose reports this one may carry. */
+  int leastAdmitted() {
+    return before.recent().stream()
+        .filter(decision -> carriesFrom(decision.epoch()))
+        .mapToInt(Decision::admitted)
+        .reduce(admitted, Math::min);
+  }
+
+  Release gap(Collection<Inventory> inventories) {
+    Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()), lastHeadcount());
     return new Release(
-        Decision.gap(manifest(Map.of(), EpochTotals.V2.ofGap(rules()), lastHeadcount()), before),
-        List.of());
+        Decision.gap(manifest, before, MissingPhones.afterGap(this, inventories)), List.of());
   }
 
   Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals, Headcount headcount) {

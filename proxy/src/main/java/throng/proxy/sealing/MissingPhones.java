@@ -1,65 +1,88 @@
 package throng.proxy.sealing;
 
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import throng.client.wire.FeedProtocol.Progress;
-import throng.client.wire.Parcel;
+import throng.client.wire.Shedding;
+import throng.proxy.decisions.CoverageMemory;
+import throng.proxy.decisions.CoverageMemory.Source;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.SourceCount;
 
 /**
  * The phones that a fault kept out of an epoch. A phone that falls silent is missing if its last
- * source is failing, and has switched off if not. See {@code journal/coverage.md}.
+ * source is failing, and has switched off if not. That needs tables which remember every phone.
+ * While they don't, coverage is unknown: nothing here guesses. See {@code journal/coverage.md}.
  */
 final class MissingPhones {
-  private final long epoch;
-  private final boolean carried;
-  private final double reach;
-  private final double sampledShare;
-  private final ListMultimap<Integer, Progress> told =
-      MultimapBuilder.hashKeys().arrayListValues().build();
-  private final Set<Integer> turnedAway = new HashSet<>();
-  private final Set<Integer> failing = new TreeSet<>();
+  /** The share of phones that may be unaccounted for. */
+  private static final double SLACK = 0.01;
+
+  /** That share of the smallest area whose coverage is promised. */
+  private static final int FEW_PHONES = 80;
+
+  /** If the admitted share rises by more, too many of the phones that it adds may be forgotten. */
+  private static final int SMALL_EASING = Shedding.ALL / 50;
+
+  private final EpochDraft draft;
+  private final CoverageMemory before;
+  private final List<SourceHealth> sources = new ArrayList<>();
+  private final List<Source> next = new ArrayList<>();
+  private final ImmutableIntArray.Builder failing = ImmutableIntArray.builder();
   private final SortedMap<Integer, Double> byTile = new TreeMap<>();
-  private double unlocated;
-  private double doubted;
+  private long unknownThrough;
+  private boolean writesOff;
 
   /**
    * {@code reach} is the share that can be relied on, of a source that does not say what it sent.
    */
   MissingPhones(
       EpochDraft draft, Collection<Inventory> inventories, TalliedEpoch tallied, double reach) {
-    this.reach = reach;
-    epoch = draft.epoch();
-    carried = draft.rules().carryMillis() > 0;
-    sampledShare = tallied.sampledShare();
-    unlocated = tallied.forgotten();
-    for (Inventory inventory : inventories) {
-      inventory.feeds().forEach(progress -> told.put(Parcel.source(progress.feed()), progress));
-      turnedAway.addAll(inventory.turnedAway());
+    this.draft = draft;
+    before = LastMemory.of(draft);
+    unknownThrough = before.unknownThrough();
+    SourceEvidence evidence = new SourceEvidence(draft.epoch(), inventories);
+    judge(before.sources(), tallied, evidence, reach);
+    if (noteForgetting(tallied) && before.sources().stream().noneMatch(Source::forgotten)) {
+      judge(
+          before.sources().stream().map(each -> each.asForgottenIn(draft.epoch())).toList(),
+          tallied,
+          evidence,
+          reach);
     }
-    ListMultimap<Integer, SourceCount> bySource =
-        Multimaps.index(tallied.sources(), SourceCount::source);
-    for (int source : new TreeSet<>(Sets.union(bySource.keySet(), told.keySet()))) {
-      judge(SourceCount.sum(source, bySource.get(source)));
+    if (lacksForgottenPhones() || lostManyStrangers(tallied.phones())) {
+      unknownForACarry();
     }
+    sources.forEach(this::miss);
+  }
+
+  /** What an epoch without reports hands on: only which sources have closed. */
+  static CoverageMemory afterGap(EpochDraft draft, Collection<Inventory> inventories) {
+    SourceEvidence evidence = new SourceEvidence(draft.epoch(), inventories);
+    CoverageMemory memory = LastMemory.of(draft);
+    return memory.withSources(
+        memory.sources().stream()
+            .map(each -> evidence.closed(each.id()) ? each.asClosed() : each)
+            .toList());
+  }
+
+  /** Whether the proxies can tell who is missing. */
+  boolean known() {
+    return draft.epoch() > unknownThrough;
   }
 
   /** The sources whose silent phones are missing, rising. */
   ImmutableIntArray failing() {
-    return ImmutableIntArray.copyOf(failing);
+    return failing.build();
   }
 
   /** By where they last were. */
@@ -67,69 +90,112 @@ final class MissingPhones {
     return byTile;
   }
 
-  /** Those that no proxy remembers. */
-  double unlocated() {
-    return unlocated;
+  /** Whether the epoch may have missing phones, whether or not a table remembers them. */
+  boolean anyMissing() {
+    return !byTile.isEmpty() || writesOff || !before.dark().isEmpty();
   }
 
-  /** So many of the phones that were counted stand for losses whose size can't be told. */
-  double doubted() {
-    return doubted;
+  /** Whether some phones of a failing source are no longer remembered, and did not come back. */
+  boolean writesOff() {
+    return writesOff;
   }
 
-  private void judge(SourceCount count) {
-    List<Progress> all = told.get(count.source());
-    List<Progress> passed = all.stream().filter(each -> each.passed(epoch)).toList();
-    double absent =
-        count.absent().values().stream().mapToLong(Integer::longValue).sum() / sampledShare;
-    if (passed.stream().anyMatch(each -> each.due() != null)) {
-      judgeByWhatItSent(count, absent, Math.max(0, due(passed) - count.rows()));
-    } else if (!passed.isEmpty() && passed.stream().allMatch(Progress::done)) {
-      return;
-    } else if (count.rows() == 0
-        || (passed.isEmpty() && !all.isEmpty())
-        || turnedAway.contains(count.source())
-        || reach < 1) {
-      // A cut-off minority had its share of new phones too. With more in doubt, that is unbounded.
-      if (reach > 0.5) {
-        unlocated += count.newPhones() * (1 / reach - 1);
-      } else {
-        doubted += count.newPhones() * (1 - reach);
+  /** What the next epoch needs, with the tiles as they were before this one. */
+  CoverageMemory memory() {
+    return new CoverageMemory(draft.epoch(), next, unknownThrough, before.crowds(), before.dark());
+  }
+
+  private void judge(
+      List<Source> remembered, TalliedEpoch tallied, SourceEvidence evidence, double reach) {
+    Map<Integer, Source> byId = Maps.uniqueIndex(remembered, Source::id);
+    ListMultimap<Integer, SourceCount> counts =
+        Multimaps.index(tallied.sources(), SourceCount::source);
+    Set<Integer> ids = new TreeSet<>(byId.keySet());
+    ids.addAll(counts.keySet());
+    ids.addAll(evidence.sources());
+    sources.clear();
+    for (int id : ids) {
+      SourceCount count = SourceCount.sum(id, counts.get(id));
+      // Any other has closed or been replaced, so its silent phones have switched off.
+      if (byId.containsKey(id) || count.rows() > 0 || evidence.sent(id) > 0) {
+        Source source = byId.getOrDefault(id, SourceHealth.fresh(id, draft.epoch()));
+        sources.add(new SourceHealth(draft, source, count, evidence, reach));
       }
-      miss(count, 1);
     }
   }
 
-  /** The reports that were lost are taken to have had as many new phones as those that came. */
-  private void judgeByWhatItSent(SourceCount count, double absent, long lost) {
-    if (lost == 0) {
-      return;
+  /** Makes coverage unknown if the tables lack phones that should be in them, and says so. */
+  private boolean noteForgetting(TalliedEpoch tallied) {
+    boolean tooOld = before.released() < draft.epoch() - draft.missingEpochs();
+    boolean lost = tallied.lostTables();
+    boolean forgot =
+        sources.stream()
+            .filter(each -> each.before().phones() > 0)
+            .anyMatch(
+                each ->
+                    each.before().closed()
+                        ? lost && draft.carriesFrom(each.before().heard())
+                        : lost || (tooOld && each.troubled()));
+    if (forgot && draft.carryEpochs() > 0) {
+      unknownForACarry();
     }
-    double newShare = count.rows() > 0 ? (double) count.newPhones() / count.rows() : 0;
-    if (carried) {
-      unlocated += lost * newShare;
-      miss(count, 1);
-    } else {
-      // Each lost report is a phone, and the other silent ones would not have counted anyway.
-      double located = Math.min(absent, lost * (1 - newShare));
-      unlocated += lost - located;
-      miss(count, located / Math.max(1, absent));
+    boolean eased = draft.admitted() > draft.leastAdmitted() + SMALL_EASING;
+    if (eased) {
+      unknownThrough = Math.max(unknownThrough, draft.epoch());
     }
+    return forgot || eased;
   }
 
-  /** The most that each of a source's feeds has told any proxy. */
-  private long due(List<Progress> passed) {
-    Map<Long, Long> byFeed = new HashMap<>();
-    passed.forEach(each -> byFeed.merge(each.feed(), each.rowsOf(epoch), Math::max));
-    return byFeed.values().stream().mapToLong(Long::longValue).sum();
+  /** Whether troubled sources lack phones that were forgotten, and no new source has as many. */
+  private boolean lacksForgottenPhones() {
+    long oldest = draft.epoch() - draft.missingEpochs();
+    long had = 0;
+    long lacking = 0;
+    long ofNewSources = 0;
+    for (SourceHealth each : sources) {
+      Source source = each.before();
+      if (!source.forgotten()) {
+        ofNewSources += each.phones();
+      } else if (each.troubled() && Math.min(source.heard(), source.forgottenIn()) > oldest) {
+        had += source.phones();
+        lacking += Math.max(0, source.phones() - atLeastK(each.phones()));
+      }
+    }
+    return lacking - atLeastK(ofNewSources) >= Math.max(draft.rules().k(), SLACK * had);
   }
 
-  private void miss(SourceCount count, double share) {
-    if (!count.absent().isEmpty()) {
-      failing.add(count.source());
+  /** Storage sees whether coverage is known, so that must not depend on a smaller number. */
+  private long atLeastK(long phones) {
+    return phones < draft.rules().k() ? 0 : phones;
+  }
+
+  private boolean lostManyStrangers(long allPhones) {
+    double few = Math.max(draft.rules().k(), Math.min(FEW_PHONES, SLACK * allPhones));
+    return sources.stream()
+        .anyMatch(each -> each.lostStrangers() >= Math.max(few, SLACK * each.phones()));
+  }
+
+  private void unknownForACarry() {
+    unknownThrough = Math.max(unknownThrough, draft.epoch() + draft.carryEpochs());
+  }
+
+  private void miss(SourceHealth health) {
+    Source source = health.next(sources);
+    if (source.forgotten() && known()) {
+      writesOff |= health.dead();
+      source = source.asRememberedWith(health.phones());
     }
-    count
-        .absent()
-        .forEach((tile, phones) -> byTile.merge(tile, phones * share / sampledShare, Double::sum));
+    SourceCount count = health.count();
+    if (source.owed() > 0) {
+      failing.add(source.id());
+      double share = health.missingShare();
+      count.absent().forEach((tile, phones) -> byTile.merge(tile, phones * share, Double::sum));
+    }
+    boolean replaced = health.dead() && source.owed() == 0;
+    writesOff |= replaced || (source.owed() > 0 && count.expired() > 0);
+    boolean ended = source.closed() && source.owed() == 0 && !draft.carriesFrom(source.heard());
+    if (source.forgotten() || !(replaced || ended || source.phones() == 0)) {
+      next.add(source);
+    }
   }
 }

@@ -14,12 +14,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import throng.client.wire.Shedding;
 import throng.cloak.RestObject;
 import throng.model.Digest;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
-import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.Partitions;
 import throng.proxy.catalog.Geography;
@@ -41,7 +39,7 @@ final class ReleaseBuilder {
   private final Geography geography;
   private final TalliedEpoch tallied;
   private final MissingPhones missing;
-  private final CoverageCloak coverage;
+  private final TileNoise noise;
 
   ReleaseBuilder(
       PeerClient peers,
@@ -55,13 +53,9 @@ final class ReleaseBuilder {
     this.geography = geography;
     this.tallied = tallied;
     this.missing = missing;
-    coverage =
-        new CoverageCloak(
-            secret.holdback(draft.rules()),
-            geography.grid(),
-            draft.rules().k(),
-            draft.epoch(),
-            missing);
+    noise =
+        new TileNoise(
+            secret.holdback(draft.rules()), geography.grid(), draft.rules().k(), draft.epoch());
   }
 
   /** Uses only as many of the proxies, in order, as the epoch's size calls for. */
@@ -86,8 +80,7 @@ final class ReleaseBuilder {
   private CompletableFuture<Cloaked> cloak(
       String proxy, List<Integer> partitions, boolean takeBack) {
     CloakTask task =
-        new CloakTask(
-            draft.terms(), partitions, tallied.tallies(), coverage.needsTiles(), takeBack);
+        new CloakTask(draft.terms(), partitions, tallied.tallies(), missing.anyMissing(), takeBack);
     return peers.call(proxy, ProxyProtocol.CLOAK, task);
   }
 
@@ -111,14 +104,17 @@ final class ReleaseBuilder {
           cloak(proxy, List.of(heaviest), true)
               .thenAccept(again -> blocks.put(heaviest, again.blocks().get(0)));
     }
-    return takenBack.thenApply(
-        done ->
-            release(
-                blocks, rest.weight(), coverage.apply(draft.admitted(), tallied.phones(), tiles)));
+    return takenBack.thenApply(done -> release(blocks, rest.weight(), tiles));
   }
 
   private Release release(
-      SortedMap<Integer, CloakedBlock> blocks, int restWeight, EpochCoverage covered) {
+      SortedMap<Integer, CloakedBlock> blocks, int restWeight, Map<Integer, Integer> tiles) {
+    DarkTiles dark = new DarkTiles(draft, noise, missing, tiles);
+    EpochCoverage covered =
+        missing.known()
+            ? new CoverageCloak(geography.grid(), noise)
+                .apply(draft.admitted(), tiles, dark.missingByTile())
+            : EpochCoverage.unknown(draft.admitted());
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
@@ -129,7 +125,7 @@ final class ReleaseBuilder {
             digests,
             new EpochTotals.V2(
                 draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, covered),
-            new Headcount(draft.epoch(), stored * Shedding.ALL / draft.admitted()));
+            draft.lastHeadcount().next(draft.epoch(), stored, covered));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()
@@ -142,7 +138,8 @@ final class ReleaseBuilder {
             draft.catalog().version(),
             draft.before().failing(),
             missing.failing(),
-            dense);
+            dense,
+            dark.memory());
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }
 }

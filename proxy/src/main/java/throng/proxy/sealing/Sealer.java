@@ -123,7 +123,8 @@ public final class Sealer {
       attempts = new Attempts(ledgerState.lastEpoch(), peers);
     }
     Attempts current = attempts;
-    byte[] last = ledgerState.lastDecision().map(Decision::encode).orElse(null);
+    byte[] last =
+        ledgerState.lastDecision().map(Decision::withoutTiles).map(Decision::encode).orElse(null);
     Freeze freeze = new Freeze(Math.max(ledgerState.lastEpoch(), expired(clock, 0)), through, last);
     busy = true;
     loop.when(
@@ -192,12 +193,12 @@ public final class Sealer {
     }
     return plan.hasReports()
         ? seal(current, draft, survey, plan)
-        : decide(ledgerState, draft.gap());
+        : decide(ledgerState, draft.gap(survey.inventories()));
   }
 
   /** Makes a gap of every undecided epoch up to one. */
   CompletableFuture<Boolean> skip(LedgerState ledgerState, long epoch) {
-    return decide(ledgerState, draft(ledgerState, epoch, Shedding.ALL).gap());
+    return decide(ledgerState, draft(ledgerState, epoch, Shedding.ALL).gap(List.of()));
   }
 
   private EpochDraft draft(LedgerState ledgerState, long epoch, int admitted) {
@@ -235,7 +236,7 @@ public final class Sealer {
                 current.suspect(badLinks);
                 return CompletableFuture.completedFuture(false);
               }
-              TalliedEpoch tallied = TalliedEpoch.of(draft, plan, tasks, replies);
+              TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
               MissingPhones missing =
                   new MissingPhones(draft, survey.inventories(), tallied, survey.reach(unheard));
               ReleaseBuilder builder =

@@ -14,11 +14,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import throng.client.wire.Shards;
-import throng.model.Epochs;
 import throng.model.Node;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
-import throng.proxy.phones.PhoneTable;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Inventory;
@@ -36,11 +34,7 @@ final class TallyPlan {
 
   private final Shards shards;
   private final LedgerState state;
-  private final long epoch;
   private final Map<Integer, Task> earlierTasks = new HashMap<>();
-
-  /** Tables that are this old know of every silent phone that any table knows of. */
-  private final long sampledSince;
 
   /** For each shard, the proxies that answered, best first. */
   private final List<List<Candidate>> candidates = new ArrayList<>();
@@ -88,12 +82,6 @@ final class TallyPlan {
       chooseStandby(ranked);
       candidates.add(ranked);
     }
-    epoch = draft.epoch();
-    Epochs epochs = draft.parameters().epochs();
-    sampledSince =
-        Math.max(
-            epochs.at(epochs.startMillis(epoch) - PhoneTable.MISSING_MILLIS),
-            IntStream.range(0, Shards.COUNT).mapToLong(this::since).min().orElseThrow());
   }
 
   /** Moves the best candidate of another site than the tallier's into second place. */
@@ -124,17 +112,6 @@ final class TallyPlan {
     return candidates.get(shard).stream().anyMatch(Candidate::hasTable)
         ? state.shard(shard).table()
         : Decision.NONE;
-  }
-
-  /** The first epoch that a shard's next table has heard of. */
-  long since(int shard) {
-    return base(shard) == Decision.NONE ? epoch : state.shard(shard).since();
-  }
-
-  /** Shards are like samples of the phones, so those that are sampled stand for all. */
-  double sampledShare() {
-    return IntStream.range(0, Shards.COUNT).filter(shard -> since(shard) <= sampledSince).count()
-        / (double) Shards.COUNT;
   }
 
   /** A shard's tallier, then its standby. */
@@ -173,7 +150,7 @@ final class TallyPlan {
                 .filter(each -> each.rows > 0 && each.digest != chosen.digest)
                 .map(Candidate::proxy)
                 .toList();
-        Duty duty = new Duty(shard, base(shard), since(shard) <= sampledSince, sources);
+        Duty duty = new Duty(shard, base(shard), sources);
         if (wanted.test(duty)) {
           earlierTask(shard, chosen.proxy)
               .ifPresentOrElse(task -> again.put(task, duty), () -> fresh.put(chosen.proxy, duty));

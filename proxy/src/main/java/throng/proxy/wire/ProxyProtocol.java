@@ -78,6 +78,7 @@ public final class ProxyProtocol {
    * @param admitted as in its {@link Heartbeat}
    * @param feeds what each feed last told it
    * @param turnedAway the sources some of whose reports it refused unread
+   * @param late what sources have told it of their own refusals
    */
   public record Inventory(
       long epoch,
@@ -91,7 +92,11 @@ public final class ProxyProtocol {
       boolean missed,
       Map<Long, Integer> admitted,
       List<Progress> feeds,
-      List<Integer> turnedAway) {}
+      List<Integer> turnedAway,
+      List<LateRows> late) {}
+
+  /** So many reports reached a source during an epoch, and were too old for any. */
+  public record LateRows(int source, long epoch, int rows) {}
 
   public static final RpcMethod<Freeze, Inventory> FREEZE =
       cbor(121, "freeze", Freeze.class, Inventory.class).asControl();
@@ -101,7 +106,7 @@ public final class ProxyProtocol {
    *
    * @param catalog the version whose places are counted
    * @param admitted the share of phones that is not shed
-   * @param failing the sources that were silent or turned away in the epoch before, rising
+   * @param failing the sources whose silent phones were missing in the epoch before, rising
    */
   public record Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing) {}
 
@@ -109,10 +114,9 @@ public final class ProxyProtocol {
    * A shard to scan.
    *
    * @param base the phone table to start from
-   * @param sampled that table remembers as far back as any, so its silent phones are counted
    * @param sources the proxies that hold other parcels of it
    */
-  public record Duty(int shard, long base, boolean sampled, List<String> sources) {}
+  public record Duty(int shard, long base, List<String> sources) {}
 
   /** Unless it is {@code patient}, a source that is slow is not waited for. */
   public record TallyTask(Terms terms, List<Duty> duties, boolean patient) {}
@@ -132,10 +136,18 @@ public final class ProxyProtocol {
   /**
    * One source's part in a scan.
    *
+   * @param phones those that last came through it, and whose reports still stand
    * @param newPhones those that the table lacked
+   * @param expired the missing phones that the table gave up, after an hour
    * @param absent by tile, the phones that last came through it and have fallen silent
    */
-  public record SourceCount(int source, long rows, long newPhones, Map<Integer, Integer> absent) {
+  public record SourceCount(
+      int source,
+      long rows,
+      long phones,
+      long newPhones,
+      long expired,
+      Map<Integer, Integer> absent) {
     public static SourceCount sum(int source, List<SourceCount> parts) {
       Map<Integer, Integer> absent = new HashMap<>();
       parts.forEach(
@@ -143,8 +155,14 @@ public final class ProxyProtocol {
       return new SourceCount(
           source,
           parts.stream().mapToLong(SourceCount::rows).sum(),
+          parts.stream().mapToLong(SourceCount::phones).sum(),
           parts.stream().mapToLong(SourceCount::newPhones).sum(),
+          parts.stream().mapToLong(SourceCount::expired).sum(),
           absent);
+    }
+
+    public long absentPhones() {
+      return absent.values().stream().mapToLong(Integer::longValue).sum();
     }
   }
 
@@ -163,14 +181,14 @@ public final class ProxyProtocol {
    * Cloak some partitions.
    *
    * @param tallies for each proxy, the names of those that it keeps
-   * @param tiles count each tile's phones too
+   * @param thinTiles give the phones of tiles with fewer than k too
    * @param takeBack leave one group to the rest object
    */
   public record CloakTask(
       Terms terms,
       List<Integer> partitions,
       Map<String, List<Long>> tallies,
-      boolean tiles,
+      boolean thinTiles,
       boolean takeBack) {}
 
   public record CloakedBlock(

@@ -324,7 +324,8 @@ class ReconcilingTest {
     Manifest manifest =
         VersionOne.manifest(EPOCH, ManifestId.NONE, List.of(Digest.NONE), TOTALS, 0);
     LedgerEntry release =
-        new LedgerEntry.Release(Decision.gap(manifest, LedgerState.NOTHING), List.of());
+        new LedgerEntry.Release(
+            Decision.gap(manifest, LedgerState.NOTHING, CoverageMemory.NONE), List.of());
 
     assertThat(LedgerState.NOTHING.apply(release).lastEpoch()).isEqualTo(EPOCH);
     assertThat(LedgerState.NOTHING.afterDisaster().apply(release).lastEpoch())

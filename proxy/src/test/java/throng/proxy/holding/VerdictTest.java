@@ -120,7 +120,7 @@ class VerdictTest {
     assertThat(small.archive.manifests())
         .filteredOn(manifest -> manifest.epoch() == small.sent.get(0).epoch)
         .singleElement()
-        .matches(manifest -> manifest.coverage() < 1);
+        .matches(manifest -> Double.isNaN(manifest.coverage()), "nobody knows where the rest are");
     StorageAudit.check(small);
   }
 

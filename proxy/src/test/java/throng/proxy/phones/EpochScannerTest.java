@@ -79,8 +79,7 @@ class EpochScannerTest {
                 PARAMETERS.epochs(),
                 GEOGRAPHY);
         EpochScanner.Output output =
-            scanner.scan(
-                context, List.of(new EpochScanner.Input(SHARD, table, true, parcels)), true);
+            scanner.scan(context, List.of(new EpochScanner.Input(SHARD, table, parcels)), true);
 
         EpochScanner.Scanned scanned = output.shards().get(0);
         assertThat(scanned.phones()).as("seed %d", seed).isEqualTo(newest.size());

@@ -30,7 +30,7 @@ class CoverageTest {
   private static final double DOUBT = 0.02;
 
   @Test
-  void itIsTrueInTheEpochInWhichASplitBegins() {
+  void itIsTrueOrUnknownInTheEpochInWhichASplitBegins() {
     LongStream.range(0, 20)
         .forEach(
             seed -> {
@@ -41,8 +41,8 @@ class CoverageTest {
               load(cluster, 30_000, feed);
               cluster.finish(feed);
 
-              assertTrueThroughout(cluster, STEP);
-              assertThat(released(cluster)).anyMatch(each -> each.coverage() < 0.7);
+              assertTrueOrUnknown(cluster, STEP);
+              assertThat(released(cluster)).anyMatch(each -> tallied(cluster, each) < 0.7);
             });
   }
 
@@ -63,7 +63,7 @@ class CoverageTest {
               load(cluster, 14_000, feed);
               cluster.finish(feed);
 
-              for (Manifest manifest : released(cluster)) {
+              for (Manifest manifest : known(cluster)) {
                 assertThat(manifest.coverage())
                     .as("seed %d, epoch %d", seed, manifest.epoch())
                     .isLessThanOrEqualTo(tallied(cluster, manifest) + DOUBT);
@@ -72,7 +72,7 @@ class CoverageTest {
   }
 
   @Test
-  void aFeedOnTheFarSideOfASplitIsMissedAtItsLastSize() {
+  void aFeedOnTheFarSideOfASplitThatTookSomeTablesLeavesItUnknown() {
     ProxyCluster cluster = new ProxyCluster(1, 5, EPOCH_MILLIS, ClockSource.WALL);
     Feed near = cluster.feed("near");
     Feed far = cluster.feed("far");
@@ -84,15 +84,15 @@ class CoverageTest {
     cluster.finish(near, far);
 
     List<Manifest> released = released(cluster);
-    for (Manifest manifest : released.subList(0, released.size() - 1)) {
-      assertThat(manifest.coverage()).isLessThanOrEqualTo(tallied(cluster, manifest) + DOUBT);
-    }
-    assertThat(released.get(released.size() - 2).coverage()).isBetween(0.5 - DOUBT, 0.5 + DOUBT);
+    assertThat(released.subList(0, 2)).allMatch(each -> each.coverage() == 1);
+    assertThat(released.subList(2, released.size() - 1))
+        .hasSizeGreaterThan(2)
+        .allMatch(each -> Double.isNaN(each.coverage()));
   }
 
   @ParameterizedTest
   @CsvSource({"1000, true", "60000, true", "60000, false"})
-  void aFeedThatDoesNotOutliveEveryProxyIsMissed(int downMillis, boolean disksLost) {
+  void aFeedThatDoesNotOutliveEveryProxyLeavesItUnknown(int downMillis, boolean disksLost) {
     ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.WALL);
     Feed steady = cluster.feed("steady");
     load(cluster, 35_000, steady, cluster.feed("doomed"));
@@ -106,10 +106,8 @@ class CoverageTest {
     cluster.proxies.forEach(SimMachine::start);
     load(cluster, 40_000, steady);
 
-    Manifest first = released(cluster).get(before);
-    assertThat(first.coverage())
-        .isCloseTo(cluster.archive.weight(first) / 2000.0, within(DOUBT))
-        .isLessThan(0.5 + DOUBT);
+    List<Manifest> after = released(cluster).subList(before, released(cluster).size());
+    assertThat(after).hasSizeGreaterThan(2).allMatch(each -> Double.isNaN(each.coverage()));
   }
 
   @Test
@@ -125,7 +123,7 @@ class CoverageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 5})
-  void itIsTrueWhenProxiesStandStillThroughAnEpochsEnd(int paused) {
+  void itIsTrueOrUnknownWhenProxiesStandStillThroughAnEpochsEnd(int paused) {
     ProxyCluster cluster = new ProxyCluster(1, 5, EPOCH_MILLIS, ClockSource.WALL);
     Feed feed = cluster.feed("a");
     load(cluster, 25_000, feed);
@@ -136,13 +134,14 @@ class CoverageTest {
     load(cluster, 25_000, feed);
     cluster.finish(feed);
 
-    assertTrueThroughout(cluster, DOUBT);
+    assertTrueOrUnknown(cluster, DOUBT);
+    assertThat(released(cluster).get(released(cluster).size() - 1).coverage()).isOne();
   }
 
   /** Until the minority notices the split, it is slow, and the feed may resend most elsewhere. */
   @ParameterizedTest
   @CsvSource({"0, 1.0", "100, 1.0", "1000, 0.8"})
-  void aReplayOwnsUpToWhatACutOffMinorityHolds(int splitMillis, double coverageBelow) {
+  void aReplayOwnsUpToWhatACutOffMinorityHolds(int splitMillis, double talliedBelow) {
     ProxyCluster cluster = new ProxyCluster(1, 5, EPOCH_MILLIS, ClockSource.FEED);
     Feed feed = cluster.feed("a");
     cluster.sendCrowd(feed, 1000, cluster.world.nowMillis());
@@ -154,8 +153,9 @@ class CoverageTest {
     }
     cluster.finish(feed);
 
-    assertTrueThroughout(cluster, STEP);
-    assertThat(released(cluster)).singleElement().matches(each -> each.coverage() < coverageBelow);
+    assertThat(released(cluster))
+        .singleElement()
+        .matches(each -> tallied(cluster, each) < talliedBelow && Double.isNaN(each.coverage()));
   }
 
   @Test
@@ -220,7 +220,7 @@ class CoverageTest {
   }
 
   @Test
-  void aSplitHidesItsShareOfAFeedWithNoSentCounts() {
+  void aSplitThatMayHideNewPhonesOfAFeedWithNoSentCountsLeavesItUnknown() {
     ProxyCluster cluster = new ProxyCluster(1, 5, EPOCH_MILLIS, ClockSource.WALL);
     Feed feed = cluster.feed("a");
     Feed brief = cluster.mute("brief");
@@ -237,11 +237,11 @@ class CoverageTest {
 
     Manifest manifest = released(cluster).get(0);
     assertThat(tallied(cluster, manifest)).isLessThan(0.85);
-    assertThat(manifest.coverage()).isCloseTo(tallied(cluster, manifest), within(DOUBT));
+    assertThat(manifest.coverage()).isNaN();
   }
 
   @Test
-  void aFeedWithNoSentCountsPutsNoMoreInDoubtThanItSent() {
+  void oneReportOfAFeedWithNoSentCountsPutsNothingInDoubt() {
     ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.WALL);
     Feed feed = cluster.feed("a");
     Feed brief = cluster.mute("brief");
@@ -254,11 +254,11 @@ class CoverageTest {
     cluster.world.schedule(3_500, cluster.proxies.get(2)::resume);
     cluster.world.await(ended);
 
-    assertThat(newest(cluster).coverage()).isStrictlyBetween(1 - STEP, 1.0);
+    assertThat(newest(cluster).coverage()).isOne();
   }
 
   @Test
-  void aFeedThatDiesIsForgottenAfterAnHour() {
+  void aFeedThatDiesIsForgottenAfterAnHourWhereOthersReport() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 60_000, ClockSource.WALL);
     Feed steady = cluster.feed("steady");
     Feed doomed = cluster.feed("doomed");
@@ -358,9 +358,9 @@ class CoverageTest {
     cluster.world.cut(other, one);
   }
 
-  private static void assertTrueThroughout(ProxyCluster cluster, double within) {
-    assertThat(released(cluster))
-        .isNotEmpty()
+  private static void assertTrueOrUnknown(ProxyCluster cluster, double within) {
+    assertThat(released(cluster)).isNotEmpty();
+    assertThat(known(cluster))
         .allSatisfy(
             manifest -> {
               double truth = tallied(cluster, manifest);
@@ -376,6 +376,10 @@ class CoverageTest {
 
   private static List<Manifest> released(ProxyCluster cluster) {
     return cluster.archive.manifests().stream().filter(each -> !each.gap()).toList();
+  }
+
+  private static List<Manifest> known(ProxyCluster cluster) {
+    return released(cluster).stream().filter(each -> !Double.isNaN(each.coverage())).toList();
   }
 
   private static Manifest newest(ProxyCluster cluster) {

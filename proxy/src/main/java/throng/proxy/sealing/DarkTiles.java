@@ -1,0 +1,103 @@
+package throng.proxy.sealing;
+
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import throng.client.wire.Shedding;
+import throng.model.Epochs;
+import throng.model.Rules;
+import throng.proxy.decisions.CoverageMemory;
+import throng.proxy.decisions.CoverageMemory.DarkTile;
+
+/**
+ * Keeps a dead feed's town missing once the tables no longer remember its phones. A crowded tile
+ * that has next to no phones left is then <i>dark</i>: its crowd stays missing, as a number, until
+ * a carry after the tile reports again. Each choice is made on a noisy number.
+ */
+final class DarkTiles {
+  /** A crowd is so many times k, and its tile is dark with under one phone in so many of it. */
+  private static final int CROWD = 20;
+
+  /** Noise of this many deviations does not light up a tile that has nobody. */
+  private static final int DEVIATIONS = 3;
+
+  private final EpochDraft draft;
+  private final TileNoise noise;
+  private final Map<Integer, Integer> present;
+  private final SortedMap<Integer, Double> missingByTile;
+  private final SortedMap<Integer, DarkTile> dark = new TreeMap<>();
+  private final CoverageMemory memory;
+
+  DarkTiles(
+      EpochDraft draft, TileNoise noise, MissingPhones missing, Map<Integer, Integer> present) {
+    this.draft = draft;
+    this.noise = noise;
+    this.present = present;
+    missingByTile = new TreeMap<>(missing.byTile());
+    CoverageMemory before = missing.memory();
+    if (missing.writesOff()) {
+      before.crowds().forEach(this::darken);
+    }
+    before.dark().forEach(this::follow);
+    dark.forEach(
+        (tile, each) ->
+            missingByTile.merge(
+                tile, Math.max(0, admitted(each.phones()) - counted(tile)), Math::max));
+    memory = before.withTiles(missing.known() ? crowds() : before.crowds(), dark);
+  }
+
+  static boolean isCrowd(long phones, Rules rules) {
+    return phones >= (long) CROWD * rules.k();
+  }
+
+  /** The missing phones that the tables remember, and those of the dark tiles. */
+  SortedMap<Integer, Double> missingByTile() {
+    return missingByTile;
+  }
+
+  CoverageMemory memory() {
+    return memory;
+  }
+
+  private void darken(int tile, int phones) {
+    if (!reports(tile, phones)) {
+      dark.put(tile, new DarkTile(phones, Epochs.NONE));
+    }
+  }
+
+  private void follow(int tile, DarkTile was) {
+    if (!reports(tile, was.phones())) {
+      dark.put(tile, new DarkTile(was.phones(), Epochs.NONE));
+    } else if (was.back() == Epochs.NONE) {
+      dark.put(tile, new DarkTile(was.phones(), draft.epoch()));
+    } else if (draft.carriesFrom(was.back())) {
+      dark.put(tile, was);
+    }
+  }
+
+  private boolean reports(int tile, int crowd) {
+    return noise.counted(tile, counted(tile)) > admitted(crowd) / CROWD + DEVIATIONS * noise.sd();
+  }
+
+  private SortedMap<Integer, Integer> crowds() {
+    SortedMap<Integer, Double> all = new TreeMap<>(missingByTile);
+    present.forEach((tile, phones) -> all.merge(tile, (double) phones, Double::sum));
+    SortedMap<Integer, Integer> crowds = new TreeMap<>();
+    all.forEach(
+        (tile, phones) -> {
+          long unshed = (long) noise.shownTile(tile, phones) * Shedding.ALL / draft.admitted();
+          if (isCrowd(unshed, draft.rules())) {
+            crowds.put(tile, (int) unshed);
+          }
+        });
+    return crowds;
+  }
+
+  private int counted(int tile) {
+    return present.getOrDefault(tile, 0);
+  }
+
+  private double admitted(int phones) {
+    return (double) phones * draft.admitted() / Shedding.ALL;
+  }
+}

@@ -1,0 +1,145 @@
+package throng.proxy.sealing;
+
+import java.util.List;
+import throng.client.wire.Shedding;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.proxy.decisions.CoverageMemory.Source;
+import throng.proxy.wire.ProxyProtocol.SourceCount;
+
+/**
+ * How one source fared in an epoch. From a loss or a silence on it is <i>failing</i>, until it has
+ * delivered for a carry: by then each of its phones that is on has reported again.
+ */
+final class SourceHealth {
+  /** A source lags if it refuses more than one report as late for so many that it delivers. */
+  private static final int ROWS_PER_LATE = 2;
+
+  /** Once so many of its phones come through others, a silent source has been replaced. */
+  private static final double NEARLY_ALL = 0.9;
+
+  private final EpochDraft draft;
+  private final Source before;
+  private final SourceCount count;
+  private final boolean closed;
+  private final long lost;
+  private final double reach;
+  private final boolean lossy;
+  private final boolean interrupted;
+  private final long phones;
+
+  /**
+   * {@code reach} is the share that can be relied on, of a source that does not say what it sent.
+   */
+  SourceHealth(
+      EpochDraft draft, Source before, SourceCount count, SourceEvidence evidence, double reach) {
+    this.draft = draft;
+    this.before = before;
+    this.count = count;
+    int id = before.id();
+    boolean wall = draft.parameters().clock() == ClockSource.WALL;
+    boolean says = evidence.saysWhatItSent(id);
+    closed =
+        evidence.closed(id)
+            || (before.closed() && (count.rows() == 0 || !evidence.sources().contains(id)));
+    lost = says ? Math.max(0, evidence.sent(id) - count.rows()) : 0;
+    this.reach = says || closed ? 1 : reach;
+    boolean unaccounted =
+        evidence.stuck(id) || evidence.turnedAway(id) || reach < 1 || (!wall && count.rows() == 0);
+    boolean lags = (long) ROWS_PER_LATE * evidence.late(id) > unshed(count.rows());
+    lossy = lost > 0 || (!closed && (lags || (!says && unaccounted)));
+    interrupted = wall && !closed && (count.rows() == 0 || before.heard() < draft.epoch() - 1);
+    phones = unshed(count.phones() + count.absentPhones());
+  }
+
+  /** A source that no epoch has heard of. */
+  static Source fresh(int id, long epoch) {
+    return new Source(id, epoch, epoch, 0, 0, 0, false, Epochs.NONE);
+  }
+
+  Source before() {
+    return before;
+  }
+
+  SourceCount count() {
+    return count;
+  }
+
+  /** Those that the tables now have of it, counted or silent, as if none had been shed. */
+  long phones() {
+    return phones;
+  }
+
+  /** Whether this very epoch may lack some of its reports. */
+  boolean troubled() {
+    return lossy || interrupted;
+  }
+
+  /** Whether it has stopped without closing. */
+  boolean dead() {
+    return troubled() && !closed && count.rows() == 0;
+  }
+
+  /** The share of its silent phones that is missing, while it is failing. */
+  double missingShare() {
+    // Without a carry each lost report is a phone, and the other silent ones would not have
+    // counted.
+    return lost > 0 && draft.carryEpochs() == 0
+        ? Math.min(1, lost * (1 - newShare()) / Math.max(1, count.absentPhones()))
+        : 1;
+  }
+
+  /** About how many phones it lost that no table has, so that nobody knows where they are. */
+  double lostStrangers() {
+    if (lost == 0) {
+      return count.newPhones() * (1 - reach) / Math.max(0.5, reach);
+    }
+    if (draft.carryEpochs() == 0) {
+      return lost - missingShare() * count.absentPhones();
+    }
+    return phones == 0 ? lost : lost * newShare();
+  }
+
+  /** What the next epoch should know of it. {@code all} are this epoch's sources. */
+  Source next(List<SourceHealth> all) {
+    long epoch = draft.epoch();
+    boolean replaced = dead() && replaced(all);
+    // A source that sends in batches is often silent, and must not be failing for ever.
+    boolean longSilent = epoch - before.heard() > draft.carryEpochs();
+    boolean anew = before.owed() == 0 ? troubled() : lossy || (interrupted && longSilent);
+    int owed = anew && (!replaced || before.owed() == 0) ? draft.carryEpochs() + 2 : before.owed();
+    return new Source(
+        before.id(),
+        before.first(),
+        count.rows() > 0 ? epoch : before.heard(),
+        dead() && !replaced ? owed : Math.max(0, owed - 1),
+        before.forgotten() ? before.phones() : phones,
+        Math.max(phones, troubled() || before.forgotten() ? before.peak() : before.phones()),
+        closed,
+        before.forgottenIn());
+  }
+
+  /** Whether its phones now come through others: nearly all, or most through new sources. */
+  private boolean replaced(List<SourceHealth> all) {
+    long gone = before.peak() - phones;
+    if (before.forgotten() || 2 * gone <= before.peak()) {
+      return false;
+    }
+    long since = before.heard() - draft.carryEpochs();
+    long ofNewSources =
+        all.stream()
+            .filter(other -> other != this && other.before.first() >= since)
+            .mapToLong(SourceHealth::phones)
+            .sum();
+    return gone >= NEARLY_ALL * before.peak() || 2 * ofNewSources > before.peak();
+  }
+
+  /** The reports that were lost are taken to have had as many new phones as those that came. */
+  private double newShare() {
+    return count.rows() > 0 ? (double) count.newPhones() / count.rows() : 0;
+  }
+
+  private long unshed(long some) {
+    return some * Shedding.ALL / draft.admitted();
+  }
+}

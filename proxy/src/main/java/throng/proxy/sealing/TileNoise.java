@@ -1,0 +1,98 @@
+package throng.proxy.sealing;
+
+import throng.cloak.Holdback;
+import throng.cloak.SmoothNoise;
+import throng.model.Grid;
+import throng.model.HoldbackSpec;
+
+/** The holdbacks of one epoch's coverage. Each number has a draw of its own. */
+final class TileNoise {
+  /** A district, a tile and a quarter may have the same key, so they are different parts of it. */
+  private static final int DISTRICT = 0;
+
+  private static final int TILE = 1;
+  private static final int QUARTER = 2;
+  private static final int COUNTED = 3;
+  private static final int REST = 4;
+
+  /** The second part of a district, and so on. */
+  private static final int FURTHER_PARTS = 5;
+
+  private final Grid grid;
+  private final int k;
+  private final SmoothNoise present;
+  private final SmoothNoise missing;
+
+  TileNoise(Holdback holdback, Grid grid, int k, long epoch) {
+    this.grid = grid;
+    this.k = k;
+    present = holdback.noise(Holdback.Stream.COVERAGE_PRESENT, HoldbackSpec.STILL, epoch);
+    missing = holdback.noise(Holdback.Stream.COVERAGE_MISSING, HoldbackSpec.STILL, epoch);
+  }
+
+  double sd() {
+    return present.spec().sd();
+  }
+
+  /** The counted phones of a part of a district, as storage may see them. */
+  int shownPresent(int district, int part, double phones) {
+    return shown(phones, present, grid.globalDistrict(district), districtPart(part));
+  }
+
+  int shownMissing(int district, int part, double phones) {
+    return shown(phones, missing, grid.globalDistrict(district), districtPart(part));
+  }
+
+  /** A patch's phones, counted or missing. */
+  int shownPatch(int patch, double phones) {
+    return shown(phones, present, key(patch), kind(patch));
+  }
+
+  int shownTile(int tile, double phones) {
+    return shownPatch(Grid.tilePatch(tile), phones);
+  }
+
+  /** A tile's counted phones, to decide by. It may be negative. */
+  double counted(int tile, double phones) {
+    return noisy(phones, present, grid.globalTile(tile), COUNTED);
+  }
+
+  /** A patch's missing phones, to decide by. */
+  double missingOfPatch(int patch, double phones) {
+    return noisy(phones, missing, key(patch), kind(patch));
+  }
+
+  /** The phones of a district that are in no listed patch, to decide by. */
+  double phonesOfRest(int district, double phones) {
+    return noisy(phones, present, grid.globalDistrict(district), REST);
+  }
+
+  double missingOfRest(int district, double phones) {
+    return noisy(phones, missing, grid.globalDistrict(district), REST);
+  }
+
+  private long key(int patch) {
+    return grid.globalTile(Grid.tileOfPatch(patch));
+  }
+
+  private static int kind(int patch) {
+    return patch == Grid.tilePatch(Grid.tileOfPatch(patch)) ? TILE : QUARTER;
+  }
+
+  private static int districtPart(int part) {
+    return part == 0 ? DISTRICT : FURTHER_PARTS + part - 1;
+  }
+
+  /** The count less its holdback, with the holdback's mean put back; 0 if that is under k. */
+  private int shown(double phones, SmoothNoise noise, long key, int part) {
+    if (phones < k) {
+      return 0;
+    }
+    int released = (int) Math.ceil(phones) - noise.draw(key, part);
+    return released < k ? 0 : released + (int) Math.round(noise.spec().mean());
+  }
+
+  private static double noisy(double phones, SmoothNoise noise, long key, int part) {
+    return Math.ceil(phones) - noise.draw(key, part) + noise.spec().mean();
+  }
+}

@@ -1,0 +1,74 @@
+package throng.proxy.sealing;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.model.Box;
+import throng.model.Grid;
+import throng.model.Manifest;
+import throng.proxy.ProxyCluster;
+
+/** Phones that stand in one tile, and report in turn through whichever feed the town has. */
+final class Town {
+  static final double WEST = 10.0005;
+  static final double EAST = 10.0150;
+
+  private static final double LATITUDE = 45.0005;
+  private static final long STEP_MILLIS = 500;
+
+  @Nullable Feed feed;
+
+  /** How many are switched on. */
+  int phones;
+
+  long periodMillis = 20_000;
+
+  /** How old a report is when it reaches the feed. */
+  long lagMillis;
+
+  private final ProxyCluster cluster;
+  private final double longitude;
+  private final Grid grid;
+  private final Box tile;
+
+  Town(ProxyCluster cluster, double longitude, int phones, @Nullable Feed feed) {
+    this.cluster = cluster;
+    this.longitude = longitude;
+    this.phones = phones;
+    this.feed = feed;
+    grid = cluster.parameters.grid(cluster.parameters.initialRules());
+    tile = grid.servedTileBox(grid.nearestTile(grid.x(longitude), grid.y(LATITUDE)));
+  }
+
+  static void run(long millis, Town... towns) {
+    for (long left = millis; left > 0; left -= STEP_MILLIS) {
+      List.of(towns).forEach(Town::report);
+      towns[0].cluster.world.runFor(STEP_MILLIS);
+    }
+  }
+
+  /** The coverage of its tile. */
+  double coverage(Manifest manifest) {
+    return ProxyCluster.coverage(manifest)
+        .of(district -> share(grid.districtBox(district)), patch -> share(grid.patchBox(patch)));
+  }
+
+  private void report() {
+    long now = cluster.world.nowMillis();
+    int turns = (int) (periodMillis / STEP_MILLIS);
+    for (long phone = now / STEP_MILLIS % turns; feed != null && phone < phones; phone += turns) {
+      cluster.send(
+          feed, new Report(longitude + "p" + phone, now - lagMillis, LATITUDE, longitude, 0, 0));
+    }
+  }
+
+  private double share(Box box) {
+    double width = Math.min(box.east(), tile.east()) - Math.max(box.west(), tile.west());
+    double height = Math.min(box.north(), tile.north()) - Math.max(box.south(), tile.south());
+    return Math.max(0, width)
+        / (box.east() - box.west())
+        * Math.max(0, height)
+        / (box.north() - box.south());
+  }
+}

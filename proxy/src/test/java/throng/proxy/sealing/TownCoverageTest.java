@@ -1,0 +1,346 @@
+package throng.proxy.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Progress;
+import throng.model.ClockSource;
+import throng.model.EpochCoverage;
+import throng.model.Manifest;
+import throng.model.Role;
+import throng.net.rpc.Network;
+import throng.proxy.ProxyCluster;
+import throng.proxy.clock.FeedLeases;
+import throng.testkit.SimMachine;
+
+/** Two towns of one district, each with its own feed, under the default carry. The east's fails. */
+class TownCoverageTest {
+  private static final int PHONES = 800;
+  private static final double DOUBT = 0.02;
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+  private Town west;
+  private Town east;
+
+  /** The number of manifests before the fault. */
+  private int before;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceThatReturnsLateInAnEpochLacksThePhonesThatHaveYetToReport(boolean library) {
+    start(library ? cluster.feed("east") : cluster.mute("east"));
+    Feed feed = east.feed;
+    east.feed = null;
+    cluster.world.machine("east").pause();
+    run(48_000);
+    cluster.world.machine("east").resume();
+    east.feed = feed;
+    run(60_000);
+
+    assertTrueThroughout();
+    assertThat(newest().coverage()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 40000", "true, 33000", "false, 33000"})
+  void aFeedThatRunsBehindLacksThePhonesThatItRefuses(boolean library, long lagMillis) {
+    start(library ? cluster.feed("east") : cluster.mute("east"));
+    east.lagMillis = lagMillis;
+    run(80_000);
+    assertThat(newest().coverage()).isLessThan(0.7);
+    east.lagMillis = 0;
+    run(60_000);
+
+    assertTrueThroughout();
+    assertThat(newest().coverage()).isOne();
+  }
+
+  @Test
+  void aDeadFeedShowsInItsOwnTownAndNotInTheOther() {
+    start(cluster.feed("east"));
+    killEast();
+    run(60_000);
+
+    assertThat(east.coverage(newest())).isLessThan(DOUBT);
+    assertThat(west.coverage(newest())).isGreaterThan(1 - DOUBT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "3, true"})
+  void afterTablesAreLostItIsUnknownForAtMostTwoCarries(int proxies, boolean disksLost) {
+    start(cluster.feed("east"));
+    restart(proxies, disksLost);
+    run(100_000);
+
+    assertTrueOrUnknown();
+    assertThat(afterFault()).filteredOn(each -> Double.isNaN(each.coverage())).hasSizeBetween(3, 6);
+    assertThat(newest().coverage()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void feedsThatRestartWithTheProxiesEndTheUnknown(boolean disksLost) {
+    start(cluster.feed("east"));
+    killEast();
+    restart(3, disksLost);
+    east.feed = cluster.feed("again");
+    run(100_000);
+
+    assertTrueOrUnknown();
+    assertThat(newest().coverage()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, 60000", "2, false, 60000", "3, false, 0", "3, true, 60000"})
+  void aDeadFeedsTownIsNeverEmptyAndWholeButIsWholeOnceItReports(
+      int proxies, boolean disksLost, long deadMillis) {
+    start(cluster.feed("east"));
+    killEast();
+    run(deadMillis);
+    restart(proxies, disksLost);
+    run(HOUR_MILLIS + 120_000);
+    assertThat(east.coverage(newest())).isLessThan(DOUBT);
+    east.feed = cluster.feed("again");
+    run(70_000);
+
+    assertTrueOrUnknown();
+    assertThat(newest().coverage()).isOne();
+  }
+
+  @Test
+  void phonesThatSwitchedOffWhileTheirFeedWasRestartedAreMissedOnlyForACarry() {
+    start(cluster.feed("east"));
+    killEast();
+    run(40_000);
+    east.phones = PHONES * 2 / 3;
+    east.feed = cluster.feed("again");
+    run(80_000);
+
+    assertThat(newest().coverage()).isOne();
+  }
+
+  @Test
+  void aSuccessorThatLacksATownDoesNotEmptyIt() {
+    start(null);
+    cluster.world.machine("west").crash();
+    west.feed = cluster.feed("again");
+    east.feed = null;
+    run(150_000);
+
+    assertThat(east.coverage(newest())).isLessThan(DOUBT);
+    assertThat(west.coverage(newest())).isGreaterThan(1 - DOUBT);
+  }
+
+  @Test
+  void phonesThatRanOutDuringGapsAreMissing() {
+    start(cluster.feed("east"));
+    Feed[] feeds = {west.feed, east.feed};
+    west.feed = null;
+    east.feed = null;
+    run(58_000);
+    west.feed = feeds[0];
+    east.feed = feeds[1];
+    run(60_000);
+
+    assertThat(afterFault()).allSatisfy(each -> assertOverall(each));
+  }
+
+  @Test
+  void aSourceThatSendsInBatchesDoesNotKeepThoseWhoSwitchOff() {
+    Feed batches = cluster.mute("east");
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    for (int batch = 0; batch < 20; batch++) {
+      for (int phone = 0; phone < (batch < 3 ? PHONES : PHONES / 2); phone++) {
+        cluster.send(batches, new Report("q" + phone, cluster.world.nowMillis(), 45, 10.015, 0, 0));
+      }
+      Town.run(20_000, west);
+    }
+
+    assertThat(released().subList(30, 38)).allMatch(each -> each.coverage() == 1);
+  }
+
+  @Test
+  void afterAnOverloadItIsUnknownForACarryAndThenWhole() {
+    cluster = ProxyCluster.inRacks(1, "   ", 1000);
+    start(cluster.feed("east"));
+    east.phones = 8 * PHONES;
+    run(50_000);
+    east.phones = PHONES;
+    run(20_000);
+    before = released().size();
+    run(60_000);
+
+    assertThat(afterFault()).allMatch(each -> !(each.coverage() < 1));
+    assertThat(afterFault().subList(3, 6)).allMatch(each -> each.coverage() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WALL", "FEED"})
+  void aClosedFeedStaysClosedThroughARollingRestart(ClockSource clock) {
+    cluster = ProxyCluster.withDefaults(1, 3, 10_000, clock);
+    long start = cluster.world.nowMillis();
+    Feed first = cluster.feed("first");
+    cluster.sendCrowd(first, PHONES, start);
+    cluster.finish(first);
+    cluster.world.runFor(12_000);
+    for (SimMachine<?> proxy : cluster.proxies) {
+      proxy.restart();
+      cluster.world.runFor(15_000);
+    }
+    Feed second = cluster.feed("second");
+    for (int epoch = 0; epoch < 7; epoch++) {
+      long now =
+          clock == ClockSource.WALL ? cluster.world.nowMillis() : start + 10_000 * (1 + epoch);
+      second.advanceTo(cluster.parameters.epochs().at(now));
+      cluster.sendCrowd(second, PHONES / 3, now);
+      cluster.world.runFor(10_000);
+    }
+
+    assertThat(released()).hasSizeGreaterThan(6).allMatch(each -> each.coverage() == 1);
+  }
+
+  @Test
+  void withNoGracePhonesThatSwitchOffAreNotMissing() {
+    cluster = ProxyCluster.withGrace(1, 0);
+    start(cluster.feed("east"));
+    east.phones = PHONES / 2;
+    run(70_000);
+
+    assertThat(afterFault()).allMatch(each -> each.coverage() == 1);
+  }
+
+  @Test
+  void manyShortFeedsLeaveRoomToHearThatAnotherHasClosed() {
+    Network network = cluster.world.client("short", Role.FEED).network();
+    long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
+    for (SimMachine<?> proxy : cluster.proxies) {
+      LongStream.rangeClosed(1, FeedLeases.MAX_FEEDS)
+          .mapToObj(feed -> new Progress(feed << Integer.SIZE, epoch, true, List.of()))
+          .map(closed -> network.call(proxy.node(), FeedProtocol.PROGRESS, closed, 5000))
+          .toList()
+          .forEach(cluster.world::await);
+    }
+    cluster.world.runFor(30_000);
+    start(cluster.feed("east"));
+    CompletableFuture<Void> closed = east.feed.finish();
+    east.feed = null;
+    run(70_000);
+
+    assertThat(closed).isCompleted();
+    assertThat(afterFault()).allMatch(each -> each.coverage() == 1);
+  }
+
+  /** With most tables lost, each phone that was remembered used to stand for several. */
+  @Test
+  void noListedTileHasFewerThanKPhones() {
+    cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    Feed dead = cluster.feed("east");
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    east = new Town(cluster, Town.EAST, ProxyCluster.K - 1, dead);
+    west.periodMillis = 10_000;
+    east.periodMillis = 10_000;
+    run(30_000);
+    killEast();
+    restart(2, false);
+    run(40_000);
+
+    assertThat(released()).allMatch(each -> ProxyCluster.coverage(each).districts().isEmpty());
+  }
+
+  @Test
+  void aTotalUnderKLeavesNoTraceInCoverage() {
+    List<List<EpochCoverage>> seen =
+        LongStream.range(1, ProxyCluster.K)
+            .mapToObj(
+                few -> {
+                  cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+                  Feed feed = cluster.feed("a");
+                  cluster.sendCrowd(feed, 30, cluster.world.nowMillis());
+                  cluster.world.runFor(12_000);
+                  cluster.proxies.forEach(SimMachine::restart);
+                  cluster.awaitReady();
+                  cluster.sendCrowd(feed, (int) few, cluster.world.nowMillis());
+                  cluster.finish(feed);
+                  return released().stream().map(ProxyCluster::coverage).toList();
+                })
+            .distinct()
+            .toList();
+
+    assertThat(seen).singleElement().matches(epochs -> epochs.size() == 2);
+  }
+
+  /** Without a feed of its own, the east is smaller, and shares the west's. */
+  private void start(Feed eastern) {
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    east =
+        eastern == null
+            ? new Town(cluster, Town.EAST, PHONES / 2, west.feed)
+            : new Town(cluster, Town.EAST, PHONES, eastern);
+    run(50_000 - cluster.world.nowMillis() % 10_000);
+    before = released().size();
+  }
+
+  private void run(long millis) {
+    Town.run(millis, west, east);
+  }
+
+  private void killEast() {
+    cluster.world.machine("east").crash();
+    east.feed = null;
+  }
+
+  private void restart(int proxies, boolean disksLost) {
+    List<? extends SimMachine<?>> some = cluster.proxies.subList(0, proxies);
+    some.forEach(SimMachine::crash);
+    if (disksLost) {
+      cluster.ledger.wipe();
+    }
+    run(5000);
+    some.forEach(SimMachine::start);
+  }
+
+  /** The west loses nobody, so the rest of an epoch's weight is the east's. */
+  private void assertTrue(Manifest manifest) {
+    double counted = cluster.archive.weight(manifest) - PHONES;
+    assertThat(east.coverage(manifest))
+        .as("epoch %d of the fault", afterFault().indexOf(manifest))
+        .isCloseTo(counted / PHONES, within(DOUBT));
+    assertThat(west.coverage(manifest)).isGreaterThan(1 - DOUBT);
+  }
+
+  private void assertOverall(Manifest manifest) {
+    assertThat(manifest.coverage())
+        .isCloseTo(cluster.archive.weight(manifest) / (2.0 * PHONES), within(DOUBT));
+  }
+
+  private void assertTrueThroughout() {
+    afterFault().forEach(this::assertTrue);
+  }
+
+  private void assertTrueOrUnknown() {
+    afterFault().stream().filter(each -> !Double.isNaN(each.coverage())).forEach(this::assertTrue);
+  }
+
+  private List<Manifest> afterFault() {
+    return released().subList(before, released().size());
+  }
+
+  private List<Manifest> released() {
+    return cluster.archive.manifests().stream().filter(each -> !each.gap()).toList();
+  }
+
+  private Manifest newest() {
+    return released().get(released().size() - 1);
+  }
+}
