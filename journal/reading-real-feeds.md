@@ -27,6 +27,8 @@ bad name, so it returns `NO_PHONE`, and the report is `invalid` like any other.
 
 ## Names of phones
 
+The choice to keep `+15550100` and `15550100` apart was undone by [feed-7](bug-feed-7-one-phone-two-names.md).
+
 The two mistakes are not alike. Merging phones loses people from a count. Splitting a phone makes a group of k from fewer.
 
 - `15550100.0` is read as `15550100`. Refusing it would be as safe, but one missing value makes a data frame write a whole

@@ -37,8 +37,27 @@ public final class PhoneNames {
 
   private static final int LONGEST_NO_VALUE = "undefined".length();
 
+  /** Spaces, and quotes that some program left around a name. */
   private static final CharMatcher PADDING =
-      CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF")).precomputed();
+      CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF\"'")).precomputed();
+
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+  private static final CharMatcher DIALLED = DIGIT.or(CharMatcher.anyOf(" -.()")).precomputed();
+  private static final CharMatcher HEX = DIGIT.or(CharMatcher.inRange('a', 'f')).precomputed();
+  private static final CharMatcher HEX_OR_PUNCTUATION =
+      HEX.or(CharMatcher.anyOf(" -.:(){}")).precomputed();
+  private static final List<String> HEX_PREFIXES = List.of("urn:uuid:", "0x");
+
+  /**
+   * Ids whose punctuation is only for the eye: a UUID, a MAC address, an IMEI, and a dialled number
+   * with spaces, or in the North American form.
+   */
+  private static final Pattern GROUPED =
+      Pattern.compile(
+          "\\{?\\w{8}(-\\w{4}){3}-\\w{12}}?|\\w\\w([:-]\\w\\w){5,7}|\\w{4}(\\.\\w{4}){2}"
+              + "|\\d\\d-\\d{6}-\\d{6}-\\d\\d?|(1-)?\\d{3}-\\d{3}-\\d{4}|[\\d()][\\d-]*+[ )][\\d ()-]*+");
+
+  private static final int SHORTEST_GROUPED_ID = 8;
 
   private static final CharMatcher ZEROS = CharMatcher.anyOf("0-:");
 
@@ -99,10 +118,41 @@ public final class PhoneNames {
     if (hasPointOrComma(name)) {
       Matcher number = FORMATTED.matcher(name);
       if (number.matches()) {
-        return number.group(1).replace(",", "");
+        name = number.group(1).replace(",", "");
       }
     }
+    if (name.startsWith("+")
+        && DIGIT.matchesAnyOf(name)
+        && DIALLED.matchesAllOf(name.substring(1))) {
+      name = DIGIT.retainFrom(name);
+    } else if (!DIGIT.matchesAllOf(name)) {
+      name = hexadecimal(name);
+    }
+    if (DIGIT.matchesAllOf(name)) {
+      // A spreadsheet drops leading zeros, and a dialled number may have 00 for its plus.
+      name = CharMatcher.is('0').trimLeadingFrom(name);
+      return name.isEmpty() ? "0" : name;
+    }
     return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+
+  /**
+   * A name of hexadecimal or decimal digits in lower case, and any other as it is. Only the usual
+   * forms lose their punctuation: 3-17 and 31-7 are two phones.
+   */
+  private static String hexadecimal(String name) {
+    String id = Ascii.toLowerCase(name);
+    for (String prefix : HEX_PREFIXES) {
+      id =
+          id.startsWith(prefix) && id.length() > prefix.length()
+              ? id.substring(prefix.length())
+              : id;
+    }
+    if (!HEX_OR_PUNCTUATION.matchesAllOf(id)) {
+      return name;
+    }
+    String digits = HEX.retainFrom(id);
+    return digits.length() >= SHORTEST_GROUPED_ID && GROUPED.matcher(id).matches() ? digits : id;
   }
 
   /** Spares most names the patterns, which cost more than the hash. */

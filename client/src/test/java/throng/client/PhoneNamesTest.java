@@ -11,6 +11,7 @@ class PhoneNamesTest {
   @CsvSource({
     "' ', missing",
     "NULL, placeholder",
+    "'\"NULL\"', placeholder",
     "' nan', placeholder",
     "\\N, placeholder",
     "undefined, placeholder",
@@ -30,17 +31,7 @@ class PhoneNamesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "0",
-        "007",
-        "0000000000",
-        "+15550100",
-        "12345e67",
-        "10.0.0.0",
-        "1.5",
-        "Nancy",
-        "#7"
-      })
+      strings = {"0", "3-17", "-5", "aGk+Zw", "12345e67", "10.0.0.0", "1.5", "Nancy", "#7"})
   void otherTextsAreNamesAsTheyStand(String text) {
     assertThat(PhoneNames.problem(text)).isEmpty();
     assertThat(PhoneNames.canonical(text)).isEqualTo(text);
@@ -53,7 +44,20 @@ class PhoneNamesTest {
     "'15,550,100', 15550100",
     "'15,000', 15000",
     "' 15550100\u00A0', 15550100",
-    "Zoe\u0308, Zoë"
+    "Zoe\u0308, Zoë",
+    "'\"p1\"', p1",
+    "+15550100, 15550100",
+    "0015550100, 15550100",
+    "+1 (555) 010-0, 15550100",
+    "(555) 010-0199, 5550100199",
+    "555-010-0199, 5550100199",
+    "007, 7",
+    "0000000000, 0",
+    "0xAB12, ab12",
+    "AA:BB:CC:00:11:2F, aabbcc00112f",
+    "aa-bb-cc-00-11-2f, aabbcc00112f",
+    "6D92078A-8246-4BA4-AE5B-76104861E7DC, 6d92078a82464ba4ae5b76104861e7dc",
+    "{6d92078a-8246-4ba4-ae5b-76104861e7dc}, 6d92078a82464ba4ae5b76104861e7dc"
   })
   void aPhoneHasOneNameHoweverItIsFormatted(String text, String name) {
     assertThat(PhoneNames.problem(text)).isEmpty();

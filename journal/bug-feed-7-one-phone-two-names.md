@@ -1,0 +1,18 @@
+# feed-7: One phone counted as two, so 9 phones were released as 20
+
+**Found by** the `reports` tester, a model, with a space before a quote and with UUIDs in both letter cases. The leading `+` was already known.
+
+**Cause.** The CSV parser takes a quote after a space for text. `PhoneNames` folded only what a data frame does to a number, so as to keep the hashes of running feeds.
+
+**Fix.** `QuoteFilter` drops spaces around quotes. `PhoneNames.canonical` folds quotes, a plus, leading zeros, the case of hexadecimal ids, and the punctuation of
+UUIDs, MAC addresses, IMEIs and grouped numbers. [feeds.md](../docs/feeds.md#a-phones-name) has the rules.
+
+Where it is unclear, as with `007` and `7`, the names are merged: that can lose a phone from a count, but can't break k. Folding the case of all text was rejected, since
+short base-62 ids differ only by it. So was dropping all punctuation, since `3-17` and `31-7` are plainly two.
+
+**Tests.** `PhoneNamesTest`, `ReportCsvTest.readsAFileHoweverItWasSaved`.
+
+**Cost.** Most numbers and UUIDs get a new hash. Nothing stored holds one, but proxies' memory does. A phone that reports through an old and a new feed is two phones for one `carry`,
+and two visitors of a named place that day. So old feeds must stop one `carry` before new ones start, or before the proxies are restarted together.
+
+**Limit.** A number with and without its country code is two phones.
