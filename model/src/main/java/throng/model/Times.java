@@ -109,7 +109,7 @@ public final class Times {
   }
 
   /**
-   * The whole second of a Unix time from 2001 to 2096, in seconds, milliseconds, microseconds or
+   * The millisecond of a Unix time from 2001 to 2096, in seconds, milliseconds, microseconds or
    * nanoseconds. In those years its length tells its unit. Empty for any other text.
    */
   public static Optional<Instant> unix(String text) {
@@ -117,7 +117,9 @@ public final class Times {
     if (text.length() < UNIX_DIGITS || text.charAt(4) == '-' || !UNIX.matcher(text).matches()) {
       return Optional.empty();
     }
-    return Optional.of(Instant.ofEpochSecond(Long.parseLong(text, 0, UNIX_DIGITS, 10)));
+    // Whatever the unit, the first ten digits are the second and the next three the millisecond.
+    String digits = text.replace(".", "").replace(",", "") + "000";
+    return Optional.of(Instant.ofEpochMilli(Long.parseLong(digits, 0, UNIX_DIGITS + 3, 10)));
   }
 
   /** A time that would be right, given its zone. */

@@ -5,10 +5,13 @@ import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import throng.client.PhoneNames;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
@@ -20,6 +23,10 @@ final class Header {
   private static final int MAX_LISTED_CHARS = 400;
   private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('"'));
   private static final CharMatcher NOT_TEXT = CharMatcher.anyOf("\0\uFFFD");
+  private static final CharMatcher NUMERIC = CharMatcher.anyOf("0123456789+-−.,eE ").precomputed();
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+  private static final List<ReportField> MEASURES =
+      List.of(ReportField.SPEED, ReportField.HEADING, ReportField.ACCURACY);
   private static final Comparator<Header> LIKELIER =
       Comparator.<Header>comparingInt(header -> header.layout.size())
           .thenComparingInt(header -> header.names.size());
@@ -32,10 +39,13 @@ final class Header {
   final ReportLayout layout;
 
   /** How many fields a row needs: those up to the last that has a name. */
-  private final int width;
+  final int width;
+
+  private final Choices choices;
 
   Header(long line, char separator, List<String> fields, Choices choices) {
     this.line = line;
+    this.choices = choices;
     this.separator = separator;
     names = fields.stream().map(field -> PADDING.trimFrom(field.replace("\uFEFF", ""))).toList();
     layout = new ReportLayout(names, choices);
@@ -48,18 +58,16 @@ final class Header {
 
   /** Reads up to the header and past it, or throws an {@link IllegalArgumentException}. */
   static Header find(Lines lines, Choices choices) throws IOException {
-    Header best = new Header(1, ',', List.of(), choices);
-    for (int number = 1; number <= MAX_LINE && !best.layout.missing().isEmpty(); number++) {
+    Header best = of(1, "", choices);
+    List<String> read = new ArrayList<>();
+    while (read.size() < MAX_LINE && !best.layout.missing().isEmpty()) {
       String line = lines.next();
       if (line == null) {
         break;
       }
-      for (char separator : SEPARATORS) {
-        for (CsvRecord fields : parser(separator).ofCsvRecord(line.replace("\uFEFF", ""))) {
-          Header header = new Header(number, separator, fields.getFields(), choices);
-          best = LIKELIER.compare(header, best) > 0 ? header : best;
-        }
-      }
+      read.add(line);
+      Header header = of(read.size(), line, choices);
+      best = LIKELIER.compare(header, best) > 0 ? header : best;
     }
     if (best.names.isEmpty()) {
       throw new IllegalArgumentException("found no header: the input is empty");
@@ -68,11 +76,39 @@ final class Header {
       throw new IllegalArgumentException(
           "found no header: the input is not UTF-8 text. Save it as CSV in UTF-8");
     }
-    Optional<String> problem = best.problem();
-    if (problem.isPresent()) {
-      throw new IllegalArgumentException("line " + best.line + ": " + problem.get());
+    best.check();
+    for (int above = 1; above < best.line; above++) {
+      if (of(above, read.get(above - 1), choices).looksLikeRow()) {
+        throw new IllegalArgumentException(
+            "line %d looks like a row, but stands above the header on line %d; put the header first"
+                .formatted(above, best.line));
+      }
     }
     return best;
+  }
+
+  /** A line as a header, with the separator that makes the most of it. */
+  static Header of(long number, String line, Choices choices) {
+    Header best = new Header(number, ',', List.of(), choices);
+    for (char separator : SEPARATORS) {
+      if (CharMatcher.is(separator).countIn(line) < QuoteFilter.MAX_FIELDS) {
+        for (CsvRecord fields : parser(separator).ofCsvRecord(line.replace("\uFEFF", ""))) {
+          Header header = new Header(number, separator, fields.getFields(), choices);
+          best = LIKELIER.compare(header, best) > 0 ? header : best;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Whether a line has room for a phone and a time, and two numbers for a position. */
+  private boolean looksLikeRow() {
+    return width >= 4 && names.stream().filter(Header::isNumber).count() >= 2;
+  }
+
+  /** Whether a text is made of what numbers are. */
+  static boolean isNumber(String text) {
+    return NUMERIC.matchesAllOf(text) && DIGIT.matchesAnyOf(text);
   }
 
   static CsvReader.CsvReaderBuilder parser(char separator) {
@@ -83,8 +119,45 @@ final class Header {
         .allowExtraCharsAfterClosingQuote(true);
   }
 
-  /** Why no row can be read by it, and what to do. */
-  Optional<String> problem() {
+  /** Throws an {@link IllegalArgumentException}, with what to do, if no row can be read by it. */
+  void check() {
+    Optional<String> problem = problem();
+    if (problem.isPresent()) {
+      throw new IllegalArgumentException("line " + line + ": " + problem.get());
+    }
+  }
+
+  /**
+   * Some exports give the units in a row of their own, under the header. Throws an {@link
+   * IllegalArgumentException} for such a row, unless they are the units that would be read.
+   */
+  void checkUnits(CsvRecord row, long number) {
+    boolean units =
+        PhoneNames.isNoValue(text(row, ReportField.PHONE).strip())
+            || Arrays.stream(ReportField.values())
+                .anyMatch(field -> field.looksLikeUnit(text(row, field)));
+    if (!units || isNumber(text(row, ReportField.LAT)) || isNumber(text(row, ReportField.LON))) {
+      return;
+    }
+    for (ReportField field : MEASURES) {
+      String unit = text(row, field).strip();
+      if (PhoneNames.isNoValue(unit) || isNumber(unit)) {
+        continue;
+      }
+      boolean told = field == ReportField.SPEED && choices.speedUnit() != null;
+      if (!field.unit(unit).map(size -> size == layout.convert(field, 1)).orElse(told)) {
+        throw new IllegalArgumentException(
+            "line %d gives the %s in %s, and a row of units is not read. Put the unit in the column's name%s"
+                .formatted(
+                    number,
+                    field,
+                    ReportLayout.quoted(unit),
+                    field == ReportField.SPEED ? ", or give --speed-unit" : ""));
+      }
+    }
+  }
+
+  private Optional<String> problem() {
     List<ReportField> missing = layout.missing();
     if (!missing.isEmpty()) {
       String found = names.stream().map(ReportLayout::quoted).collect(Collectors.joining(", "));
@@ -94,7 +167,9 @@ final class Header {
     }
     return layout.doubts().stream()
         .map(
-            doubt -> Ascii.truncate(doubt.cause(), MAX_LISTED_CHARS, "...") + advice(doubt.field()))
+            doubt ->
+                Ascii.truncate(doubt.cause(), MAX_LISTED_CHARS, "...")
+                    + (doubt.choosable() ? advice(doubt.field()) : ""))
         .reduce((first, second) -> first + "; " + second);
   }
 

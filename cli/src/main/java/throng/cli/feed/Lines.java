@@ -19,6 +19,7 @@ final class Lines {
   private int start;
   private int end;
   private boolean afterCarriageReturn;
+  private boolean unbroken;
 
   Lines(Reader in) {
     this.in = in;
@@ -41,6 +42,11 @@ final class Lines {
     return ahead.get(skip);
   }
 
+  /** Whether the line that {@link #next} last gave ends the input, with no line break. */
+  boolean endedInLine() {
+    return unbroken && ahead.isEmpty();
+  }
+
   private @Nullable String read() throws IOException {
     if (afterCarriageReturn && (start < end || fill()) && buffer[start] == '\n') {
       start++;
@@ -61,6 +67,7 @@ final class Lines {
     String line = tooLong ? TOO_LONG : new String(buffer, start, length);
     afterCarriageReturn = !last && buffer[start + length] == '\r';
     start = last ? end : start + length + 1;
+    unbroken |= last && !line.isEmpty();
     return last && line.isEmpty() ? null : line;
   }
 

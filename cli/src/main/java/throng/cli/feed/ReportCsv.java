@@ -11,19 +11,23 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import throng.client.PhoneNames;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
-import throng.client.input.SpeedUnit;
 
 /**
  * Cuts a CSV into rows, and tells which header each stands under. There are several in files that
- * were joined, and they may order their columns differently.
+ * were joined, and they may order their columns differently. Every line below the first header is a
+ * header, blank, or part of a row.
  */
 final class ReportCsv {
   private static final int MAX_UNUSED = 100;
 
   /** A line with digits is a header only if it names this many fields. */
   private static final int SURE_NAMES = 3;
+
+  /** So many rows show how long the values of a column are. */
+  private static final int SAMPLE_ROWS = 10;
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
@@ -40,8 +44,10 @@ final class ReportCsv {
   private final Set<String> unused = new LinkedHashSet<>();
   private Header header;
 
-  /** Why the rows under the newest header can't be read, if so. */
-  private @Nullable String unreadable;
+  /** How many rows with a position stand under the header, and their shortest last field. */
+  private long rowsUnderHeader;
+
+  private int shortestEnd;
 
   /** Reads the header, or throws an {@link IllegalArgumentException} that says what is wrong. */
   ReportCsv(InputStream in, Choices choices) throws IOException {
@@ -49,7 +55,7 @@ final class ReportCsv {
     lines = new Lines(new InputStreamReader(in, StandardCharsets.UTF_8));
     first = Header.find(lines, choices);
     header = first;
-    noteUnused();
+    follow(first);
   }
 
   /** Whether the first header has a column for a field. */
@@ -62,56 +68,99 @@ final class ReportCsv {
     return List.copyOf(unused);
   }
 
-  /** Reads to the end. */
-  void split(Consumer<Fields> rows) {
+  /**
+   * Reads to the end.
+   *
+   * @throws IOException if the input is cut short or damaged
+   * @throws IllegalArgumentException at a line that the rows below it can't be read by
+   */
+  void split(Consumer<Fields> rows) throws IOException {
     char separator = first.separator;
-    for (CsvRecord row :
-        Header.parser(separator).ofCsvRecord(new UnclosedQuoteFilter(lines, separator))) {
+    QuoteFilter text = new QuoteFilter(lines, separator, () -> header.width);
+    for (CsvRecord row : Header.parser(separator).ofCsvRecord(text)) {
       long line = first.line + row.getStartingLineNumber();
       if (Header.blankFrom(row, 0)) {
         continue;
       }
       boolean fits = header.fits(row);
-      if (fits && hasDigit(row, ReportField.LAT)) {
-        rows.accept(new Fields(header, row, line, unreadable));
-        continue;
-      }
-      Header next = asHeader(row, line);
-      if (next == null) {
-        checkUnit(row, line);
-        rows.accept(new Fields(header, row, line, fits ? unreadable : misfit(row)));
-      } else if (!fits && hasDigit(row, ReportField.TIME)) {
-        String cause = "it runs into the header of another file, with no line break";
-        rows.accept(new Fields(header, row, line, cause));
-        if (!endsLikeHeader(next)) {
-          unreadable = "its header, on line " + line + ", does not start a line";
-        }
+      if (fits && hasNumber(row, ReportField.LAT) && hasNumber(row, ReportField.LON)) {
+        checkWhole(row, line);
+        shortestEnd = Math.min(shortestEnd, row.getField(header.width - 1).length());
+        rowsUnderHeader++;
+        rows.accept(new Fields(header, row, line, null));
       } else {
-        follow(next);
+        odd(new Fields(header, row, line, fits ? null : misfit(row)), rows);
       }
     }
   }
 
-  /** Some exports give the units in a row of their own, under the header. */
-  private void checkUnit(CsvRecord row, long line) {
-    SpeedUnit unit = SpeedUnit.named(header.text(row, ReportField.SPEED)).orElse(null);
-    if (unit != null && unit.metresASecond() != header.layout.convert(ReportField.SPEED, 1)) {
-      unreadable = "line %d gives speeds in %s; say so with --speed-unit".formatted(line, unit);
+  /** Takes a line that is no plain row. */
+  private void odd(Fields fields, Consumer<Fields> rows) throws IOException {
+    CsvRecord row = fields.record;
+    long line = fields.line;
+    if (row.getFields().stream().anyMatch(field -> field.contains(Gzip.AS_TEXT))) {
+      throw new IOException("line " + line + " starts gzip data; unpack files before joining them");
+    }
+    Header next = asHeader(row, line);
+    if (next == null) {
+      checkWhole(row, line);
+      if (rowsUnderHeader == 0) {
+        header.checkUnits(row, line);
+      }
+      rows.accept(fields);
+    } else if (next.separator != first.separator) {
+      throw new IllegalArgumentException(
+          "line " + line + ": this header has another separator than the first; feed it apart");
+    } else if (fields.problem != null
+        && (hasNumber(row, ReportField.LAT) || hasNumber(row, ReportField.LON))) {
+      String cause = "it runs into the header of another file, with no line break";
+      if (!endsLikeHeader(next)) {
+        throw new IllegalArgumentException("line " + line + ": " + cause);
+      }
+      rows.accept(new Fields(header, row, line, cause));
+    } else {
+      follow(next);
     }
   }
 
-  private boolean hasDigit(CsvRecord row, ReportField field) {
-    return DIGIT.matchesAnyOf(header.text(row, field));
+  /**
+   * A last line with no line break is whole only if it has every field, and its last value is as
+   * long as one above.
+   */
+  private void checkWhole(CsvRecord row, long line) throws IOException {
+    int last = header.width - 1;
+    if (lines.endedInLine()
+        && (row.getFieldCount() <= last
+            || (rowsUnderHeader >= SAMPLE_ROWS
+                && row.getField(last).length() < shortestEnd
+                && !header.layout.unused().contains(last)))) {
+      throw new IOException(
+          ("the input seems cut short: line %d is shorter than the rows above, and has no line"
+                  + " break. If it is whole, add one")
+              .formatted(line));
+    }
+  }
+
+  private boolean hasNumber(CsvRecord row, ReportField field) {
+    return Header.isNumber(header.text(row, field));
   }
 
   private @Nullable Header asHeader(CsvRecord row, long line) {
     List<String> fields = row.getFields();
-    int needed = fields.stream().anyMatch(DIGIT::matchesAnyOf) ? SURE_NAMES : 1;
-    if (fields.stream().filter(f -> !f.isBlank() && DIGIT.matchesNoneOf(f)).count() < needed) {
+    String text = String.join(String.valueOf(first.separator), fields);
+    if (fields.size() == 1) {
+      Header other = Header.of(line, text, choices);
+      return other.layout.size() >= SURE_NAMES ? other : null;
+    }
+    long words =
+        fields.stream()
+            .filter(field -> DIGIT.matchesNoneOf(field) && !PhoneNames.isNoValue(field.strip()))
+            .count();
+    if (words < SURE_NAMES) {
       return null;
     }
     Header next = new Header(line, first.separator, fields, choices);
-    return next.layout.size() >= needed ? next : null;
+    return next.layout.size() >= (DIGIT.matchesAnyOf(text) ? SURE_NAMES : 1) ? next : null;
   }
 
   /** Whether a line ends in the current header, whose first name is then fused with a value. */
@@ -120,26 +169,19 @@ final class ReportCsv {
   }
 
   private void follow(Header next) {
-    unreadable = next.problem().map(cause -> "on line " + next.line + ", " + cause).orElse(null);
-    if (unreadable == null) {
-      header = next;
-      noteUnused();
-    }
-  }
-
-  private void noteUnused() {
+    next.check();
+    header = next;
+    rowsUnderHeader = 0;
+    shortestEnd = Integer.MAX_VALUE;
     header.unused().stream().takeWhile(name -> unused.size() < MAX_UNUSED).forEach(unused::add);
   }
 
   private String misfit(CsvRecord row) {
-    if (row.getField(0).equals(Lines.TOO_LONG)) {
-      return "the line is longer than " + Lines.MAX_CHARS + " characters";
-    }
-    if (row.getField(0).equals(UnclosedQuoteFilter.UNCLOSED)) {
-      return "a quote is not closed at the end of its field";
-    }
-    return unreadable != null
-        ? unreadable
-        : "it has " + row.getFieldCount() + " fields, and the header " + header.names.size();
+    return switch (row.getField(0)) {
+      case Lines.TOO_LONG -> "the line is longer than " + Lines.MAX_CHARS + " characters";
+      case QuoteFilter.TOO_WIDE -> "it has over " + QuoteFilter.MAX_FIELDS + " fields";
+      case QuoteFilter.UNCLOSED -> "a quote is not closed at the end of its field";
+      default -> "it has " + row.getFieldCount() + " fields, and the header " + header.names.size();
+    };
   }
 }

@@ -2,12 +2,8 @@ package throng.cli.feed;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import throng.cli.feed.ReportCsv.Fields;
@@ -16,12 +12,11 @@ import throng.client.PhoneNames;
 import throng.client.Report;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
+import throng.client.input.ReportTimes;
 import throng.model.Times;
 
 /** Makes reports of a CSV's rows, on any thread. A bad row is told apart, and costs no other. */
 final class RowParser {
-  private static final int MAX_KNOWN_TIMES = 1 << 16;
-
   /** What a row says. */
   sealed interface Parsed {}
 
@@ -44,21 +39,14 @@ final class RowParser {
     }
   }
 
-  private final @Nullable ZoneId zone;
-
-  /** Parsing a time costs more than the rest of a row, and rows share their whole seconds. */
-  private final Map<String, Long> knownTimes = new ConcurrentHashMap<>();
+  private final ReportTimes times;
 
   /** Takes the zone of times that have no offset. */
   RowParser(@Nullable ZoneId zone) {
-    this.zone = zone;
+    times = new ReportTimes(zone);
   }
 
-  /**
-   * Times are cut to whole seconds, which can't change their epoch.
-   *
-   * @param phoneId as {@link Feed#phone}
-   */
+  /** Takes each phone's id from {@code phoneId}, which is as {@link Feed#phone}. */
   List<Parsed> parse(List<Fields> rows, ToLongFunction<String> phoneId) {
     return rows.stream().map(row -> parse(row, phoneId)).toList();
   }
@@ -94,40 +82,13 @@ final class RowParser {
   }
 
   private long time(Fields row) throws BadRow {
-    String text = text(row, ReportField.TIME).strip();
-    Optional<Instant> unix = Times.unix(text);
-    if (unix.isPresent()) {
-      return unix.get().toEpochMilli();
-    }
-    String whole = withoutFraction(text);
-    Long known = knownTimes.get(whole);
-    if (known != null) {
-      return known;
-    }
-    if (knownTimes.size() >= MAX_KNOWN_TIMES) {
-      knownTimes.clear();
-    }
     try {
-      long millis = Times.parse(whole, zone).toEpochMilli();
-      knownTimes.put(whole, millis);
-      return millis;
+      return times.millis(text(row, ReportField.TIME));
     } catch (Times.NoOffsetException e) {
       throw new BadRow(row, ReportField.TIME, e.getMessage() + ", or give --zone");
     } catch (DateTimeException e) {
       throw new BadRow(row, ReportField.TIME, String.valueOf(e.getMessage()));
     }
-  }
-
-  private static String withoutFraction(String time) {
-    int point = "2027-01-05T17:00:00".length();
-    if (time.length() <= point || (time.charAt(point) != '.' && time.charAt(point) != ',')) {
-      return time;
-    }
-    int end = point + 1;
-    while (end < time.length() && Character.isDigit(time.charAt(end))) {
-      end++;
-    }
-    return time.substring(0, point).concat(time.substring(end));
   }
 
   private static double coordinate(Fields row, ReportField field, int limit) throws BadRow {

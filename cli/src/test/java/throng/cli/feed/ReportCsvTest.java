@@ -3,8 +3,10 @@ package throng.cli.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,13 +44,14 @@ class ReportCsvTest {
         "Heading, Longitude,LAT,cell,Time,Speed,Phone\n90, 10.25,45.5,x,2027-01-05T17:00:03Z,1.5,007",
         "Reports\nsep=,\n\n" + HEADER + "\n,,,,,\n" + ROW + " \n\n",
         HEADER + "\"007\",\"2027-01-05T17:00:03Z\",\"45,5\",\"10.25\",\"1.5\",\"90\",,",
-        HEADER + "007,2027-01-05 18:00:03.999+01,4.55e1,+10.25,1.50,90.0",
+        HEADER + "007,2027-01-05 18:00:03.000+01,4.55e1,+10.25,1.50,90.0",
+        HEADER + " \"007\" , \"2027-01-05T17:00:03Z\", \"45,5\",\t\"10.25\",1.5,90",
         HEADER + "007,2027-01-05 17:00:03 UTC,45.5,10.25,1.5,90",
         HEADER + "007,1799168403,45.5,10.25,1.5,90",
-        HEADER + "007,1799168403999,45.5,10.25,1.5,90",
+        HEADER + "007,1799168403000,45.5,10.25,1.5,90",
         "phone,time,lat,lon,speed (km/h),course\n007,1799168403,45.5,10.25,5.4,90",
         "phone,time,lat,lon,speed,heading,\n" + ROW,
-        HEADER + "007,2027-01-05t11:30:03.5-05:30,45.5,10.25,1.5,90",
+        HEADER + "007,2027-01-05t11:30:03.0-05:30,45.5,10.25,1.5,90",
       })
   void readsAFileHoweverItWasSaved(String csv) throws IOException {
     assertThat(read(csv)).containsExactly(REPORT);
@@ -107,6 +111,7 @@ class ReportCsvTest {
           phone,time,lat,lon,LAT                | 'lat' and 'LAT' could each be the lat
           phone,time,latitude,longitude,lat,lon | 'longitude' and 'lon' could each be the lon
           phone,time,lat,lon,vel,heading        | 'vel' may be the speed
+          phone,time,lat,lon,speed,speed_unit   | 'speed_unit' may hold the unit of the speed
           """)
   void saysWhatIsWrongWithTheHeader(String header, String cause) {
     assertThatIllegalArgumentException()
@@ -127,11 +132,124 @@ class ReportCsvTest {
     assertThat(read(csv, options.split(" ", -1))).containsExactly(REPORT);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1799168403.75, 750",
+    "'\"1799168403,0019\"', 1",
+    "1799168403750, 750",
+    "1799168403750999, 750",
+    "2027-01-05T17:00:03.1Z, 100",
+    "2027-01-05 18:00:03.999999+01, 999"
+  })
+  void keepsTheMillisecond(String time, int millis) throws IOException {
+    assertThat(read(HEADER + "007," + time + ",45.5,10.25,1.5,90"))
+        .containsExactly(new Report("007", TIME + millis, 45.5, 10.25, 1.5, 90));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ,,deg,deg,km/h,deg,m       | speed in 'km/h'
+          ,,deg,deg,km h-1,deg,m     | speed in 'km h-1'
+          id,UTC,N,E,cm/s,,          | speed in 'cm/s'
+          ,,deg,deg,m/s,radians,m    | heading in 'radians'
+          ,,deg,deg,[m/s],°,km       | accuracy in 'km'
+          """)
+  void stopsAtARowOfOtherUnits(String units, String cause) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(HEADER.replace("\n", ",accuracy\n") + units + "\n"))
+        .withMessageContaining("line 2 gives the " + cause);
+  }
+
   @Test
-  void readsNoSpeedInAnotherUnitThanARowOfUnitsGives() throws IOException {
+  void readsOnBelowARowOfTheUnitsInForce() throws IOException {
     byte[] csv = (HEADER + ",,deg,deg,km/h,deg\n" + ROW.replace("1.5", "5.4")).getBytes(UTF_8);
-    assertThat(read(csv)).endsWith("line 3: line 2 gives speeds in kmh; say so with --speed-unit");
     assertThat(read(csv, "--speed-unit=kmh")).endsWith(REPORT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"N/S,E/W", "lat_dir,lon_dir", "NS,EW", "x,GPSLongitudeRef"})
+  void stopsAtAHemisphere(String columns) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read("phone,time,lat,lon," + columns + "\n"))
+        .withMessageContaining("may hold a hemisphere");
+  }
+
+  @Test
+  void stopsAtRowsAboveTheHeader() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read("Reports, 2027\n" + ROW + HEADER + ROW))
+        .withMessageContaining("line 2 looks like a row, but stands above the header on line 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id,time,x,y,v,h                      | the header lacks
+          phone;time;lon;lat;speed;heading     | another separator
+          phone,time,lat,lon,speed (cm/s),cog  | (cm/s)' may be the speed
+          """)
+  void stopsAtASecondHeaderThatItCannotRead(String header, String cause) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(HEADER + ROW + header + "\n" + ROW))
+        .withMessageContainingAll("line 3: ", cause);
+  }
+
+  /** Each line names its phone by its number, so a line that vanishes or is misread shows. */
+  @Test
+  void everyLineThatIsNoHeaderAndNotBlankIsOneRowWhateverIsAroundIt() throws IOException {
+    String[] notes = {
+      "x", "", "\"a,b\"", " \"a,b\" ", "6\"", "\"6\" wide\"", "\"6\" wide", "\"\"\"\""
+    };
+    String[] junk = {
+      "\"x",
+      "time",
+      "long,NULL,NULL,NULL,NULL",
+      "not,a,valid,row,either",
+      ",".repeat(20_000) + "x",
+      "x".repeat(70_000),
+      "q,1799168403,45.5,10.25,\"open",
+      "\"q,1799168403,45.5,10.25,x",
+      "q,1799168403,\"45.5,10.25,x"
+    };
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      String ending = List.of("\n", "\r\n", "\r").get(random.nextInt(3));
+      StringBuilder csv = new StringBuilder("phone,time,lat,lon,note" + ending);
+      List<String> expected = new ArrayList<>();
+      String position = ",1799168403,45.5,10.25,";
+      for (int line = 2; line < 40; line++) {
+        switch (random.nextInt(10)) {
+          case 0 -> csv.append(random.nextBoolean() ? " " : ",,,,");
+          case 1 -> {
+            boolean swapped = random.nextBoolean();
+            csv.append(swapped ? "phone,time,lon,lat,note2" : "phone,time,lat,lon,note");
+            position = swapped ? ",1799168403,10.25,45.5," : ",1799168403,45.5,10.25,";
+          }
+          case 2, 3 -> {
+            csv.append(junk[random.nextInt(junk.length)]);
+            expected.add("line " + line);
+          }
+          default -> {
+            csv.append("p" + line + position + notes[random.nextInt(notes.length)]);
+            expected.add("p" + line + " at 45.5");
+          }
+        }
+        csv.append(ending);
+      }
+      assertThat(read(csv.toString()))
+          .as("seed %d", seed)
+          .map(
+              row ->
+                  row instanceof Report report
+                      ? report.phone() + " at " + report.lat()
+                      : row.toString().replaceAll(":.*", ""))
+          .isEqualTo(expected);
+    }
   }
 
   @Test
@@ -140,23 +258,52 @@ class ReportCsvTest {
         "\uFEFF\"phone\",time,lon,lat,speed_kmh,heading\n007,1799168403,10.25,45.5,5.4,90\n";
     assertThat(read(HEADER + ROW + HEADER + ROW + swapped + HEADER + ROW))
         .containsExactly(REPORT, REPORT, REPORT, REPORT);
-    assertThat(read(HEADER + ROW + "id,time,x,y,v,h\n" + ROW + HEADER + ROW))
-        .satisfiesExactly(
-            row -> assertThat(row).isEqualTo(REPORT),
-            row -> assertThat(row).asString().startsWith("line 4: on line 3, the header lacks"),
-            row -> assertThat(row).isEqualTo(REPORT));
+    assertThat(read(HEADER + ROW + "phone,time,x1,y1,lon,lat\n007,1799168403,1,2,10.25,45.5"))
+        .endsWith(new Report("007", TIME, 45.5, 10.25, Double.NaN, Double.NaN));
     String fused = "line 2: it runs into the header of another file, with no line break";
     assertThat(read(HEADER + ROW.strip() + HEADER + ROW)).containsExactly(fused, REPORT);
-    assertThat(read(HEADER + ROW.strip() + swapped))
-        .containsExactly(fused, "line 3: its header, on line 2, does not start a line");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(HEADER + ROW.strip() + swapped))
+        .withMessage(fused);
   }
 
   @Test
-  void aFileThatIsCutBeforeItsLastFieldNeverGivesAnotherReport() throws IOException {
-    for (int length = 1; length <= ROW.lastIndexOf(','); length++) {
-      assertThat(read(HEADER + ROW + ROW.substring(0, length)).get(1))
-          .asString()
-          .contains("fields, and the header 6");
+  void aFileThatIsCutInsideItsLastLineIsAnError() throws IOException {
+    String above = HEADER + ROW.repeat(10);
+    for (int length = 1; length < ROW.strip().length(); length++) {
+      String cut = above + ROW.substring(0, length);
+      assertThatIOException().isThrownBy(() -> read(cut)).withMessageContaining("line 12");
+    }
+    assertThat(read(above + ROW.strip())).hasSize(11).containsOnly(REPORT);
+  }
+
+  @Test
+  void nothingThatIsJoinedToGzipIsDropped() throws IOException {
+    byte[] plain = (HEADER + ROW).getBytes(UTF_8);
+    byte[] packed = gzip(HEADER + ROW);
+    for (byte[] rest : List.of(plain, new byte[] {'\n'}, Arrays.copyOf(packed, 5))) {
+      assertThatExceptionOfType(UncheckedIOException.class)
+          .isThrownBy(() -> read(Bytes.concat(packed, rest)));
+    }
+    assertThatIOException()
+        .isThrownBy(() -> read(Bytes.concat(plain, packed)))
+        .withMessageContaining("line 3 starts gzip data");
+    byte[] joined = Bytes.concat(packed, gzip(""), packed);
+    for (int size = 1; size < joined.length; size++) {
+      int most = size;
+      InputStream trickle =
+          new ByteArrayInputStream(joined) {
+            @Override
+            public synchronized int read(byte[] into, int offset, int length) {
+              return super.read(into, offset, Math.min(length, most));
+            }
+
+            @Override
+            public synchronized int available() {
+              return 0;
+            }
+          };
+      assertThat(read(trickle)).containsExactly(REPORT, REPORT);
     }
   }
 

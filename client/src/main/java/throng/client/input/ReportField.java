@@ -1,5 +1,6 @@
 package throng.client.input;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +28,8 @@ public enum ReportField {
   private static final Splitter WORDS =
       Splitter.on(Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})")).omitEmptyStrings();
 
+  private static final CharMatcher UNIT_MARK = CharMatcher.anyOf("([/");
+
   private static final double RADIAN = Math.toDegrees(1);
   private static final Map<String, Double> DEGREES = Map.of("deg", 1.0, "degrees", 1.0);
   private static final Map<String, Double> ANGLES =
@@ -43,6 +46,19 @@ public enum ReportField {
           Pattern.compile("heading|course|bearing|azimuth|\\b(direction|dir|hdg|angle)\\b|^track$"),
           ACCURACY,
           Pattern.compile("^(horizontal |gps |location |position )?accuracy"));
+
+  /** The last word of a unit that is not read, as in {@code cm/s} or {@code ft per min}. */
+  private static final Pattern OTHER_UNIT =
+      Pattern.compile(
+          "[mcd]m|mi|miles?|nmi?|yds?|yards?|in|inch(es)?|s|secs?|seconds?|mins?|minutes?|h|hr|hours?"
+              + "|[mc]mp?s|ftp?s|fp[sm]|[mc](rad|deg)|grads?|gon|mils?|e\\d+");
+
+  /** A column that holds N or S, or E or W. */
+  private static final Pattern HEMISPHERE =
+      Pattern.compile(
+          "(n s|e ?w|north ?south|east ?west)( ind(icator)?)?|.*hemisphere.*"
+              + "|(gps ?)?(lat|latitude|lon|long|lng|longitude) ?"
+              + "(dir|direction|hem|hemi|ref|sign|cardinal|ind|indicator|n ?s|e ?w)");
 
   private final Set<String> names;
 
@@ -69,6 +85,44 @@ public enum ReportField {
     return hint != null && !words.contains("id") && hint.matcher(String.join(" ", words)).find();
   }
 
+  static boolean isHemisphere(List<String> words) {
+    return HEMISPHERE.matcher(String.join(" ", words)).matches();
+  }
+
+  /** Whether a name, such as {@code speed_unit}, is of a column that holds this field's unit. */
+  boolean isUnitColumn(List<String> words) {
+    int last = words.size() - 1;
+    return !required()
+        && last > 0
+        && Set.of("unit", "units", "uom").contains(words.get(last))
+        && isNamed(words.subList(0, last));
+  }
+
+  /** Whether a name seems to give a unit or scale other than what {@link #unit} makes of it. */
+  boolean hasUnknownUnit(String name) {
+    List<String> words = words(name);
+    for (int first = 1; first < words.size(); first++) {
+      if (unitFrom(words, first).isPresent()) {
+        return Character.isDigit(words.get(first - 1).charAt(0));
+      }
+    }
+    return !required()
+        && words.size() > 1
+        && unit(words).isEmpty()
+        && (UNIT_MARK.matchesAnyOf(name)
+            || OTHER_UNIT.matcher(words.get(words.size() - 1)).matches());
+  }
+
+  /** Whether a text by itself may be a unit of this field, known or not. */
+  public boolean looksLikeUnit(String text) {
+    return unit(text).isPresent() || (!required() && UNIT_MARK.matchesAnyOf(text));
+  }
+
+  /** The size of the unit that a text such as {@code [km/h]} names. */
+  public Optional<Double> unit(String text) {
+    return unitFrom(words(text), 0);
+  }
+
   /** The size of the unit in which a name ends, in metres, metres a second or degrees. */
   Optional<Double> unit(List<String> words) {
     return IntStream.range(0, words.size())
@@ -92,7 +146,10 @@ public enum ReportField {
   static List<String> words(String name) {
     return name.length() > ReportLayout.MAX_NAME_CHARS
         ? List.of()
-        : WORDS.splitToStream(name).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+        : WORDS
+            .splitToStream(name.replace("°", " deg"))
+            .map(word -> word.toLowerCase(Locale.ROOT))
+            .toList();
   }
 
   @Override

@@ -30,8 +30,12 @@ public final class ReportLayout {
     public static final Choices NONE = new Choices(Map.of(), null);
   }
 
-  /** Why a field can't be read without a guess. */
-  public record Doubt(ReportField field, String cause) {}
+  /**
+   * Why a field can't be read without a guess.
+   *
+   * @param choosable whether {@link Choices} can settle it
+   */
+  public record Doubt(ReportField field, String cause, boolean choosable) {}
 
   private record Source(int index, double unit) {}
 
@@ -49,8 +53,21 @@ public final class ReportLayout {
     for (ReportField field : open) {
       place(field, unusedWhere(i -> field.isNamed(words.get(i))), choices);
     }
+    List<Integer> hemispheres = unusedWhere(i -> ReportField.isHemisphere(words.get(i)));
+    if (!hemispheres.isEmpty()) {
+      String cause =
+          "%s may hold a hemisphere, which is not read: make south and west negative, and leave it out";
+      doubts.add(new Doubt(ReportField.LAT, cause.formatted(listed(hemispheres)), false));
+    }
+    for (ReportField field : ReportField.values()) {
+      List<Integer> units = unusedWhere(i -> field.isUnitColumn(words.get(i)));
+      if (has(field) && !units.isEmpty() && !unitIsChosen(field, choices)) {
+        doubt(field, "%s may hold the unit of the %s, which is not read", listed(units), field);
+      }
+    }
     for (ReportField field : open) {
-      List<Integer> alike = unusedWhere(i -> field.isSuggestedBy(words.get(i)));
+      List<Integer> alike =
+          unusedWhere(i -> field.isSuggestedBy(words.get(i)) && !hemispheres.contains(i));
       if (!has(field) && !alike.isEmpty()) {
         doubt(field, "%s may be the %s, in a form that is not known", listed(alike), field);
       }
@@ -81,6 +98,9 @@ public final class ReportLayout {
     int index = found.get(0);
     Optional<Double> named = field.unit(words.get(index));
     double unit = named.orElse(1.0);
+    if (field.hasUnknownUnit(names.get(index)) && !unitIsChosen(field, choices)) {
+      doubt(field, "%s names a unit that is not known; convert the values", listed(found));
+    }
     if (field == ReportField.SPEED && choices.speedUnit != null) {
       unit = choices.speedUnit.metresASecond();
       if (named.orElse(unit) != unit) {
@@ -90,9 +110,13 @@ public final class ReportLayout {
     sources.put(field, new Source(index, unit));
   }
 
+  private static boolean unitIsChosen(ReportField field, Choices choices) {
+    return field == ReportField.SPEED && choices.speedUnit != null;
+  }
+
   @SuppressWarnings("AnnotateFormatMethod")
   private void doubt(ReportField field, String cause, Object... values) {
-    doubts.add(new Doubt(field, cause.formatted(values)));
+    doubts.add(new Doubt(field, cause.formatted(values), true));
   }
 
   private List<Integer> unusedWhere(IntPredicate test) {

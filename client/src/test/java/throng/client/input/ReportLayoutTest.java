@@ -38,12 +38,10 @@ class ReportLayoutTest {
   @ParameterizedTest
   @CsvSource({
     "vel, SPEED",
-    "speed (ft/s), SPEED",
     "SOG, SPEED",
     "vx, SPEED",
     "direction, HEADING",
-    "trueHeading, HEADING",
-    "accuracy (yd), ACCURACY"
+    "trueHeading, HEADING"
   })
   void aNameThatOnlySuggestsAFieldIsDoubtedUnlessTheFieldIsSettled(String name, ReportField field) {
     assertThat(new ReportLayout(List.of(name), Choices.NONE).doubts())
@@ -56,6 +54,24 @@ class ReportLayoutTest {
       assertThat(layout.doubts()).isEmpty();
       assertThat(layout.has(field)).isEqualTo(!chosen.isEmpty());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "speed (ft/s), SPEED",
+    "speed_cms, SPEED",
+    "speed (0.1 km/h), SPEED",
+    "heading_mrad, HEADING",
+    "accuracy (yd), ACCURACY"
+  })
+  void aUnitThatIsNotKnownIsDoubtedEvenInAColumnThatIsChosen(String name, ReportField field) {
+    for (Choices choices : List.of(Choices.NONE, new Choices(Map.of(field, name), null))) {
+      assertThat(new ReportLayout(List.of(name), choices).doubts())
+          .singleElement()
+          .matches(doubt -> doubt.field() == field && doubt.cause().contains(name));
+    }
+    Choices none = new Choices(Map.of(field, ""), null);
+    assertThat(new ReportLayout(List.of(name), none).doubts()).isEmpty();
   }
 
   @Test

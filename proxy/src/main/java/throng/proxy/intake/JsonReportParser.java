@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,8 +15,8 @@ import throng.client.PhoneNames;
 import throng.client.Report;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
+import throng.client.input.ReportTimes;
 import throng.model.JsonInput;
-import throng.model.Times;
 
 /** Reads the body of {@code POST /v1/reports}. That is slow enough to be done off the loop. */
 final class JsonReportParser {
@@ -68,6 +69,7 @@ final class JsonReportParser {
 
   private static Body rows(JsonNode reports) {
     Map<List<String>, ReportLayout> layouts = new HashMap<>();
+    ReportTimes times = new ReportTimes(null);
     List<Row> rows = new ArrayList<>(reports.size());
     for (JsonNode report : reports) {
       List<String> names = names(report);
@@ -80,7 +82,7 @@ final class JsonReportParser {
       if (layouts.size() > MAX_LAYOUTS) {
         return refusal("the reports name their members in more than " + MAX_LAYOUTS + " ways");
       }
-      rows.add(new Members(layout, Lists.transform(names, report::get)).row());
+      rows.add(new Members(layout, Lists.transform(names, report::get), times).row());
     }
     return new Body(200, "", rows);
   }
@@ -108,7 +110,7 @@ final class JsonReportParser {
     return new Body(400, problem, List.of());
   }
 
-  private record Members(ReportLayout layout, List<JsonNode> values) {
+  private record Members(ReportLayout layout, List<JsonNode> values, ReportTimes times) {
     Row row() {
       try {
         Report report =
@@ -148,9 +150,13 @@ final class JsonReportParser {
 
     private long time() {
       JsonNode time = get(ReportField.TIME);
-      String text = time.isDouble() ? Long.toString(time.longValue()) : time.asText();
+      // A double holds today's seconds to better than a microsecond, so this is what was written.
+      String text =
+          time.isDouble() && Double.isFinite(time.doubleValue())
+              ? time.decimalValue().setScale(6, RoundingMode.HALF_EVEN).toPlainString()
+              : time.asText();
       try {
-        return Times.unix(text).orElseGet(() -> Times.parse(text)).toEpochMilli();
+        return times.millis(text);
       } catch (DateTimeException e) {
         throw new IllegalArgumentException("time " + e.getMessage(), e);
       }
