@@ -16,6 +16,8 @@ verdict file is written in order and would otherwise wait behind it.
 
 ## The ends
 
+The rules of this section and the next were replaced; [feed-2](bug-feed-2-few-phones-move-time.md) says why, and by what.
+
 The median says nothing about the last rows, so the end of the input needs a judgement, and some inputs are truly
 ambiguous: five rows half an hour on may be a wrong clock or a quiet night. What settles it is that an epoch with fewer
 than k rows is refused either way. Doubting thin runs therefore loses no count, only a reason and an empty epoch, while

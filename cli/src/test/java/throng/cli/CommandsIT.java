@@ -87,7 +87,7 @@ class CommandsIT {
         .map(line -> line.replaceAll(",[^,]*,refused,(\\w+),\\d+,\\d+", " $1"))
         .containsExactly(
             "1,ahead future",
-            "2,zero outside",
+            "2,zero inaccurate",
             "3,bad invalid",
             "4,lonely sparse",
             "5,behind late");

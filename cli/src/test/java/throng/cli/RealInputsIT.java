@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -168,6 +169,20 @@ class RealInputsIT {
     assertThat(wrong.err()).contains("swapped");
     assertThat(throng.ok("feed", "--dir", DIR, Crowd.write(home, rows)).out())
         .contains("counted    400");
+  }
+
+  @Test
+  void aGzipFileThatIsCutShortClosesNoEpoch() throws Exception {
+    List<String> lines = new ArrayList<>(List.of(Crowd.HEADER));
+    lines.addAll(Crowd.rows(unfed, unfed + APART));
+    unfed += APART;
+    Path whole = gzip(lines);
+    byte[] bytes = Files.readAllBytes(whole);
+    Path cut = Files.write(home.resolve("cut.gz"), Arrays.copyOf(bytes, bytes.length * 3 / 4));
+    Result broken = throng.run("feed", "--dir", DIR, cut);
+    assertThat(broken.code()).isOne();
+    assertThat(broken.err()).contains("cut short");
+    assertThat(throng.ok("feed", "--dir", DIR, whole).out()).contains("counted    400");
   }
 
   private static int present(Instant epoch) throws Exception {

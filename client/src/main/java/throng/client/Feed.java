@@ -55,7 +55,7 @@ public final class Feed implements AutoCloseable {
   private final FeedSession session;
   private @Nullable ClientEndpoint endpoint;
   private volatile double maxError;
-  private volatile @Nullable RuntimeException listenerFailure;
+  private volatile @Nullable Throwable listenerFailure;
 
   /**
    * A feed on a loop and network that the caller runs. On that loop, use {@link #offer} and {@link
@@ -95,8 +95,9 @@ public final class Feed implements AutoCloseable {
           }
           try {
             verdicts.onVerdict(tag, epoch, verdict, sentMillis, answeredMillis);
-          } catch (RuntimeException e) {
-            listenerFailure = e;
+          } catch (Throwable e) {
+            // Whatever it is, it must not break off the accounts of a parcel's verdicts.
+            listenerFailure = listenerFailure == null ? e : listenerFailure;
           }
         };
     session = new FeedSession(id, wholeSource, settings, loop, network, listener);
@@ -173,9 +174,17 @@ public final class Feed implements AutoCloseable {
     maxError = metres;
   }
 
-  /** Whether a report of this accuracy, in metres, is taken. One of unknown accuracy is. */
+  /** Whether a report of this accuracy, in metres, is taken. One of unknown accuracy, NaN, is. */
   public boolean accurateEnough(double accuracy) {
-    return Double.isNaN(accuracy) || accuracy <= maxError;
+    return Double.isNaN(accuracy) || (accuracy >= 0 && accuracy <= maxError);
+  }
+
+  /**
+   * Whether a report has a position that can be used. Devices say "no fix" with exactly 0,0 or with
+   * a negative accuracy.
+   */
+  public boolean hasFix(double lat, double lon, double accuracy) {
+    return (lat != 0 || lon != 0) && accurateEnough(accuracy);
   }
 
   /**
@@ -279,10 +288,25 @@ public final class Feed implements AutoCloseable {
     return session.finished();
   }
 
-  /** Waits for every verdict, then disconnects. Under the feed clock it closes the last epoch. */
+  /**
+   * Ends a feed that was not meant to stop; {@link #finish} or {@link #close} must follow. Its
+   * phones are then missing rather than switched off. Under the feed clock its last epoch stays
+   * open, and the verdict of that epoch's reports is {@code unknown}.
+   */
+  public void abandon() {
+    session.accumulator.abandon();
+  }
+
+  /**
+   * Waits for every verdict, then disconnects. Under the feed clock it closes the last epoch. A
+   * feed whose listener has thrown is {@linkplain #abandon abandoned}.
+   */
   @Override
   public void close() {
     try {
+      if (listenerFailure != null) {
+        abandon();
+      }
       finish().join();
     } finally {
       if (endpoint != null) {
@@ -326,7 +350,7 @@ public final class Feed implements AutoCloseable {
       refuse(tag, epoch, Verdict.INVALID);
       return;
     }
-    boolean placed = accurateEnough(accuracy);
+    boolean placed = hasFix(lat, lon, accuracy);
     boolean moving = placed && Report.knownMotion(speed, heading);
     Verdict refusal =
         session.future(epoch)
@@ -364,7 +388,7 @@ public final class Feed implements AutoCloseable {
   }
 
   private void checkListener() {
-    RuntimeException failure = listenerFailure;
+    Throwable failure = listenerFailure;
     if (failure != null) {
       throw new IllegalStateException("the verdict listener failed: " + failure, failure);
     }

@@ -37,6 +37,7 @@ final class FeedSession {
   private final Loop loop;
   private final Parameters parameters;
   private final Epochs epochs;
+  private final VerdictTracker tracker;
   private final Sender sender;
   private final VerdictFetcher fetcher;
   private final ProgressReporter progressReporter;
@@ -70,7 +71,7 @@ final class FeedSession {
     feedClock = parameters.clock() == ClockSource.FEED;
     accumulator = new ReportAccumulator(loop, epochs, feedClock, this::flush);
     proxies = new ProxyMetadata(settings, loop, network, this::flush, this::restarted);
-    VerdictTracker tracker = new VerdictTracker(loop, accumulator, listener);
+    tracker = new VerdictTracker(loop, accumulator, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
     progressReporter = new ProgressReporter(feed, loop, proxies);
@@ -92,7 +93,10 @@ final class FeedSession {
   /** The cluster's current epoch, or {@link Epochs#NONE}. Any thread may ask. */
   long clockEpoch() {
     long now = proxies.nowMillis();
-    return now == View.NO_TIME ? Epochs.NONE : epochs.at(now);
+    long epoch = now == View.NO_TIME ? Epochs.NONE : epochs.at(now);
+    // Proxies that restart forget the feed clock, but not what they have published.
+    long closed = closedThrough;
+    return feedClock && closed != Epochs.NONE ? Math.max(epoch, closed + 1) : epoch;
   }
 
   /** Whether the wall clock rules out an epoch as too far ahead. Any thread may ask. */
@@ -187,16 +191,28 @@ final class FeedSession {
 
   private void review() {
     sentCounts.forgetBefore(proxies.published());
+    if (feedClock
+        && taken.ended()
+        && accumulator.abandoned()
+        && sender.oldestUnreceipted() == Long.MAX_VALUE) {
+      // These epochs stay open, so no verdict will come.
+      tracker.all().stream()
+          .filter(account -> account.epoch >= taken.position())
+          .forEach(account -> account.waiting().forEach(tracker::giveUp));
+    }
     boolean answered = accumulator.finished();
     lateness.poll(answered);
-    if (reporting) {
+    // Silence tells the proxies that a feed has failed. Only a replay must still move time.
+    boolean meant = !accumulator.abandoned();
+    if (reporting && (meant || feedClock)) {
       long unreceipted = sender.oldestUnreceipted();
       // Under the wall clock, a parcel that misses its epoch is still sent again after the end.
-      boolean done = feedClock ? taken.ended() && unreceipted == Long.MAX_VALUE : answered;
+      boolean done =
+          meant && (feedClock ? taken.ended() && unreceipted == Long.MAX_VALUE : answered);
       long epoch = feedClock ? Math.min(unreceipted, taken.position()) : sentCounts.open();
       progressReporter.tell(epoch, done, sentCounts.before(done ? Long.MAX_VALUE : epoch));
     }
-    if (answered && lateness.idle() && (!reporting || progressReporter.finished())) {
+    if (answered && lateness.idle() && (!reporting || !meant || progressReporter.finished())) {
       finished.complete(null);
     }
   }

@@ -7,7 +7,8 @@ package throng.client;
  * @param timeMillis the Unix time of the fix
  * @param speed metres a second; NaN or negative if unknown
  * @param heading degrees clockwise from north, from -360 to 360; NaN or -1 if unknown
- * @param accuracy how far off the position may be, in metres; NaN or negative if unknown
+ * @param accuracy how far off the position may be, in metres; NaN if unknown, and negative if there
+ *     is no fix, as is a position of exactly 0,0
  */
 public record Report(
     String phone,

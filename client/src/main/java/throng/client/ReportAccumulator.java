@@ -55,6 +55,7 @@ final class ReportAccumulator {
   private long position = Epochs.NONE;
   private long newest = Epochs.NONE;
   private boolean ended;
+  private boolean abandoned;
 
   /** Whether a row has left no room. It saves a caller taking the lock twice for each report. */
   private volatile boolean filled;
@@ -206,16 +207,31 @@ final class ReportAccumulator {
   }
 
   synchronized void advanceTo(long epoch) {
-    if (epoch > position) {
+    if (epoch > position && !abandoned) {
       position = epoch;
       loop.execute(flush);
     }
   }
 
   synchronized void end() {
-    ended = true;
-    advanceTo(newest + (newest == Epochs.NONE ? 0 : 1));
-    loop.execute(flush);
+    if (!ended) {
+      ended = true;
+      advanceTo(newest + (newest == Epochs.NONE ? 0 : 1));
+      loop.execute(flush);
+    }
+  }
+
+  synchronized void abandon() {
+    if (!ended) {
+      ended = true;
+      abandoned = true;
+      loop.execute(flush);
+    }
+  }
+
+  /** Whether the feed has ended without meaning to. */
+  synchronized boolean abandoned() {
+    return abandoned;
   }
 
   /** Whether a row that has not been taken is of an earlier epoch. */

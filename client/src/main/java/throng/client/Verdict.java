@@ -24,7 +24,7 @@ public enum Verdict {
   OVERLOADED,
   /** Refused: a fault kept it out of every epoch that it could count in. */
   UNAVAILABLE,
-  /** Refused: its accuracy is worse than {@link Feed#setMaxError} allows. */
+  /** Refused: it has no fix, or its accuracy is worse than {@link Feed#setMaxError} allows. */
   INACCURATE;
 
   private final String word = name().toLowerCase(Locale.ROOT);

@@ -4,24 +4,26 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
 import java.util.function.Consumer;
 
-/** One epoch's rows, packed, so that millions of them cost the collector nothing. */
+/** One epoch's rows in the input's order, packed, so that millions cost the collector nothing. */
 final class EpochBuffer {
-  final long epoch;
+  private static final int UNCOUNTED = -1;
 
-  /** How many of the rows came since the input last paused. */
-  int fresh;
+  final long epoch;
 
   private final LongArrayList ids = new LongArrayList(3);
   private final DoubleArrayList values = new DoubleArrayList(4);
+  private BitSet placed = new BitSet();
+  private int phoneCount;
 
   EpochBuffer(long epoch) {
     this.epoch = epoch;
   }
 
   void add(Row row) {
-    fresh++;
+    placed.set(size(), row.placed());
     ids.add(row.number());
     ids.add(row.phone());
     ids.add(row.timeMillis());
@@ -29,37 +31,79 @@ final class EpochBuffer {
     values.add(row.longitude());
     values.add(row.speed());
     values.add(row.heading());
+    phoneCount = UNCOUNTED;
   }
 
   int size() {
     return ids.size() / 3;
   }
 
-  /** Whether the rows are of at least so many different phones. */
-  boolean hasPhones(int wanted) {
+  /** Whether any row has a position in the service area. */
+  boolean anyPlaced() {
+    return !placed.isEmpty();
+  }
+
+  /** The different phones of all its rows. */
+  LongSet phones() {
     LongSet phones = new LongOpenHashSet();
-    for (int i = 0; i < size() && phones.size() < wanted; i++) {
-      phones.add(ids.getLong(3 * i + 1));
+    for (int i = 0; i < size(); i++) {
+      phones.add(phone(i));
     }
-    return phones.size() == wanted;
+    return phones;
+  }
+
+  int phoneCount() {
+    if (phoneCount == UNCOUNTED) {
+      phoneCount = phones().size();
+    }
+    return phoneCount;
+  }
+
+  /** Whether these epochs together have at least so many different phones in the service area. */
+  static boolean havePhones(Iterable<EpochBuffer> buffers, int wanted) {
+    LongSet phones = new LongOpenHashSet();
+    for (EpochBuffer buffer : buffers) {
+      for (int i = buffer.placed.nextSetBit(0); i >= 0; i = buffer.placed.nextSetBit(i + 1)) {
+        if (phones.add(buffer.phone(i)) && phones.size() == wanted) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   long firstNumber() {
     return ids.getLong(0);
   }
 
-  void forEach(Consumer<Row> action) {
-    for (int i = 0; i < size(); i++) {
-      action.accept(
-          new Row(
-              ids.getLong(3 * i),
-              ids.getLong(3 * i + 1),
-              epoch,
-              ids.getLong(3 * i + 2),
-              values.getDouble(4 * i),
-              values.getDouble(4 * i + 1),
-              values.getDouble(4 * i + 2),
-              values.getDouble(4 * i + 3)));
+  /** Removes the rows that are numbered up to {@code last}, and returns how many they were. */
+  int takeThrough(long last, Consumer<Row> action) {
+    int taken = 0;
+    for (; taken < size() && ids.getLong(3 * taken) <= last; taken++) {
+      action.accept(row(taken));
     }
+    if (taken > 0) {
+      placed = placed.get(taken, size());
+      ids.removeElements(0, 3 * taken);
+      values.removeElements(0, 4 * taken);
+      phoneCount = UNCOUNTED;
+    }
+    return taken;
+  }
+
+  private long phone(int i) {
+    return ids.getLong(3 * i + 1);
+  }
+
+  private Row row(int i) {
+    return new Row(
+        ids.getLong(3 * i),
+        phone(i),
+        ids.getLong(3 * i + 2),
+        placed.get(i),
+        values.getDouble(4 * i),
+        values.getDouble(4 * i + 1),
+        values.getDouble(4 * i + 2),
+        values.getDouble(4 * i + 3));
   }
 }

@@ -25,7 +25,7 @@ import throng.net.tls.Credentials;
     footer = {
       "%nThe CSV's header names the fields: phone,time,lat,lon and, if they are known,",
       "speed,heading,accuracy. The exit code is 2 if no row could be read, and 1 if",
-      "faults or lateness cost over 1%% of the rows."
+      "good rows were lost, or the input could not be read to its end."
     })
 public final class FeedCommand extends ClusterCommand {
   @Parameters(
@@ -56,6 +56,7 @@ public final class FeedCommand extends ClusterCommand {
       throw new IllegalArgumentException("--verdicts would overwrite the input");
     }
     Totals totals = new Totals();
+    Losses losses;
     try (InputStream in = standardInput ? System.in : Inputs.open(file)) {
       Feeder feeder =
           new Feeder(
@@ -65,9 +66,9 @@ public final class FeedCommand extends ClusterCommand {
               ? null
               : new VerdictFile(
                   Files.newBufferedWriter(verdicts), Settings.read(folder).parameters().epochs())) {
-        feeder.run(folder, out);
+        losses = feeder.run(folder, out);
       }
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
       // What was sent before the failure stays counted, so the user needs its totals.
       if (totals.rows() > 0) {
         output.print(totals.json(), totals.text());
@@ -75,6 +76,6 @@ public final class FeedCommand extends ClusterCommand {
       throw e;
     }
     output.print(totals.json(), totals.text());
-    totals.check();
+    losses.check(totals);
   }
 }

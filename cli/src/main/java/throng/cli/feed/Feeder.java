@@ -61,7 +61,7 @@ final class Feeder {
   private final boolean stream;
   private final Consumer<String> notes;
   private @Nullable VerdictFile verdicts;
-  private boolean replayed;
+  private volatile @Nullable Sending sending;
 
   /**
    * Reads the header, so that the wrong file is refused before anything else is touched.
@@ -84,28 +84,26 @@ final class Feeder {
     }
   }
 
-  /** Sends every row, and returns when each has its verdict. */
-  void run(Path folder, @Nullable VerdictFile file) throws IOException, InterruptedException {
+  /**
+   * Sends every row, and returns when each has its verdict. After an error the feed is abandoned:
+   * that closes no epoch, and its phones are missing rather than switched off.
+   */
+  Losses run(Path folder, @Nullable VerdictFile file) throws IOException, InterruptedException {
     verdicts = file;
     Future<?> writing = file == null ? null : inBackground("write-verdicts", () -> write(file));
-    Future<?> splitting;
     try (Feed feed = Feed.connect(folder, this::answered)) {
-      if (options.maxError != null) {
-        feed.setMaxError(options.maxError);
+      try {
+        return send(feed, writing);
+      } catch (IOException | InterruptedException | RuntimeException | Error e) {
+        feed.abandon();
+        throw e;
       }
-      connected.complete(feed);
-      splitting = inBackground("split-rows", this::split);
-      send(feed, writing);
     } finally {
       parsers.shutdown();
       if (file != null && writing != null) {
         file.end();
         await(writing);
       }
-    }
-    await(splitting);
-    if (totals.of(Verdict.FUTURE) > 0 && replayed && options.to == null) {
-      notes.accept("if the rows refused as future have true times, feed them again with --to");
     }
   }
 
@@ -134,26 +132,44 @@ final class Feeder {
         parsed, connected.thenApplyAsync(feed -> parser.parse(rows, feed::phone), parsers));
   }
 
-  @SuppressWarnings("ReferenceEquality") // END is a marker.
-  private void send(Feed feed, @Nullable Future<?> writing)
+  private Losses send(Feed feed, @Nullable Future<?> writing)
       throws IOException, InterruptedException {
-    Sending sending = new Sending(feed);
-    replayed = feed.parameters().clock() == ClockSource.FEED;
+    if (options.maxError != null) {
+      feed.setMaxError(options.maxError);
+    }
+    connected.complete(feed);
+    Future<?> splitting = inBackground("split-rows", this::split);
+    Sending target = new Sending(feed);
+    sending = target;
+    if (feed.parameters().clock() == ClockSource.WALL) {
+      read(new Numbering(feed, target.losses, target::send), () -> {}, writing);
+      await(splitting);
+      return target.losses;
+    }
     Replay.Known known = new Replay.Known(options.from != null, options.to != null);
     Replay replay =
-        replayed
-            ? new Replay(
-                feed.parameters(),
-                feed.rules().k(),
-                feed.clockEpoch(),
-                Replay.WINDOW_ROWS,
-                known,
-                sending)
-            : null;
-    Numbering numbering =
-        replay == null
-            ? new Numbering(feed, sending::send, sending::send)
-            : new Numbering(feed, replay::add, replay::addUnplaced);
+        new Replay(
+            feed.parameters(), feed.rules(), feed.clockEpoch(), Replay.WINDOW_ROWS, known, target);
+    try {
+      read(new Numbering(feed, target.losses, replay::add), replay::pause, writing);
+      await(splitting);
+    } catch (IOException | IllegalArgumentException e) {
+      replay.abandon();
+      throw e;
+    }
+    replay.finish();
+    if (target.unreached > 0 && options.to == null) {
+      notes.accept(
+          ("time did not follow %s rows: they are of too few phones, or over a day ahead. If their"
+                  + " times are true, feed them again with --to, the time at which they end")
+              .formatted(target.unreached));
+    }
+    return target.losses;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // END is a marker.
+  private void read(Numbering numbering, Runnable onPause, @Nullable Future<?> writing)
+      throws IOException, InterruptedException {
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     Stopwatch waited = Stopwatch.createUnstarted();
     while (true) {
@@ -170,18 +186,18 @@ final class Feeder {
         await(rows).forEach(numbering::add);
         progress.accept(numbering.rows + " rows read, " + totals.rows() + " answered");
       }
-      if (stream && replay != null && (rows == null || waited.elapsed().compareTo(TRICKLE) > 0)) {
-        replay.pause();
+      if (stream && (rows == null || waited.elapsed().compareTo(TRICKLE) > 0)) {
+        onPause.run();
         waited.reset();
       }
-    }
-    if (replay != null) {
-      replay.finish();
     }
   }
 
   private void answered(long row, long epoch, Verdict verdict, long sent, long answered) {
     totals.add(verdict);
+    if (sending != null && verdict.refused()) {
+      sending.noteRefusal(verdict);
+    }
     if (verdicts != null) {
       verdicts.record(row, epoch, verdict, sent, answered);
     }
@@ -197,8 +213,8 @@ final class Feeder {
    */
   private final class Numbering {
     private final Feed feed;
-    private final Consumer<Row> placed;
-    private final Consumer<Row> unplaced;
+    private final Losses losses;
+    private final Consumer<Row> next;
     private final Epochs epochs;
     private final long fromMillis =
         options.from == null ? Long.MIN_VALUE : options.from.toEpochMilli();
@@ -206,9 +222,9 @@ final class Feeder {
     private long rows;
     private boolean outside;
 
-    Numbering(Feed feed, Consumer<Row> placed, Consumer<Row> unplaced) {
-      this.placed = placed;
-      this.unplaced = unplaced;
+    Numbering(Feed feed, Losses losses, Consumer<Row> next) {
+      this.losses = losses;
+      this.next = next;
       this.feed = feed;
       epochs = feed.parameters().epochs();
     }
@@ -225,31 +241,29 @@ final class Feeder {
       long number = announce(report.phone());
       long time = report.timeMillis();
       long epoch = epochs.at(time);
-      if (time < fromMillis) {
-        totals.noteBeforeStart();
-        refuse(number, epoch, Verdict.LATE);
-      } else if (time >= toMillis) {
-        refuse(number, epoch, Verdict.FUTURE);
-      } else if (!feed.accurateEnough(report.accuracy())) {
-        unplaced.accept(new Row(number, phone, epoch, time, Double.NaN, Double.NaN, 0, 0));
+      if (time < fromMillis || time >= toMillis) {
+        losses.noteUnwanted();
+        refuse(number, epoch, time < fromMillis ? Verdict.LATE : Verdict.FUTURE);
+      } else if (!feed.hasFix(report.lat(), report.lon(), report.accuracy())) {
+        next.accept(new Row(number, phone, time, false, Double.NaN, Double.NaN, 0, 0));
       } else {
+        boolean placed = feed.serves(report.lat(), report.lon());
         Row row =
             new Row(
                 number,
                 phone,
-                epoch,
                 time,
+                placed,
                 report.lat(),
                 report.lon(),
                 report.speed(),
                 report.heading());
-        if (feed.serves(report.lat(), report.lon())) {
+        if (placed) {
           totals.noteMotion(report);
-          placed.accept(row);
         } else {
           noteOutside(row);
-          unplaced.accept(row);
         }
+        next.accept(row);
       }
     }
 
@@ -280,10 +294,25 @@ final class Feeder {
   }
 
   private final class Sending implements Replay.Target {
+    final Losses losses;
+
+    /** How many rows were refused because time did not get to them. */
+    long unreached;
+
     private final Feed feed;
+    private final Thread thread = Thread.currentThread();
+    private @Nullable Row offered;
 
     Sending(Feed feed) {
       this.feed = feed;
+      losses = new Losses(feed.rules().k());
+    }
+
+    /** A verdict that comes on the sending thread is for the row that is being offered. */
+    void noteRefusal(Verdict verdict) {
+      if (thread.equals(Thread.currentThread()) && offered != null) {
+        losses.noteRefused(offered, verdict);
+      }
     }
 
     @Override
@@ -293,6 +322,7 @@ final class Feeder {
 
     @Override
     public void send(Row row) {
+      offered = row;
       if (row.hasPosition()) {
         feed.sendAt(
             row.number(),
@@ -306,11 +336,14 @@ final class Feeder {
       } else {
         feed.sendWithoutPosition(row.number(), row.phone(), row.timeMillis());
       }
+      offered = null;
     }
 
     @Override
     public void refuse(Row row, Verdict verdict) {
-      Feeder.this.refuse(row.number(), row.epoch(), verdict);
+      losses.noteRefused(row, verdict);
+      unreached += verdict == Verdict.FUTURE || verdict == Verdict.SPARSE ? 1 : 0;
+      Feeder.this.refuse(row.number(), feed.parameters().epochs().at(row.timeMillis()), verdict);
     }
   }
 

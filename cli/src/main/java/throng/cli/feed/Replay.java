@@ -1,38 +1,33 @@
 package throng.cli.feed;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import throng.client.Verdict;
 import throng.model.Epochs;
 import throng.model.Parameters;
+import throng.model.Rules;
 
 /**
- * Puts a recording in time order, and moves the feed clock with the bulk of it.
+ * Puts a recording in time order, and moves the feed clock with its {@linkplain CrowdFollower
+ * crowd}.
  *
- * <p>Rows wait here by epoch. When too many wait, the earlier half goes out, so time follows their
- * median and no minority can move it. When the input ends or pauses, what is left goes out, except
- * for {@linkplain #stray strays} beyond the bulk.
+ * <p>Rows wait here by epoch. When too many wait, the earlier half goes out, and when the input
+ * ends or pauses, all that the crowd has reached. A row that time does not reach is refused alone.
  *
- * <p>Rows with no position in the service area never move time. Otherwise a file whose latitudes
- * and longitudes are swapped would make its own correction late.
+ * <p>Rows with no position in the service area go out with the rest, but never move time. Otherwise
+ * a file whose latitudes and longitudes are swapped would make its own correction late.
  */
 final class Replay {
   /** Rows that are this far out of order give the same result as sorted ones. */
   static final int WINDOW_ROWS = 2_000_000;
 
-  /** A longer silence separates two runs of rows. */
-  private static final long HOLE_MILLIS = 300_000;
-
-  /** A longer jump could expire history, so it takes more to be believed. */
-  private static final long FAR_MILLIS = 86_400_000;
-
-  /** A run is a minority if there are this many times as many other rows. */
-  private static final int MINORITY = 10;
+  /** A row waits for time until this many halves of the window have come after it. */
+  private static final int MAX_HALVES = 4;
 
   /** Where rows go. */
   interface Target {
@@ -46,220 +41,161 @@ final class Replay {
   /** Which ends of the recording the user has named. No row is a stray towards such an end. */
   record Known(boolean start, boolean end) {}
 
-  /** Epochs with no hole between them, with their rows, and whether any has k phones. */
-  private record Run(long first, long last, long rows, boolean crowded) {}
-
   private final Parameters parameters;
-  private final int k;
+  private final Epochs epochs;
+  private final long carryMillis;
   private final int capacity;
   private final Known known;
   private final Target target;
+  private final CrowdFollower crowd;
   private final NavigableMap<Long, EpochBuffer> waiting = new TreeMap<>();
-  private final NavigableMap<Long, EpochBuffer> unplaced = new TreeMap<>();
+
+  /** The number of the last row in each of the latest halves of a window. */
+  private final Deque<Long> halves = new ArrayDeque<>();
+
   private long clock;
   private boolean advanced;
+  private boolean evicted;
   private int held;
-  private int heldUnplaced;
+  private long added;
   private long sent;
   private long lastRowSent;
-  private int rowsAtClock;
-  private int freshAtClock;
 
   /** Takes the cluster's current epoch, or {@link Epochs#NONE}, and the most rows to hold. */
-  Replay(Parameters parameters, int k, long clock, int capacity, Known known, Target target) {
-    this.known = known;
-    this.k = k;
+  Replay(Parameters parameters, Rules rules, long clock, int capacity, Known known, Target target) {
     this.parameters = parameters;
     this.clock = clock;
     this.capacity = capacity;
+    this.known = known;
     this.target = target;
+    epochs = parameters.epochs();
+    carryMillis = rules.carryMillis();
+    crowd = new CrowdFollower(parameters, rules.k(), capacity, known.end);
   }
 
   void add(Row row) {
-    if (advanced && row.epoch() <= clock) {
-      int atClock = row.epoch() == clock ? 1 : 0;
-      rowsAtClock += atClock;
-      freshAtClock += atClock;
+    long epoch = epochs.at(row.timeMillis());
+    if (advanced && epoch <= clock) {
+      if (epoch == clock) {
+        crowd.addAtClock(row);
+      }
       send(row);
-    } else if (row.epoch() < clock) {
-      target.send(row);
+    } else if (epoch < clock && row.timeMillis() < epochs.referenceMillis(clock) - carryMillis) {
+      refuse(row, Verdict.LATE);
     } else {
-      waiting.computeIfAbsent(row.epoch(), EpochBuffer::new).add(row);
+      // A late row that the open epoch would take waits too: sending it would close that epoch.
+      waiting.computeIfAbsent(Math.max(epoch, clock), EpochBuffer::new).add(row);
       held++;
+    }
+    if (++added % (capacity / 2) == 0) {
+      halves.add(row.number());
+      if (halves.size() > MAX_HALVES) {
+        // It must not hold up the verdicts after it for ever.
+        evictThrough(halves.remove());
+      }
+    }
+    if (held >= capacity) {
       makeRoom();
     }
-    evictOldRows(row.number());
   }
 
-  /** Adds a row that is outside or has no position. It goes out if time reaches it. */
-  void addUnplaced(Row row) {
-    if (advanced && row.epoch() <= clock) {
-      target.send(row);
-    } else {
-      unplaced.computeIfAbsent(row.epoch(), EpochBuffer::new).add(row);
-      heldUnplaced++;
-      makeRoom();
-    }
-    evictOldRows(row.number());
-  }
-
-  /**
-   * At a pause in the input, moves time to where most of the rows since the last pause were. Those
-   * ahead of that wait, in case more rows bear them out.
-   */
+  /** At a pause in the input, moves time with the crowd. Rows ahead of it go on waiting. */
   void pause() {
-    long end = endOfBulk();
-    int most = waiting.values().stream().mapToInt(b -> b.fresh).reduce(freshAtClock, Math::max);
-    waiting.headMap(end, true).descendingMap().values().stream()
-        .filter(buffer -> buffer.fresh > 0 && buffer.fresh * MINORITY >= most)
-        .findFirst()
-        .ifPresent(buffer -> releaseThrough(buffer.epoch));
-    waiting.values().forEach(buffer -> buffer.fresh = 0);
-    freshAtClock = 0;
+    releaseThrough(reach());
   }
 
-  /** Ends the input. */
+  /** Ends an input that was read to its end. */
   void finish() {
-    long end = endOfBulk();
-    if (end != Epochs.NONE) {
-      releaseThrough(known.end ? end : withoutFastPhone(end));
+    long end = reach();
+    if (known.end) {
+      end = Long.MAX_VALUE;
+    } else if (end != Epochs.NONE || advanced) {
+      end = Math.max(end, clock);
+      end += crowd.endsJustAfter(waiting, end) ? 1 : 0;
     }
+    releaseThrough(end);
     refuseTheRest();
-    refuseUnplacedBefore(Long.MAX_VALUE);
+  }
+
+  /** Ends an input that broke off. Any epoch that waits may lack rows, so none goes out. */
+  void abandon() {
+    take(waiting.values(), Long.MAX_VALUE, row -> refuse(row, Verdict.UNAVAILABLE));
   }
 
   /**
    * Time does not follow the rows that are left. Those that go on from the recording in order, but
-   * are too few to count, are sparse. So are all, if there is no clock for them to be ahead of.
+   * are too few to count, are sparse. So are all such, if there is no clock to be ahead of.
    */
   private void refuseTheRest() {
-    boolean goesOn = held > 1;
+    List<EpochBuffer> rest = waiting.values().stream().filter(EpochBuffer::anyPlaced).toList();
+    // Beside a crowd that is still carried, even one phone would count.
+    long carried = advanced ? clock + 1 + carryMillis / parameters.epochMillis() : Epochs.NONE;
+    boolean goesOn = held > 1 && !evicted && rest.stream().allMatch(each -> each.epoch > carried);
     long reached = clock;
-    while (!waiting.isEmpty()) {
-      EpochBuffer buffer = waiting.firstEntry().getValue();
+    for (EpochBuffer buffer : rest) {
       goesOn &=
           buffer.firstNumber() > lastRowSent
-              && buffer.epoch - reached <= epochsIn(parameters.retentionMillis());
-      boolean sparse = clock == Epochs.NONE || (goesOn && !buffer.hasPhones(k));
+              && buffer.epoch - reached <= parameters.retentionMillis() / parameters.epochMillis();
+      boolean sparse = (clock == Epochs.NONE || goesOn) && !crowd.hasCrowd(waiting, buffer.epoch);
       reached = buffer.epoch;
-      take(buffer.epoch, row -> target.refuse(row, sparse ? Verdict.SPARSE : Verdict.FUTURE));
+      take(
+          List.of(buffer),
+          Long.MAX_VALUE,
+          row -> refuse(row, sparse ? Verdict.SPARSE : Verdict.FUTURE));
     }
+    take(waiting.values(), Long.MAX_VALUE, row -> refuse(row, Verdict.FUTURE));
   }
 
-  /** The last epoch of the last run that is no stray, or {@link Epochs#NONE}. */
-  private long endOfBulk() {
-    List<Run> runs = runs();
-    for (int i = runs.size() - 1; i >= 0; i--) {
-      Run run = runs.get(i);
-      long before = i > 0 ? runs.get(i - 1).last() : clock;
-      boolean joinsClock = i == 0 && run.first() - clock <= epochsIn(HOLE_MILLIS);
-      if (known.end
-          || joinsClock
-          || !stray(run, before == Epochs.NONE ? 0 : run.first() - before)) {
-        return run.last();
-      }
-    }
-    return Epochs.NONE;
+  private long reach() {
+    return crowd.reach(waiting.tailMap(start(), true), clock, sent, held >= capacity);
   }
 
-  /** A crowd that ends in a few minutes of single rows has a phone whose clock is fast. */
-  private long withoutFastPhone(long end) {
-    Optional<EpochBuffer> shared =
-        waiting.headMap(end, true).descendingMap().values().stream()
-            .filter(buffer -> buffer.size() > 1)
-            .findFirst();
-    long epoch = shared.map(buffer -> buffer.epoch).orElse(clock);
-    boolean crowd = shared.map(EpochBuffer::size).orElse(rowsAtClock) >= k;
-    return crowd && end - epoch <= epochsIn(HOLE_MILLIS) ? Math.min(end, epoch + 1) : end;
-  }
-
-  /**
-   * Whether a run that lies {@code distance} epochs from the others is more likely a wrong clock
-   * than a part of the recording. Doubt falls on runs in which no epoch has k phones: those would
-   * be refused in any case, so that doubting them loses no count.
-   */
-  private boolean stray(Run run, long distance) {
-    boolean thin = !run.crowded();
-    boolean far = distance > epochsIn(FAR_MILLIS);
-    long others = Math.min(capacity, sent + held) - run.rows();
-    return run.rows() == 1
-        || ((thin || far) && run.rows() * MINORITY <= others)
-        || (thin && far && (clock != Epochs.NONE || run.rows() < others));
+  /** A cluster's history must not begin in 1970 for the sake of a few rows. */
+  private long start() {
+    return clock == Epochs.NONE && !known.start ? crowd.start(waiting) : Epochs.NONE;
   }
 
   private void makeRoom() {
-    if (held + heldUnplaced < capacity) {
+    long reach = reach();
+    releaseThrough(known.end ? medianEpoch() : Math.min(medianEpoch(), reach));
+    for (long number : halves) {
+      if (held > capacity - capacity / 4) {
+        evictThrough(number);
+      }
+    }
+  }
+
+  private void releaseThrough(long limit) {
+    EpochBuffer last =
+        waiting.headMap(limit, true).descendingMap().values().stream()
+            .filter(EpochBuffer::anyPlaced)
+            .findFirst()
+            .orElse(null);
+    long start = last == null ? Epochs.NONE : start();
+    if (last == null || last.epoch < start) {
       return;
     }
-    if (held > heldUnplaced) {
-      releaseThrough(medianEpoch());
-    } else if (endOfBulk() != Epochs.NONE) {
-      // These rows are few enough that they might all be strays.
-      releaseThrough(Math.min(medianEpoch(), endOfBulk()));
-    }
-    if (heldUnplaced >= capacity / 2) {
-      refuseUnplacedBefore(Long.MAX_VALUE);
-    }
-  }
-
-  private void releaseThrough(long last) {
-    if (clock == Epochs.NONE && !known.start) {
-      refuseEarlyStrays(last);
-    }
-    while (!waiting.isEmpty() && waiting.firstKey() <= last) {
-      clock = waiting.firstKey();
-      rowsAtClock = waiting.firstEntry().getValue().size();
-      advanced = true;
-      target.advanceTo(clock);
-      take(clock, this::send);
-      while (!unplaced.isEmpty() && unplaced.firstKey() <= clock) {
-        takeUnplaced(unplaced.firstKey(), target::send);
+    take(waiting.headMap(start).values(), Long.MAX_VALUE, row -> refuse(row, Verdict.LATE));
+    crowd.moveTo(last);
+    for (EpochBuffer buffer : List.copyOf(waiting.headMap(last.epoch, true).values())) {
+      if (buffer.anyPlaced()) {
+        clock = buffer.epoch;
+        advanced = true;
+        target.advanceTo(clock);
+        take(waiting.headMap(clock, true).values(), Long.MAX_VALUE, this::send);
       }
     }
   }
 
-  /**
-   * A cluster's history must not begin in 1970 for the sake of one row. Nearer rows are replayed,
-   * since going back to them costs no other row.
-   */
-  private void refuseEarlyStrays(long last) {
-    List<Run> runs = runs();
-    for (int i = 0; runs.get(i).last() < last; i++) {
-      Run run = runs.get(i);
-      long distance = runs.get(i + 1).first() - run.last();
-      if (distance <= epochsIn(parameters.retentionMillis()) || !stray(run, distance)) {
-        return;
-      }
-      while (waiting.firstKey() <= run.last()) {
-        take(waiting.firstKey(), row -> target.refuse(row, Verdict.LATE));
-      }
+  /** Gives up on the rows that are numbered up to {@code last}, and on no other. */
+  private void evictThrough(long last) {
+    if (advanced && crowd.hasCrowd(waiting, clock + 1)) {
+      // The cluster takes the next epoch's rows without time moving.
+      take(waiting.headMap(clock + 1, true).values(), last, this::send);
     }
-  }
-
-  /** A row that time has not caught up with must not hold up the verdicts after it for ever. */
-  private void evictOldRows(long newest) {
-    if (newest % (capacity / 2) != 0) {
-      return;
-    }
-    long number = newest - 2L * capacity;
-    refuseUnplacedBefore(number);
-    for (EpochBuffer buffer : List.copyOf(waiting.values())) {
-      if (buffer.firstNumber() < number) {
-        // The cluster takes the next epoch's rows without time moving.
-        boolean next = advanced && buffer.epoch == clock + 1;
-        take(buffer.epoch, next ? this::send : row -> target.refuse(row, Verdict.FUTURE));
-      }
-    }
-  }
-
-  private void refuseUnplacedBefore(long number) {
-    for (EpochBuffer buffer : List.copyOf(unplaced.values())) {
-      if (buffer.firstNumber() < number) {
-        takeUnplaced(
-            buffer.epoch,
-            row -> target.refuse(row, row.hasPosition() ? Verdict.OUTSIDE : Verdict.INACCURATE));
-      }
-    }
+    int before = held;
+    take(waiting.values(), last, row -> refuse(row, Verdict.FUTURE));
+    evicted |= held < before;
   }
 
   private long medianEpoch() {
@@ -273,41 +209,29 @@ final class Replay {
     throw new IllegalStateException("no rows wait");
   }
 
-  private List<Run> runs() {
-    List<Run> runs = new ArrayList<>();
-    for (Map.Entry<Long, EpochBuffer> entry : waiting.entrySet()) {
-      long epoch = entry.getKey();
-      int rows = entry.getValue().size();
-      boolean crowded = entry.getValue().hasPhones(k);
-      if (runs.isEmpty() || epoch - runs.get(runs.size() - 1).last() > epochsIn(HOLE_MILLIS)) {
-        runs.add(new Run(epoch, epoch, rows, crowded));
-      } else {
-        Run run = runs.remove(runs.size() - 1);
-        runs.add(new Run(run.first(), epoch, run.rows() + rows, run.crowded() || crowded));
+  private void take(Collection<EpochBuffer> buffers, long lastNumber, Consumer<Row> action) {
+    for (EpochBuffer buffer : List.copyOf(buffers)) {
+      held -= buffer.takeThrough(lastNumber, action);
+      if (buffer.size() == 0) {
+        waiting.remove(buffer.epoch);
       }
     }
-    return runs;
-  }
-
-  private long epochsIn(long millis) {
-    return millis / parameters.epochMillis();
-  }
-
-  private void take(long epoch, Consumer<Row> action) {
-    EpochBuffer buffer = waiting.remove(epoch);
-    held -= buffer.size();
-    buffer.forEach(action);
-  }
-
-  private void takeUnplaced(long epoch, Consumer<Row> action) {
-    EpochBuffer buffer = unplaced.remove(epoch);
-    heldUnplaced -= buffer.size();
-    buffer.forEach(action);
   }
 
   private void send(Row row) {
     sent++;
     lastRowSent = Math.max(lastRowSent, row.number());
     target.send(row);
+  }
+
+  /** A row that could not have counted at any time is no loss, and its verdict says so. */
+  private void refuse(Row row, Verdict verdict) {
+    if (!row.placed()) {
+      target.refuse(row, row.hasPosition() ? Verdict.OUTSIDE : Verdict.INACCURATE);
+    } else if (verdict != Verdict.UNAVAILABLE && epochs.at(row.timeMillis()) < clock) {
+      target.refuse(row, Verdict.LATE);
+    } else {
+      target.refuse(row, verdict);
+    }
   }
 }

@@ -5,14 +5,15 @@ package throng.cli.feed;
  *
  * @param number its place among the input's rows, from 1
  * @param phone the keyed id of its phone
- * @param latitude NaN if the fix is too poor to use, like {@code longitude}
+ * @param placed whether it has a position in the service area
+ * @param latitude NaN if it has no usable fix, like {@code longitude}
  * @param speed NaN if not given, like {@code heading}
  */
 record Row(
     long number,
     long phone,
-    long epoch,
     long timeMillis,
+    boolean placed,
     double latitude,
     double longitude,
     double speed,

@@ -2,7 +2,6 @@ package throng.cli.feed;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,14 +18,9 @@ final class Totals {
   private static final List<Verdict> REFUSALS =
       Arrays.stream(Verdict.values()).filter(Verdict::refused).toList();
 
-  private static final List<Verdict> LOSSES =
-      List.of(Verdict.LATE, Verdict.OVERLOADED, Verdict.UNAVAILABLE, Verdict.UNKNOWN);
-  private static final int MAX_LOST_PERCENT = 1;
-
   private final AtomicLongArray counts = new AtomicLongArray(Verdict.values().length);
   private final AtomicLong impossibleSpeeds = new AtomicLong();
   private final AtomicLong impossibleHeadings = new AtomicLong();
-  private final AtomicLong beforeStart = new AtomicLong();
   private volatile List<String> unused = List.of();
 
   void noteMotion(Report report) {
@@ -38,30 +32,8 @@ final class Totals {
     }
   }
 
-  /** Notes a row that is late by the user's choice, and so no loss. */
-  void noteBeforeStart() {
-    beforeStart.incrementAndGet();
-  }
-
   void unused(List<String> columns) {
     unused = columns;
-  }
-
-  /** Throws if the run must not pass for a success. */
-  void check() throws IOException {
-    if (rows() == of(Verdict.INVALID)) {
-      throw new IllegalArgumentException(
-          rows() == 0 ? "the input has no rows" : "no row could be read");
-    }
-    if (rows() == of(Verdict.UNAVAILABLE)) {
-      throw new IOException("the cluster took no report; see 'throng status'");
-    }
-    long lost = sum(LOSSES::contains) - beforeStart.get();
-    if (100 * lost > MAX_LOST_PERCENT * (rows() - beforeStart.get())) {
-      throw new IOException(
-          "faults or lateness cost %s of %s rows, which is over %s%%"
-              .formatted(lost, rows() - beforeStart.get(), MAX_LOST_PERCENT));
-    }
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -76,6 +48,10 @@ final class Totals {
 
   long rows() {
     return sum(verdict -> true);
+  }
+
+  long sum(Verdict... verdicts) {
+    return sum(List.of(verdicts)::contains);
   }
 
   private long sum(Predicate<Verdict> which) {

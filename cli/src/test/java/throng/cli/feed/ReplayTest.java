@@ -3,11 +3,14 @@ package throng.cli.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,7 @@ class ReplayTest {
   private static final class Cluster implements Replay.Target {
     final Map<Long, Verdict> refused = new HashMap<>();
     final List<Long> visited = new ArrayList<>();
+    final Map<Long, Integer> phones = new HashMap<>();
     final Replay replay;
     long clock;
     long rows;
@@ -41,13 +45,21 @@ class ReplayTest {
 
     Cluster(long clock, int capacity, Replay.Known known) {
       this.clock = clock;
-      replay = new Replay(PARAMETERS, PARAMETERS.k(), clock, capacity, known, this);
+      replay = new Replay(PARAMETERS, PARAMETERS.initialRules(), clock, capacity, known, this);
     }
 
+    /** An epoch's first row is of phone 1, its second of phone 2, and so on. */
     Cluster add(List<Long> epochs) {
-      epochs.forEach(
-          epoch -> replay.add(new Row(++rows, rows, epoch, epoch * 10_000, 45, 10, 0, 0)));
+      epochs.forEach(epoch -> add(phones.merge(epoch, 1, Integer::sum), epoch));
       return this;
+    }
+
+    void add(long phone, long epoch) {
+      replay.add(new Row(++rows, phone, epoch * 10_000, true, 45, 10, 0, 0));
+    }
+
+    void addUnplaced(long phone, long epoch, double latitude) {
+      replay.add(new Row(++rows, phone, epoch * 10_000, false, latitude, 45, 0, 0));
     }
 
     Cluster replay(List<Long> epochs) {
@@ -65,8 +77,9 @@ class ReplayTest {
 
     @Override
     public void send(Row row) {
-      assertThat(row.epoch()).isLessThanOrEqualTo(clock + 1);
-      if (row.epoch() < clock) {
+      long epoch = row.timeMillis() / 10_000;
+      assertThat(epoch).isLessThanOrEqualTo(clock + 1);
+      if (epoch < clock) {
         refuse(row, Verdict.LATE);
       } else {
         taken++;
@@ -92,7 +105,7 @@ class ReplayTest {
     Cluster cluster = new Cluster(NOW, capacity);
     for (long epoch : recording(NOW + 1, 10, 50)) {
       double latitude = cluster.rows % 2 == 0 ? Double.NaN : 10;
-      cluster.replay.addUnplaced(new Row(++cluster.rows, 7, epoch, 0, latitude, 45, 0, 0));
+      cluster.addUnplaced(cluster.rows, epoch, latitude);
     }
     cluster.replay(List.of());
     assertThat(cluster.visited).isEmpty();
@@ -109,7 +122,7 @@ class ReplayTest {
     for (long epoch : recording(NOW, 200, 30)) {
       cluster.add(List.of(epoch));
       for (int i = 0; i < outsideForEachInside; i++) {
-        cluster.replay.addUnplaced(new Row(++cluster.rows, 7, epoch, 0, 10, 45, 0, 0));
+        cluster.addUnplaced(-cluster.rows, epoch, 10);
       }
     }
     assertThat(cluster.replay(List.of()).refused).isEmpty();
@@ -129,7 +142,7 @@ class ReplayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {7, 300, 5000})
+  @ValueSource(ints = {25, 300, 5000})
   void takesALongRecordingWhoseRowsAreALittleOutOfOrder(int rowsEach) {
     List<Long> rows = recording(NOW, 30_000 / rowsEach, rowsEach);
     Random random = new Random(rowsEach);
@@ -186,21 +199,123 @@ class ReplayTest {
         cluster.add(recording(epoch, 1, 25));
       }
       assertThat(cluster.replay(List.of()).refused.values())
-          .hasSize(11)
+          .hasSize(12)
           .containsOnly(Verdict.FUTURE);
-      assertThat(cluster.clock).isEqualTo(NOW + 30);
+      assertThat(cluster.clock).isEqualTo(NOW + 29);
     }
   }
 
   @Test
-  void followsACrowdThatThinsOut() {
-    Cluster cluster = new Cluster(Epochs.NONE, ROOMY).add(recording(NOW, 3, 500));
-    cluster.replay.pause();
-    cluster.add(recording(NOW + 3, 3, 2)).replay.pause();
-    assertThat(cluster.clock).isEqualTo(NOW + 5);
+  void followsACrowdThatThinsOutForGood() {
     List<Long> rows = recording(NOW, 3, 500);
-    rows.addAll(recording(NOW + 3, 3, 2));
+    rows.addAll(recording(NOW + 3, 10, 25));
+    Cluster stream = new Cluster(Epochs.NONE, ROOMY).add(rows);
+    stream.replay.pause();
+    assertThat(stream.clock).isEqualTo(NOW + 12);
     assertThat(new Cluster(Epochs.NONE, ROOMY).replay(rows).refused).isEmpty();
+  }
+
+  @Test
+  void followsARecordingThatStopsEarlyInItsLastEpoch() {
+    List<Long> rows = recording(NOW, 10, 1000);
+    rows.addAll(recording(NOW + 10, 1, 30));
+    assertThat(new Cluster(Epochs.NONE, ROOMY).replay(rows).refused).isEmpty();
+  }
+
+  @Test
+  void aRowThatWaitedTooLongIsRefusedWithoutTheCrowdThatJoinedIt() {
+    for (boolean ends : List.of(false, true)) {
+      for (int skew = 1; skew < 40; skew++) {
+        Cluster cluster = new Cluster(Epochs.NONE, 2000, new Replay.Known(ends, ends));
+        Set<Long> fast = new HashSet<>();
+        for (long epoch = NOW; epoch < NOW + 40; epoch++) {
+          cluster.add(-1, epoch + skew);
+          fast.add(cluster.rows);
+          cluster.add(recording(epoch, 1, 200));
+        }
+        assertThat(cluster.replay(List.of()).refused.keySet()).isSubsetOf(fast);
+      }
+    }
+  }
+
+  @Test
+  void wrongClocksNeverMoveTimeOrCostAnotherRow() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      int crowd = List.of(20, 60, 400).get(random.nextInt(3));
+      int length = 2 + random.nextInt(60);
+      // Under k phones, or under a tenth of the crowd.
+      long[] skews = new long[1 + random.nextInt(Math.max(PARAMETERS.k() - 1, crowd / 11))];
+      List<Long> usual = List.of(3L, 18L, 120L, HOUR, 2 * DAY, 365 * DAY);
+      long shared = usual.get(random.nextInt(usual.size()));
+      Arrays.setAll(skews, i -> random.nextInt(3) > 0 ? shared : 3 + random.nextInt(200));
+      boolean stream = random.nextBoolean();
+      int capacity = crowd == 400 && random.nextBoolean() ? 4000 : ROOMY;
+      Cluster cluster = new Cluster(random.nextBoolean() ? NOW : Epochs.NONE, capacity);
+      Set<Long> wrong = new HashSet<>();
+      for (long epoch = NOW; epoch < NOW + length; epoch++) {
+        cluster.add(recording(epoch, 1, crowd));
+        for (int phone = 0; phone < skews.length; phone++) {
+          cluster.add(-1 - phone, epoch + skews[phone]);
+          wrong.add(cluster.rows);
+          if (stream && random.nextInt(10) == 0) {
+            cluster.replay.pause();
+          }
+        }
+      }
+      assertThat(cluster.replay(List.of()).refused.keySet())
+          .as("seed %d", seed)
+          .allMatch(wrong::contains);
+      assertThat(cluster.clock).as("seed %d", seed).isEqualTo(NOW + length - 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 0, 1, 18, HOUR, 330 * DAY})
+  void aFewPhonesAloneNeverMoveTimeHoweverMuchTheySend(long offset) {
+    for (long clock : List.of(Epochs.NONE, NOW)) {
+      for (int capacity : List.of(100, ROOMY)) {
+        List<Long> rows = recording(NOW + offset, 50, PARAMETERS.k() - 1);
+        Cluster cluster = new Cluster(clock, capacity);
+        for (int row = 0; row < rows.size(); row++) {
+          cluster.add(row % (PARAMETERS.k() - 1), rows.get(row));
+        }
+        assertThat(cluster.replay(List.of()).visited).isEmpty();
+        assertThat(cluster.taken).isZero();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, ROOMY})
+  void aWholeFileOverADayAheadNeedsItsEndNamed(int capacity) {
+    List<Long> rows = recording(NOW + 2 * DAY, 10, 40);
+    Cluster doubted = new Cluster(NOW, capacity).replay(rows);
+    assertThat(doubted.visited).isEmpty();
+    assertThat(doubted.refused.values()).hasSize(400).containsOnly(Verdict.FUTURE);
+    assertThat(new Cluster(NOW, capacity, new Replay.Known(false, true)).replay(rows).refused)
+        .isEmpty();
+    assertThat(new Cluster(NOW, capacity).replay(recording(NOW + DAY, 10, 40)).refused).isEmpty();
+  }
+
+  @Test
+  void phonesThatLeaveAreSentAmongAnyNumberOfRowsFromOutside() {
+    Cluster cluster = new Cluster(Epochs.NONE, 2000);
+    for (long epoch = NOW; epoch < NOW + 16; epoch++) {
+      cluster.add(recording(epoch, 1, epoch < NOW + 3 ? 120 : 20));
+      for (int phone = 0; phone < 300; phone++) {
+        cluster.addUnplaced(-1 - phone, epoch, 10);
+      }
+    }
+    assertThat(cluster.replay(List.of()).refused).isEmpty();
+  }
+
+  @Test
+  void anInputThatBreaksOffSendsNothingThatWaits() {
+    Cluster cluster = new Cluster(Epochs.NONE, ROOMY).add(recording(NOW, 10, 100));
+    cluster.replay.abandon();
+    assertThat(cluster.visited).isEmpty();
+    assertThat(cluster.refused.values()).hasSize(1000).containsOnly(Verdict.UNAVAILABLE);
   }
 
   @Test
@@ -227,16 +342,17 @@ class ReplayTest {
         .isEmpty();
     Cluster stuck = new Cluster(NOW, ROOMY);
     for (int row = 0; row < 500; row++) {
-      stuck.replay.add(new Row(++stuck.rows, 7, NOW + 330 * DAY, 0, 45, 10, 0, 0));
+      stuck.add(7, NOW + 330 * DAY);
     }
     assertThat(stuck.replay(List.of()).visited).isEmpty();
   }
 
   @Test
-  void followsASparseRecordingAcrossAHole() {
+  void followsASparseRecordingAcrossAHoleOnlyToAnEndThatIsNamed() {
     List<Long> rows = recording(NOW + HOUR, 20, 2);
     rows.addAll(recording(NOW + 6 * HOUR, 20, 1));
-    Cluster cluster = new Cluster(NOW, ROOMY).replay(rows);
+    assertThat(new Cluster(NOW, ROOMY).replay(rows).visited).isEmpty();
+    Cluster cluster = new Cluster(NOW, ROOMY, new Replay.Known(false, true)).replay(rows);
     assertThat(cluster.refused).isEmpty();
     assertThat(cluster.clock).isEqualTo(NOW + 6 * HOUR + 19);
   }

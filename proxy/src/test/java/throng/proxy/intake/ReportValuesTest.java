@@ -59,6 +59,20 @@ class ReportValuesTest {
         .matches(manifest -> manifest.coverage() == 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, NaN", "0, 0, 5", "45.009, 10.019, -1"})
+  void aReportThatSaysNoFixLeavesTheGoodOneInPlace(double lat, double lon, double accuracy) {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    long now = cluster.world.nowMillis();
+    List<Sent> good = cluster.sendCrowd(feed, ProxyCluster.K, now);
+    Sent none = cluster.send(feed, new Report("p0", now + 1, lat, lon, 0, 0, accuracy));
+    cluster.finish(feed);
+
+    assertThat(none.verdict).isEqualTo(Verdict.INACCURATE);
+    assertThat(good).allMatch(each -> each.verdict == Verdict.COUNTED);
+  }
+
   @Test
   void jsonTakesUsualNamesUnitsAndUnixTimes() {
     JsonReportParser.Body body =
@@ -67,7 +81,7 @@ class ReportValuesTest {
             {'reports': [
               {'phone': 7, 'timestamp': 1799169303500, 'latitude': 45, 'lng': 10,
                'speed_kmh': 36, 'course': 90, 'accuracy': 8},
-              {'phone': 'a', 'time': 1799169303.5, %1$s, 'speed': 1000, 'heading': null},
+              {'phone': 'a', 'time': 1799169303.1, %1$s, 'speed': 1000, 'heading': null},
               {'phone': 'null', 'time': 1799169303, %1$s},
               [1, 2]]}"""
                 .formatted(PLACE));
@@ -75,8 +89,8 @@ class ReportValuesTest {
     assertThat(body.rows())
         .map(JsonReportParser.Row::report)
         .containsExactly(
-            new Report("7", 1799169303000L, 45, 10, 10, 90, 8),
-            new Report("a", 1799169303000L, 45, 10, 1000, Double.NaN),
+            new Report("7", 1799169303500L, 45, 10, 10, 90, 8),
+            new Report("a", 1799169303100L, 45, 10, 1000, Double.NaN),
             null,
             null);
     assertThat(body.rows().get(1).problem()).contains("impossible");

@@ -1,0 +1,73 @@
+package throng.cli.feed;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import throng.client.Verdict;
+
+/**
+ * Tells whether a run lost good rows. A fault always does. A row that is refused for its time may
+ * only have a wrong clock, but a crowd's rows are taken to be good.
+ */
+final class Losses {
+  private static final int MAX_LATE_PERCENT = 1;
+
+  private final int crowd;
+  private final LongSet latePhones = new LongOpenHashSet();
+  private final LongSet futurePhones = new LongOpenHashSet();
+  private long late;
+  private long future;
+  private long unwanted;
+
+  /** Takes how many phones make a crowd. */
+  Losses(int crowd) {
+    this.crowd = crowd;
+  }
+
+  /** Notes a row that is late or future by the user's choice, and so no loss. */
+  void noteUnwanted() {
+    unwanted++;
+  }
+
+  /** Notes a row that was refused without being sent. */
+  void noteRefused(Row row, Verdict verdict) {
+    if (verdict == Verdict.LATE) {
+      late++;
+      note(row, latePhones);
+    } else if (verdict == Verdict.FUTURE) {
+      future++;
+      note(row, futurePhones);
+    }
+  }
+
+  private void note(Row row, LongSet phones) {
+    if (phones.size() < crowd) {
+      phones.add(row.phone());
+    }
+  }
+
+  /** Throws if the run must not pass for a success. Every row must have its verdict. */
+  void check(Totals totals) throws IOException {
+    if (totals.rows() == totals.of(Verdict.INVALID)) {
+      throw new IllegalArgumentException(
+          totals.rows() == 0 ? "the input has no rows" : "no row could be read");
+    }
+    if (totals.rows() == totals.of(Verdict.UNAVAILABLE)) {
+      throw new IOException("the cluster took no report; see 'throng status'");
+    }
+    long rows = totals.rows() - unwanted;
+    long lost =
+        totals.sum(Verdict.LATE, Verdict.FUTURE)
+            + totals.sum(Verdict.OVERLOADED, Verdict.UNAVAILABLE, Verdict.UNKNOWN)
+            - unwanted
+            - future;
+    if (lost > late || latePhones.size() == crowd || 100 * late > MAX_LATE_PERCENT * rows) {
+      throw new IOException("faults or lateness cost %s of %s rows".formatted(lost, rows));
+    }
+    boolean noneTaken = totals.sum(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE) == 0;
+    if (futurePhones.size() == crowd || (future > 0 && noneTaken)) {
+      throw new IOException(
+          "%s of %s rows were too far ahead of the cluster's time".formatted(future, rows));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+# feed-2: One phone, or a file with wrong dates, moved the feed clock for good
+
+**Found by** the `feeds` and `reports` testers, models, in three ways:
+
+| Input | Result |
+|---|---|
+| One of 500 phones is 20 minutes fast | Time ended 20 minutes on. 59,000 rows of the next file were `late`, and 500 people read 0 at coverage 1. |
+| Three rows from next year, after `down` and `up` | Time moved a year on. |
+| Dates like `2027010518`, read as Unix seconds | Time moved to 2034. |
+
+**Cause.** `Replay` counted rows and measured holes. A phone that reports throughout leaves no hole, so it passed for the recording's thin end. A jump was weighed only against
+the same file's other rows, so a whole file was believed at any distance. And proxies keep the feed clock in memory, so after a restart `feed` took the cluster for a new one.
+
+**Fix.** `CrowdFollower` holds one rule, in phones and not rows, for pauses, full buffers and the end alike. [cli.md](../docs/cli.md#replaying-a-recording) states it. `Feed.clockEpoch` is
+never before the last published epoch. A late row that the open epoch would take now waits for a crowd too, since sending it closed that epoch.
+
+| Option | Why not, or why |
+|---|---|
+| k phones in the epoch itself | 50 phones that report once a minute would never move time, though `carry` counts them. |
+| k phones in the minutes before it | The crowd would vouch for a fast phone just after it. |
+| **k phones in it or the five minutes after** | Fewer than k can't move time, by construction. |
+| k phones and no more | A large city has k phones in a wrong time zone. Hence a tenth of the recent crowd. |
+| A tenth, always | A crowd that truly falls by nine tenths would be refused for ever. A wrong group under a tenth can't make a tenth of all rows, so that is the way out. |
+| Refuse ten digits that spell a date | They are true Unix times from 2033 on. The jump of over a day is what is wrong, whatever its cause. |
+
+One cut file in ten ends in the first tenth of an epoch. That epoch is followed if it has k phones and the next has not, since fast clocks would go on.
+
+**Tests.** In `ReplayTest`: `wrongClocksNeverMoveTimeOrCostAnotherRow` (300 seeds), `aFewPhonesAloneNeverMoveTimeHoweverMuchTheySend`, `aWholeFileOverADayAheadNeedsItsEndNamed`.
+`FeedEndingsTest.theFeedClockIsKnownAfterEveryProxyHasRestarted`.
+
+**Cost.** A recording of fewer than k phones, the last rows of a thin one, and a file that starts over a day after the last need `--to`. Counting each epoch's phones costs a hash-set insert a row.
+
+**Limits.** A tenth of the phones with one wrong clock still win. So do k phones that are fast by exactly one epoch, for that epoch. A new cluster has no time to compare with, so it believes its first file.

@@ -1,0 +1,18 @@
+# feed-6: Input that was cut short closed its epochs for good
+
+**Found by** the `leads` tester, a model. Half of a gzip file, ordered by phone, closed 180 epochs with 1,000 of 2,000 people at coverage 1. Only then did `feed` report the error.
+It was also known that a CSV cut inside its last field was believed.
+
+**Cause.** The thread that reads ended the queue alike on success and failure, and its error was looked at after the replay had finished.
+
+**Fix.** The error is looked at first. `Replay.abandon` then sends nothing that waits, and `Feed.abandon` leaves the last epoch open. The same call makes a failed live feed's
+phones missing, where closing it had called them switched off (cover-2).
+
+Plain text has no trailer. But a last line with no line break is taken for a cut if it lacks fields, or if its last value is one that is read and is shorter than that of
+each of at least ten rows above. Refusing every file without a final line break was rejected: many programs write them.
+
+**Tests.** `RealInputsIT.aGzipFileThatIsCutShortClosesNoEpoch`, `ReportCsvTest.aFileThatIsCutInsideItsLastLineIsAnError`, `FeedEndingsTest`.
+
+**Cost.** A whole file whose last value happens to be its shortest needs a final line break, and the message says so.
+
+**Limits.** A plain file that is cut at a line's end, or whose cut value is as long as some whole one, looks whole. No reader can tell; gzip can.
