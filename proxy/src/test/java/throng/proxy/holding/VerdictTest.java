@@ -52,7 +52,8 @@ class VerdictTest {
         Map.of(
             Verdict.DUPLICATE, List.of(new Report("p0", now, 45.009, 10.019, 0, 0)),
             Verdict.SPARSE, List.of(new Report("lone", now, 45.009, 10.019, 0, 0)),
-            Verdict.OUTSIDE, List.of(new Report("null island", 0, 0, 0, 0, 0)),
+            Verdict.OUTSIDE, List.of(new Report("far", 0, 1, 1, 0, 0)),
+            Verdict.INACCURATE, List.of(new Report("null island", 0, 0, 0, 0, 0)),
             Verdict.INVALID,
                 List.of(
                     new Report("a", now, -96, 10, 0, 0),
