@@ -119,6 +119,12 @@ public final class ProxyCluster {
     return new ProxyCluster(seed, "   ", parameters.withHoldback(0.05), 1 << 24, Long.MAX_VALUE);
   }
 
+  /** As {@link #inRacks}, on three proxies whose memory is their only limit. */
+  public static ProxyCluster withMemory(long seed, long bytes) {
+    return new ProxyCluster(
+        seed, "   ", small(10_000, ClockSource.WALL).withHoldback(0.05), bytes, Long.MAX_VALUE);
+  }
+
   private static Parameters small(long epochMillis, ClockSource clock) {
     return new Parameters(BOUNDS, K, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock);
   }

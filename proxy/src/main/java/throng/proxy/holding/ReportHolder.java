@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -62,7 +63,10 @@ public final class ReportHolder {
   private long frozenThrough = Epochs.NONE;
   private final StallDetector stalls;
 
-  /** It refuses reports while they and its tables fill the memory of the shedder's capacity. */
+  /** What the newest tables' epoch admitted, until the shedder has been told their size. */
+  private OptionalInt unmeasuredShare = OptionalInt.empty();
+
+  /** It refuses reports while they fill the room that the shedder gives them. */
   public ReportHolder(
       NodeContext context,
       ClusterClock clock,
@@ -107,6 +111,19 @@ public final class ReportHolder {
   public void tick() {
     noticeStall();
     fetcher.poll();
+    measureTables();
+  }
+
+  private void measureTables() {
+    if (unmeasuredShare.isPresent() && fetcher.lacking() == 0) {
+      tables
+          .phones()
+          .ifPresent(
+              phones -> {
+                shedder.tablesMade(phones, unmeasuredShare.getAsInt());
+                unmeasuredShare = OptionalInt.empty();
+              });
+    }
   }
 
   /** How many shards' phone tables this proxy should have, and has yet to copy. */
@@ -174,6 +191,7 @@ public final class ReportHolder {
     decidedThrough = decision.epoch();
     if (!decision.manifest().gap()
         && decision.manifest().totals() instanceof EpochTotals.V2 totals) {
+      unmeasuredShare = OptionalInt.of(totals.coverage().admitted());
       Tallier tallier = open(decision.epoch());
       Map<Integer, CompletableFuture<RowOutcomes>> outcomes =
           tallier.apply(decision, totals.rules());
@@ -217,8 +235,9 @@ public final class ReportHolder {
    */
   private boolean hasRoomFor(long epoch) {
     int shares = clock.beyondSlowestFeed(epoch) ? 2 : 1;
-    long bytes = Math.max(epochs().mapToLong(HeldEpoch::bytes).sum(), buffers.usedBytes());
-    return bytes < shedder.capacity().bytes() / shares
+    long rowBytes = epochs().mapToLong(HeldEpoch::bytes).sum();
+    long tableBytes = Math.max(0, buffers.usedBytes() - rowBytes);
+    return rowBytes < shedder.roomForRows(tableBytes) / shares
         && (held.size() < MAX_EPOCHS / shares || held.containsKey(epoch));
   }
 

@@ -2,6 +2,7 @@ package throng.proxy.holding;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.proxy.decisions.Decision;
@@ -23,6 +24,18 @@ final class TableStore {
     if (last != null) {
       last.release();
     }
+  }
+
+  /** The phones in all tables, unless some are still being made. */
+  OptionalLong phones() {
+    long phones = 0;
+    for (TableRef ref : tables) {
+      if (ref != null && !ref.table.isDone()) {
+        return OptionalLong.empty();
+      }
+      phones += ref == null || ref.table.isCompletedExceptionally() ? 0 : ref.table.join().size();
+    }
+    return OptionalLong.of(phones);
   }
 
   /** Each shard's table's name, or {@link Decision#NONE}. */

@@ -63,7 +63,7 @@ public final class PhoneTable {
     return bytes;
   }
 
-  int size() {
+  public int size() {
     return chunks.stream().mapToInt(chunk -> chunk.capacity() / Long.BYTES / WORDS).sum();
   }
 

@@ -35,9 +35,17 @@ public final class Capacity {
     inTime.add(Long.MAX_VALUE);
   }
 
-  /** The memory for rows and tables. Past it a proxy refuses reports, whatever is shed. */
-  public long bytes() {
+  /** The memory for rows and tables. */
+  long bytes() {
     return maxBytes;
+  }
+
+  /**
+   * The most phones in its tables. A scan builds the next table beside the last, so they then take
+   * a fifth more than {@link #bytes}.
+   */
+  long phones() {
+    return maxBytes / BYTES_PER_REPORT * 3 / 2;
   }
 
   public long reports() {

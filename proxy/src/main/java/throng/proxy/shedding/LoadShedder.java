@@ -26,9 +26,11 @@ public final class LoadShedder {
   private static final long NOTICE_MILLIS = FeedProtocol.WATCH_MILLIS + 400;
 
   private static final int MAX_EPOCHS = 128;
+  private static final int UNSHED_RESERVE_PART = 64;
 
   private final Epochs epochs;
   private final Capacity capacity;
+  private final TableShare tables;
   private final boolean enabled;
   private final NavigableMap<Long, Load> loads = new TreeMap<>();
   private long decided = Epochs.NONE;
@@ -54,10 +56,23 @@ public final class LoadShedder {
     this.epochs = epochs;
     this.capacity = capacity;
     this.enabled = enabled;
+    tables = new TableShare(capacity.phones());
   }
 
-  public Capacity capacity() {
-    return capacity;
+  /**
+   * The memory for rows beside tables of this size. Past it a proxy refuses reports, whatever is
+   * shed. Tables shrink only in a scan, and an epoch without rows has none, so some is always left:
+   * enough for a full epoch where shedding bounds the tables, and for a light one where it can't.
+   */
+  public long roomForRows(long tableBytes) {
+    long reserve = capacity.bytes() / (enabled ? 2 : UNSHED_RESERVE_PART);
+    return Math.max(reserve, capacity.bytes() - tableBytes);
+  }
+
+  /** Notes how many phones this proxy's tables hold, as of an epoch that admitted some share. */
+  public void tablesMade(long phones, int admitted) {
+    tables.observe(phones, admitted);
+    loads.values().forEach(load -> lower(load, tables.share()));
   }
 
   /** An undecided epoch's share, of {@link Shedding#ALL}. */
@@ -127,6 +142,7 @@ public final class LoadShedder {
   }
 
   private void fit(Load load, double offered) {
+    lower(load, tables.share());
     if (offered > capacity.reports()) {
       lower(load, (int) (Shedding.ALL * (capacity.reports() / offered)));
     }

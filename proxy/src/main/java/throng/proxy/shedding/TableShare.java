@@ -1,0 +1,45 @@
+package throng.proxy.shedding;
+
+import throng.client.wire.Shedding;
+
+/**
+ * The share of phones that a proxy's phone tables have room for. Phones that report less often than
+ * once an epoch, or are remembered as missing, fill the tables while few reports come. A scan drops
+ * the entries of the phones that are shed.
+ */
+final class TableShare {
+  /**
+   * Phones that are admitted again take a carry to arrive, so the share rises with room to spare.
+   */
+  private static final double RISE_BELOW = 0.8;
+
+  private static final double RISE_TO = 0.9;
+
+  private final long mostPhones;
+  private int share = Shedding.ALL;
+  private long lastPhones;
+  private int lastAdmitted = Shedding.ALL;
+
+  TableShare(long mostPhones) {
+    this.mostPhones = mostPhones;
+  }
+
+  /** Of {@link Shedding#ALL}. */
+  int share() {
+    return share;
+  }
+
+  /** Learns how many phones the tables of an epoch hold, which admitted this share. */
+  void observe(long phones, int admitted) {
+    double kept = lastPhones * Math.min(1, (double) admitted / lastAdmitted);
+    double growth = lastPhones == 0 ? 0 : Math.max(0, phones - kept);
+    double fullness = (phones + growth) / mostPhones;
+    lastPhones = phones;
+    lastAdmitted = admitted;
+    if (fullness > 1) {
+      share = Math.max(1, (int) (admitted / fullness));
+    } else if (fullness < RISE_BELOW) {
+      share = (int) Math.min(Shedding.ALL, Math.ceil(share * RISE_TO / fullness));
+    }
+  }
+}

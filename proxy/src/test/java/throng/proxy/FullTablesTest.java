@@ -1,0 +1,68 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.model.Manifest;
+import throng.testkit.World;
+
+/**
+ * Phones that report once in three epochs fill the tables, while the reports are within capacity.
+ */
+class FullTablesTest {
+  private static final long START = World.START_MILLIS + 10_000;
+  private static final int BYTES_PER_REPORT = 80;
+
+  /** At this size each table has a slab, and together those are more than the proxy's room. */
+  @Test
+  void tablesThatFillTheMemoryLeaveRoomForReports() {
+    ProxyCluster cluster = ProxyCluster.withMemory(1, 8 << 20);
+
+    run(cluster, 55_000, 55_000, 55_000, 1000, 1000, 1000, 1000);
+
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    assertThat(cluster.archive.weight(manifests(cluster).get(6))).isEqualTo(3000);
+  }
+
+  @Test
+  void phonesAreShedUntilTheTablesFitAndNoLonger() {
+    int capacity = 2000;
+    int copiesPerProxy = capacity * 3 / 2;
+    int busy = copiesPerProxy * 85 / 100;
+    ProxyCluster cluster = ProxyCluster.withMemory(1, capacity * BYTES_PER_REPORT);
+
+    run(cluster, IntStream.range(0, 17).map(epoch -> epoch < 11 ? busy : 100).toArray());
+
+    List<Manifest> manifests = manifests(cluster);
+    assertThat(manifests).hasSize(17).noneMatch(Manifest::gap);
+    for (Manifest full : manifests.subList(4, 11)) {
+      assertThat((double) cluster.archive.weight(full) / copiesPerProxy).isBetween(1.1, 1.6);
+    }
+    assertThat(ProxyCluster.coverage(manifests.get(16)).admitted()).isEqualTo(10_000);
+  }
+
+  private static void run(ProxyCluster cluster, int... reports) {
+    World world = cluster.world;
+    Feed feed = cluster.feed("a");
+    for (int epoch = 0; epoch < reports.length; epoch++) {
+      world.runFor(START + epoch * 10_000L + 4000 - world.nowMillis());
+      for (int phone = 0; phone < reports[epoch]; phone++) {
+        String name = "p" + epoch % 3 + "-" + phone;
+        cluster.send(feed, new Report(name, world.nowMillis(), 45.0005, 10.0005, 0, 0));
+      }
+    }
+    world.runFor(10_000);
+    cluster.finish(feed);
+  }
+
+  private static List<Manifest> manifests(ProxyCluster cluster) {
+    return cluster.archive.manifests().stream()
+        .filter(each -> each.epoch() >= START / 10_000)
+        .toList();
+  }
+}
