@@ -1,5 +1,7 @@
 package throng.gateway;
 
+import throng.model.ManifestId;
+import com.google.common.collect.Streams;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.question;
@@ -105,6 +107,32 @@ class DeclaredGapTest {
         .map(JsonNode::isNull)
         .containsExactly(false, true, false, false);
     assertThat(cluster.count(1, epochs).text()).isEqualTo(cluster.count(epochs).text());
+  }
+
+  @Test
+  void aGapOfAHistoryThatARestoreGaveUpKeepsNoServerFromRefilling() {
+    List<SimDisk> backup = cluster.servers.stream().map(at -> at.disk().snapshot()).toList();
+    ManifestId backedUp = cluster.publisher.head();
+    cluster.publisher.publish(first(HOURS), first(HOURS) + EPOCHS);
+    cluster.servers.forEach(SimMachine::crash);
+    Streams.forEachPair(
+        cluster.servers.stream(), backup.stream(), (server, disk) -> server.disk().restore(disk));
+    cluster.servers.forEach(SimMachine::start);
+    cluster.world.runFor(10_000);
+    cluster.publisher.declareGap(first(HOURS) + 1, first(HOURS) + EPOCHS);
+    cluster.publisher.resumeFrom(backedUp);
+    cluster.publisher.publish(first(HOURS + 1));
+
+    for (SimMachine<StorageService> server : cluster.servers) {
+      server.crash();
+      server.disk().wipe();
+      server.start();
+      cluster.world.runUntil(() -> problems().isEmpty(), 60_000);
+    }
+
+    cluster.gateways.get(1).restart();
+    cluster.world.runFor(5000);
+    assertThat(cluster.count(1, ALL).json().get("series")).isEqualTo(whole.get("series"));
   }
 
   private void checkGap(JsonNode answer, int lost) {

@@ -1,5 +1,6 @@
 package throng.model;
 
+import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -61,6 +62,22 @@ public record Catalog(
   /** The epochs of all declared gaps. */
   public RangeSet<Long> gapEpochs() {
     return ImmutableRangeSet.unionOf(Lists.transform(gaps, Gap::epochs));
+  }
+
+  /**
+   * The manifest with which the chain goes on, if one that it needs is lost in a declared gap. Gaps
+   * that meet are crossed as one, by the earliest's link: whoever declared a later one may have
+   * lacked the manifests before them all. Nothing but that need may lead to a link, since it can
+   * name a manifest of a history that a restore gave up.
+   *
+   * @return nothing if the epoch is in no declared gap
+   */
+  public Optional<ManifestId> manifestBeforeGapAt(long epoch) {
+    Range<Long> run = gapEpochs().rangeContaining(epoch);
+    return gaps.stream()
+        .filter(gap -> run != null && gap.from() == run.lowerEndpoint())
+        .max(Comparator.comparingLong(Gap::previous))
+        .map(gap -> new ManifestId(gap.previous(), gap.previousDigest()));
   }
 
   /** The runs of the epochs {@code [from, to)} that may be read, in order. Each is half open. */

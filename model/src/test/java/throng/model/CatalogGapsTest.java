@@ -34,6 +34,17 @@ class CatalogGapsTest {
   }
 
   @Test
+  void gapsThatMeetAreCrossedByTheEarliestsLink() {
+    Digest digest = new Digest(1, 2);
+    Catalog catalog = with(new Gap(20, 30, 15, digest), new Gap(30, 40, 3, Digest.NONE));
+
+    assertThat(catalog.manifestBeforeGapAt(39)).contains(new ManifestId(15, digest));
+    assertThat(catalog.manifestBeforeGapAt(20)).contains(new ManifestId(15, digest));
+    assertThat(catalog.manifestBeforeGapAt(19)).isEmpty();
+    assertThat(catalog.manifestBeforeGapAt(40)).isEmpty();
+  }
+
+  @Test
   void gapsAreCutOutOfARange() {
     Catalog catalog = with(new Gap(30, 40, 29, Digest.NONE), new Gap(10, 20, 5, Digest.NONE));
 

@@ -1,5 +1,7 @@
 package throng.cluster.backup;
 
+import static java.util.stream.Collectors.toSet;
+import com.google.common.collect.Range;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -156,7 +158,8 @@ public final class Backup {
         span = spans.span(next.epoch());
         BackupSpan files = folder.span(span);
         CheckedSpan done = checked.get(next);
-        if (done == null || done.stamp() != files.stamp()) {
+        // Where the chain crosses a gap depends on the catalog, which no stamp covers.
+        if (done == null || done.stamp() != files.stamp() || crossesGap(done)) {
           progress.accept("copying the hour of " + hour() + ", and going back");
           done = copy(files, next);
           checked.put(next, done);
@@ -164,8 +167,26 @@ public final class Backup {
         kept.add(done);
         next = done.before();
       }
+      requireNothingDropped(kept);
       folder.commit(signed, signedCatalog.orElse(null), kept);
       return new Result(head.epoch(), kept.size(), copied.get());
+    }
+
+    private boolean crossesGap(CheckedSpan done) {
+      return catalog.gapEpochs().intersects(Range.openClosed(done.before().epoch(), done.last().epoch()));
+    }
+
+    /** The commit deletes the hours that were not visited, which may be the only copies. */
+    private void requireNothingDropped(List<CheckedSpan> kept) throws IOException {
+      Set<Long> visited = kept.stream().map(each -> spans.span(each.last().epoch())).collect(toSet());
+      for (CheckedSpan held : folder.index().spans()) {
+        long hour = spans.span(held.last().epoch());
+        if (hour >= firstKeptSpan
+            && !visited.contains(hour)
+            && !catalog.gapEpochs().contains(held.last().epoch())) {
+          throw refusal("holds the hour of %s, which the cluster's history lacks".formatted(Placement.start(hour)));
+        }
+      }
     }
 
     private CheckedSpan copy(BackupSpan files, ManifestId last) throws IOException {
@@ -181,7 +202,7 @@ public final class Backup {
       if (chain.before().epoch() < earlier.epoch()
           && earlier.epoch() <= last.epoch()
           && !chain.contains(earlier)
-          && SpanChain.gapAt(earlier.epoch(), catalog).isEmpty()) {
+          && !catalog.gapEpochs().contains(earlier.epoch())) {
         throw refusal("the cluster's history does not go on from there");
       }
       if (manifests.size() > before) {

@@ -27,12 +27,12 @@ record SpanChain(List<Manifest> manifests, List<Manifest> released, ManifestId b
     ManifestId next = last;
     while (next.epoch() >= firstEpoch) {
       Manifest manifest = atHand.get(next.digest());
-      Optional<Gap> gap = gapAt(next.epoch(), catalog);
+      Optional<ManifestId> link = catalog.manifestBeforeGapAt(next.epoch());
       if (manifest != null) {
         manifests.addFirst(manifest);
         next = new ManifestId(manifest.previous(), manifest.previousDigest());
-      } else if (gap.isPresent()) {
-        next = new ManifestId(gap.get().previous(), gap.get().previousDigest());
+      } else if (link.isPresent()) {
+        next = link.get();
       } else {
         break;
       }
@@ -40,13 +40,9 @@ record SpanChain(List<Manifest> manifests, List<Manifest> released, ManifestId b
     return new SpanChain(
         List.copyOf(manifests),
         manifests.stream()
-            .filter(each -> !each.gap() && gapAt(each.epoch(), catalog).isEmpty())
+            .filter(each -> !each.gap() && !catalog.gapEpochs().contains(each.epoch()))
             .toList(),
         next);
-  }
-
-  static Optional<Gap> gapAt(long epoch, Catalog catalog) {
-    return catalog.gaps().stream().filter(gap -> gap.epochs().contains(epoch)).findFirst();
   }
 
   boolean contains(ManifestId id) {

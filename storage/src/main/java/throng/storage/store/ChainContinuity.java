@@ -76,22 +76,12 @@ final class ChainContinuity {
   long startOfRun(long epoch) {
     Range<Long> run = chained.rangeContaining(epoch);
     long start = run == null ? epoch + 1 : run.lowerEndpoint();
-    Gap gap = declared(start - 1);
-    if (gap == null) {
+    ManifestId link = catalog.get().manifestBeforeGapAt(start - 1).orElse(null);
+    if (link == null) {
       return start;
     }
-    return declared(gap.previous()) != null
-            || files.has(new ManifestId(gap.previous(), gap.previousDigest()))
-        ? startOfRun(gap.previous())
-        : gap.previous() + 1;
-  }
-
-  private @Nullable Gap declared(long epoch) {
-    for (Gap gap : catalog.get().gaps()) {
-      if (gap.epochs().contains(epoch)) {
-        return gap;
-      }
-    }
-    return null;
+    return catalog.get().gapEpochs().contains(link.epoch()) || files.has(link)
+        ? startOfRun(link.epoch())
+        : link.epoch() + 1;
   }
 }

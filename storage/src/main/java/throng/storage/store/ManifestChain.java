@@ -1,5 +1,6 @@
 package throng.storage.store;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -57,7 +58,7 @@ public final class ManifestChain {
   public record Hole(long from, long last, Digest digest) {}
 
   /** A manifest or a declared gap that begins at {@code epoch}, and names the manifest before. */
-  private record Successor(long epoch, long previous, Digest previousDigest) {}
+  private record Successor(long epoch, ManifestId previous) {}
 
   ManifestChain(
       StorageFiles folder,
@@ -278,11 +279,12 @@ public final class ManifestChain {
       if (hole == null || next == null) {
         return null;
       }
-      if (next.previous + 1 >= hole.upperEndpoint()) {
-        return new Hole(hole.lowerEndpoint(), next.previous, next.previousDigest);
+      long last = next.previous.epoch();
+      if (last + 1 >= hole.upperEndpoint()) {
+        return new Hole(hole.lowerEndpoint(), last, next.previous.digest());
       }
       // It was a gap before a sealed span or a declared gap, whose name does not tell of it.
-      catalog.get().outsideGaps(next.previous + 1, hole.upperEndpoint()).forEach(known::add);
+      catalog.get().outsideGaps(last + 1, hole.upperEndpoint()).forEach(known::add);
       changed(spans.span(next.epoch));
     }
     return null;
@@ -302,7 +304,12 @@ public final class ManifestChain {
   public List<Gap> holes() {
     List<Gap> holes = new ArrayList<>();
     for (Hole hole = holeBefore(newest()); hole != null; hole = holeBefore(hole.from)) {
-      ChainedManifest before = files.before(hole.from);
+      ChainedManifest held = files.before(hole.from);
+      ManifestId before =
+          Comparators.max(
+              held == null ? ManifestId.NONE : held.id(),
+              catalog.get().manifestBeforeGapAt(hole.from - 1).orElse(ManifestId.NONE),
+              Comparator.comparingLong(ManifestId::epoch));
       // A sealed span was whole, so nothing followed its last manifest within it.
       long span = spans.span(hole.from);
       boolean afterSealed = files.isSealed(span) && span < spans.span(hole.last);
@@ -310,24 +317,24 @@ public final class ManifestChain {
           new Gap(
               afterSealed ? spans.firstEpoch(span + 1) : hole.from,
               hole.last + 1,
-              before == null ? Epochs.NONE : before.epoch(),
-              before == null ? Digest.NONE : before.digest()));
+              before.epoch(),
+              before.digest()));
     }
     return holes;
   }
 
+  /** A declared gap speaks only where the next manifest does not reach back over it. */
   private @Nullable Successor successor(long epoch) {
-    Stream<Successor> manifest =
-        Stream.ofNullable(files.from(epoch))
-            .map(ChainedManifest::manifest)
-            .map(next -> new Successor(next.epoch(), next.previous(), next.previousDigest()));
-    Stream<Successor> gaps =
-        catalog.get().gaps().stream()
-            .filter(gap -> gap.from() >= epoch)
-            .map(gap -> new Successor(gap.from(), gap.previous(), gap.previousDigest()));
-    return Stream.concat(manifest, gaps)
-        .min(Comparator.comparingLong(Successor::epoch))
-        .orElse(null);
+    ChainedManifest next = files.from(epoch);
+    Successor manifest =
+        next == null ? null : new Successor(next.epoch(), next.manifest().parent());
+    long reached = manifest == null ? Long.MAX_VALUE : manifest.previous.epoch() + 1;
+    return catalog.get().gaps().stream()
+        .map(Gap::from)
+        .filter(from -> epoch <= from && from < reached)
+        .min(Comparator.naturalOrder())
+        .map(from -> new Successor(from, catalog.get().manifestBeforeGapAt(from).orElseThrow()))
+        .orElse(manifest);
   }
 
   /** Seals a span if it is open and whole. */
