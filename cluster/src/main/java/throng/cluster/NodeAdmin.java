@@ -3,11 +3,13 @@ package throng.cluster;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.AdminClient;
@@ -191,6 +193,10 @@ public final class NodeAdmin {
     Catalog before = admin.catalog();
     Node node = find(before, name);
     checkSize(before, node);
+    if (node.role() == Role.PROXY) {
+      // Only to refuse before anything is changed.
+      withoutVote(before, name);
+    }
     if (admin.ask(node).answer() != null) {
       drain(name, progress);
     } else if (!force) {
@@ -206,18 +212,51 @@ public final class NodeAdmin {
     if (node.role() == Role.STORAGE && !force) {
       requireOthersWhole(name, progress);
     }
-    Catalog catalog =
-        admin.change(
-            current -> {
-              Node leaving = find(current.catalog(), name);
-              checkSize(current.catalog(), leaving);
-              CatalogDraft draft = CatalogDraft.after(current.catalog());
-              draft.nodes().remove(leaving);
-              draft.revoked().add(name);
-              draft.chooseVoters();
-              return draft;
-            });
+    Catalog catalog;
+    do {
+      catalog = admin.change(current -> stepOut(current.catalog(), name));
+    } while (catalog.node(name).isPresent());
     admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+  }
+
+  /**
+   * A proxy first gives up its vote. The ledger's leader refuses the second step until the ledger
+   * has followed the first.
+   */
+  private CatalogDraft stepOut(Catalog catalog, String name) {
+    CatalogDraft draft = CatalogDraft.after(catalog);
+    if (catalog.revoked().contains(name)) {
+      // The step was decided, and another change came before its answer.
+      return draft;
+    }
+    Node leaving = find(catalog, name);
+    checkSize(catalog, leaving);
+    if (leaving.role() == Role.PROXY) {
+      Collections.copy(draft.nodes(), withoutVote(catalog, name));
+    }
+    if (leaving.role() != Role.PROXY || draft.nodes().equals(catalog.nodes())) {
+      draft.nodes().remove(leaving);
+      draft.revoked().add(name);
+    }
+    return draft;
+  }
+
+  private List<Node> withoutVote(Catalog catalog, String name) {
+    Set<String> silent =
+        admin.ask(catalog.nodes(Role.PROXY)).stream()
+            .filter(proxy -> proxy.answer() == null)
+            .map(Member::name)
+            .collect(Collectors.toSet());
+    List<Node> nodes = TopologyRules.withoutVote(find(catalog, name), catalog.nodes(), silent);
+    for (Node node : nodes) {
+      boolean unfit = silent.contains(node.name()) || node.draining();
+      if (unfit && node.voter() && !find(catalog, node.name()).voter()) {
+        throw new IllegalArgumentException(
+            "%s would have to take the vote of %s; first start, resume or remove it"
+                .formatted(node.name(), name));
+      }
+    }
+    return nodes;
   }
 
   private void requireOthersWhole(String leaving, Consumer<String> progress) throws IOException {

@@ -1,6 +1,7 @@
 package throng.ledger;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import throng.model.Node;
 
@@ -42,6 +43,12 @@ public interface Ledger extends AutoCloseable {
    * and hands the lead to another if it is draining.
    */
   void members(List<Node> proxies);
+
+  /**
+   * The proxies whose votes the ledger needs, or is about to: the catalog only says which should
+   * vote. Only the leader's answer is sure to be whole.
+   */
+  Set<String> voters();
 
   /** If this member leads, it soon hands the lead to another voter that is up. */
   void standAside();

@@ -53,11 +53,13 @@ class MembershipTest {
       nodes.set(2, cluster.node(3, true));
       cluster.up().forEach(proxy -> proxy.ledger().members(nodes));
       throughout(A_WHILE, () -> assertThat(cluster.statusOf(leaver).roster().voters()).hasSize(3));
+      assertThat(cluster.leader().ledger().voters()).contains(old.name());
       cluster.add(nodes.get(2), nodes).start();
       cluster.up().forEach(proxy -> proxy.ledger().members(nodes));
       eventually(() -> assertThat(leaver.problems()).isNotEmpty());
       leaver.stop();
       changeMembers(cluster, nodes);
+      eventually(() -> assertThat(cluster.leader().ledger().voters()).doesNotContain(old.name()));
 
       cluster.up().get(0).stop();
       cluster.commit("with the replacement");

@@ -26,6 +26,7 @@ public final class ModelLedger {
   private final List<byte[]> log = new ArrayList<>();
   private final Map<String, Snapshot> snapshots = new LinkedHashMap<>();
   private final Set<String> cutOff = new HashSet<>();
+  private final Set<String> voters = new HashSet<>();
   private Member leader;
   private long electAt;
   private long commitGapMillis;
@@ -56,6 +57,11 @@ public final class ModelLedger {
   /** The proxies that can't reach the other members. */
   public Set<String> cutOff() {
     return cutOff;
+  }
+
+  /** Those whose votes it says that it needs. It has no changes of members, so a test sets them. */
+  public Set<String> voters() {
+    return voters;
   }
 
   /** Loses the whole log. Every proxy must be down. */
@@ -179,6 +185,11 @@ public final class ModelLedger {
 
     @Override
     public void members(List<Node> proxies) {}
+
+    @Override
+    public Set<String> voters() {
+      return voters;
+    }
 
     @Override
     public void standAside() {

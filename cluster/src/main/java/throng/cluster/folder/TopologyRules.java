@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import throng.model.Node;
 import throng.model.Placement;
@@ -43,13 +44,34 @@ public final class TopologyRules {
    * change.
    */
   public static List<Node> withVoters(List<Node> nodes) {
+    return withVoters(nodes, Set.of());
+  }
+
+  /**
+   * The nodes, with a proxy draining and its vote given to another, as if it were gone.
+   *
+   * @param silent the proxies that do not answer, which vote only if they must
+   */
+  public static List<Node> withoutVote(Node leaving, List<Node> nodes, Set<String> silent) {
+    List<Node> rest = new ArrayList<>(nodes);
+    rest.remove(leaving);
+    List<Node> all = new ArrayList<>(withVoters(rest, silent));
+    all.add(nodes.indexOf(leaving), with(leaving, false, true));
+    return all;
+  }
+
+  private static List<Node> withVoters(List<Node> nodes, Set<String> silent) {
     List<Node> others = new ArrayList<>(nodes);
     others.removeIf(node -> node.role() != Role.PROXY);
-    int wanted = others.size() >= MAX_VOTERS ? MAX_VOTERS : MIN_PROXIES;
+    // One that has given up its vote may be on its way out, so it gets one only if it must.
+    Predicate<Node> leaves = node -> node.draining() && !node.voter();
+    long able = others.stream().filter(leaves.negate()).count();
+    int wanted = able >= MAX_VOTERS ? MAX_VOTERS : MIN_PROXIES;
     Set<Node> voters = new HashSet<>();
     while (voters.size() < wanted) {
       others.sort(
-          Comparator.comparing(Node::draining)
+          Comparator.comparing((Node node) -> silent.contains(node.name()))
+              .thenComparing(Node::draining)
               .thenComparing(node -> !node.voter())
               .thenComparingLong(
                   node ->

@@ -96,6 +96,19 @@ class TopologyRulesTest {
   }
 
   @Test
+  void aProxyThatLeavesGivesItsVoteToOneThatAnswers() {
+    Node leaving = proxy("a1", true);
+    List<Node> proxies =
+        List.of(
+            leaving, proxy("b1", true), proxy("c1", true), proxy("d1", true), proxy("e1", true));
+
+    List<Node> after = TopologyRules.withoutVote(leaving, proxies, Set.of("b1"));
+
+    assertThat(after).filteredOn(Node::voter).map(Node::name).containsExactly("c1", "d1", "e1");
+    assertThat(TopologyRules.withVoters(after)).as("after another change").isEqualTo(after);
+  }
+
+  @Test
   void aSpecListsAllOfItsProblems() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> SPEC.withBasePort(65_500).withNodes(2, 30, 0))

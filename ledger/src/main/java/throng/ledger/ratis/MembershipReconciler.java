@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -40,6 +41,9 @@ final class MembershipReconciler {
 
   private volatile boolean needsNewLeader;
 
+  /** The voters before and after the step that is being chosen, or has yet to be committed. */
+  private volatile Set<String> changing = Set.of();
+
   MembershipReconciler(String name, MemberClient peers) {
     this.name = name;
     this.peers = peers;
@@ -53,9 +57,19 @@ final class MembershipReconciler {
     needsNewLeader = true;
   }
 
+  /** As {@link throng.ledger.Ledger#voters}, given the members as this one's log has them. */
+  Set<String> voters(Optional<MemberConfiguration> now) {
+    Set<String> voters = new TreeSet<>(changing);
+    now.ifPresent(members -> members.electorates().forEach(voters::addAll));
+    return voters;
+  }
+
   /** Takes the next step, if one is due. May block to ask the members how they stand. */
   void tend(RaftMember member) throws IOException {
     List<Node> proxies = wanted;
+    if (step.isDone()) {
+      changing = Set.of();
+    }
     if (!member.leading()) {
       needsNewLeader = false;
     }
@@ -77,6 +91,7 @@ final class MembershipReconciler {
     if (handOver
         || !now.voters().keySet().equals(goal.voters().keySet())
         || !now.listeners().keySet().equals(goal.listeners().keySet())) {
+      changing = Sets.union(now.voters().keySet(), goal.voters().keySet());
       peers.learn(goal);
       List<MemberStatus> answers = peers.askAll(0);
       Optional<String> successor =

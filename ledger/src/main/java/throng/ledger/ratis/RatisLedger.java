@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,11 @@ public final class RatisLedger implements Ledger {
   @Override
   public void members(List<Node> proxies) {
     membership.want(proxies);
+  }
+
+  @Override
+  public Set<String> voters() {
+    return membership.voters(member().map(RaftMember::configuration));
   }
 
   @Override

@@ -3,8 +3,10 @@ package throng.proxy.catalog;
 import java.util.concurrent.CompletableFuture;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Place;
+import throng.model.Role;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Router;
@@ -71,6 +73,7 @@ public final class CatalogHandler {
       throw unavailable(
           "most storage servers have yet to take the last change of servers; start them");
     }
+    requireNoVoterLeaves(catalog, next);
     long slot = slotAfter(0);
     Parameters inForce =
         parameters.after(catalog.changeAt(parameters, ledgerClient.now().lastEpoch()));
@@ -86,6 +89,22 @@ public final class CatalogHandler {
               }
               return current();
             });
+  }
+
+  /** A proxy that is taken out is cut off at once, so the ledger must have let its vote go. */
+  private void requireNoVoterLeaves(Catalog catalog, Catalog next) {
+    for (Node proxy : catalog.nodes(Role.PROXY)) {
+      if (next.node(proxy.name()).isEmpty()) {
+        if (ledgerClient.ledger().voters().contains(proxy.name())) {
+          throw unavailable(
+              "the ledger still needs the vote of %s; start the proxies that are down, and try again"
+                  .formatted(proxy.name()));
+        }
+        if (!ledgerClient.ledger().leading()) {
+          throw unavailable("only the leader can tell whether the ledger needs " + proxy.name());
+        }
+      }
+    }
   }
 
   private Change allowed(Parameters inForce, Catalog catalog, Catalog next, long slot) {
