@@ -1,13 +1,12 @@
 package throng.gateway;
 
-import throng.model.ManifestId;
-import com.google.common.collect.Streams;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.question;
 import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
+import throng.model.ManifestId;
 import throng.storage.StorageService;
 import throng.testkit.SimDisk;
 import throng.testkit.SimMachine;

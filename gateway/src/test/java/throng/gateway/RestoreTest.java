@@ -9,8 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.ManifestId;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.rpc.Network;
+import throng.protocol.PublishProtocol;
 import throng.testkit.SimDisk;
 import throng.testkit.SimMachine;
 
@@ -79,6 +84,44 @@ class RestoreTest {
     check(cluster.count(1, series(OLD_END)), OLD_END);
   }
 
+  @Test
+  void aGatewayThatWasLeftRunningKeepsARevocationThatStorageHasLost() {
+    Catalog first = cluster.world.catalog();
+    publisher.change(first.places(), first.keys());
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(1000);
+    ManifestId backedUp = publisher.head();
+    List<SimDisk> backup = disks();
+    publisher.publish(FORK, OLD_END);
+    publisher.change(first.places(), List.of(first.keys().get(0).asRevoked()));
+
+    restore(backup, backedUp);
+    cluster.world.runFor(10_000);
+    publisher.publish(OLD_END + 1);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.gateways.get(0).service().status().newest()).isEqualTo(OLD_END + 1);
+    assertThat(cluster.count(series(FORK)).status()).isEqualTo(403);
+  }
+
+  @Test
+  void aHigherCatalogOnOneOldDiskBringsNoKeyBack() {
+    Catalog first = cluster.world.catalog();
+    publisher.publish(FIRST, FORK);
+    publisher.change(first.places(), List.of(first.keys().get(0).asRevoked()));
+    Signed abandoned = Signed.sign(first.withVersion(9).encode(), cluster.world.signingKey());
+    Network proxy = cluster.world.client("old-proxy", Role.PROXY).network();
+    cluster.world.await(
+        proxy.call(cluster.servers.get(0).node(), PublishProtocol.CATALOG, abandoned, 1000));
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.count(series(FORK)).status()).isEqualTo(403);
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(5000);
+    assertThat(cluster.count(series(FORK)).status()).isEqualTo(403);
+    assertThat(cluster.servers).filteredOn(at -> at.service().status().catalog() == 9).hasSize(1);
+  }
+
   /** Fills every cache of gateway 0, and gives the disks of the history that is left behind. */
   private List<SimDisk> restoreAfterMuchAsking() {
     publisher.publish(FIRST, FORK);
@@ -96,13 +139,17 @@ class RestoreTest {
       check(cluster.count(series(end)), end);
     }
     List<SimDisk> old = disks();
+    restore(backup, backedUp);
+    return old;
+  }
+
+  private void restore(List<SimDisk> backup, ManifestId backedUp) {
     cluster.servers.forEach(SimMachine::crash);
     for (int i = 0; i < backup.size(); i++) {
       cluster.servers.get(i).disk().restore(backup.get(i));
     }
     cluster.servers.forEach(SimMachine::start);
     publisher.resumeFrom(backedUp);
-    return old;
   }
 
   private List<SimDisk> disks() {

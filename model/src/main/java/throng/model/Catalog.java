@@ -1,6 +1,5 @@
 package throng.model;
 
-import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -8,8 +7,12 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * All that an operator can change on a running cluster. The ledger decides each version, proxies
@@ -29,6 +32,9 @@ public record Catalog(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Gap> gaps,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RuleChange> changes) {
+  /** The version that a cluster is created with. It is in the settings, and never published. */
+  public static final long FIRST_VERSION = 1;
+
   /** Version 2 adds {@code gaps}, and version 3 {@code changes} and a place's least stay. */
   private static final Format FORMAT = new Format("catalog", "THCA", 1, 3);
 
@@ -57,6 +63,26 @@ public record Catalog(
 
   public Optional<Node> node(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+
+  /** Whether this is the other, or can have come from it by changes, which take nothing back. */
+  public boolean follows(Catalog earlier) {
+    if (version <= earlier.version) {
+      return equals(earlier);
+    }
+    return Revocations.of(earlier).areKeptBy(this)
+        && gaps.containsAll(earlier.gaps)
+        && Set.copyOf(Lists.transform(keys, PartnerKey::hash))
+            .containsAll(Lists.transform(earlier.keys, PartnerKey::hash))
+        && shapes().entrySet().containsAll(earlier.shapes().entrySet());
+  }
+
+  private Map<Integer, String> shapes() {
+    return places.stream().collect(Collectors.toMap(Place::id, Place::shape));
+  }
+
+  public Catalog withVersion(long other) {
+    return new Catalog(other, nodes, places, keys, revoked, gaps, changes);
   }
 
   /** The epochs of all declared gaps. */

@@ -15,4 +15,8 @@ public record PartnerKey(
   public static String hashOf(String key) {
     return Hashing.sha256().hashString(key, StandardCharsets.UTF_8).toString();
   }
+
+  public PartnerKey asRevoked() {
+    return new PartnerKey(name, hash, requestsPerSecond, costPerSecond, true);
+  }
 }

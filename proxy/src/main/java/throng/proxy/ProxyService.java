@@ -194,6 +194,7 @@ public final class ProxyService implements Service {
     if (reconciler.awaitsOperator()) {
       problems.add(LedgerReconciler.REOPEN);
     }
+    problems.addAll(reconciler.warnings());
     publisher.problem().ifPresent(problems::add);
     if (!alone && !peers.unreachable().isEmpty()) {
       problems.add("can't reach " + String.join(", ", peers.unreachable()));
@@ -289,7 +290,7 @@ public final class ProxyService implements Service {
   }
 
   private void adopt(Catalog catalog) {
-    if (adopted == null || adopted.version() != catalog.version()) {
+    if (!catalog.equals(adopted)) {
       adopted = catalog;
       peers.adopt(catalog.nodes(Role.PROXY));
       ledgerClient.ledger().members(catalog.nodes(Role.PROXY));

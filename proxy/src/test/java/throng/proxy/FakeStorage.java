@@ -175,7 +175,8 @@ public final class FakeStorage {
     return Empty.VALUE;
   }
 
-  private Empty store(String server, Signed signed) {
+  /** Gives a server a manifest. */
+  public Empty store(String server, Signed signed) {
     Manifest manifest = Manifest.decode(signed.content());
     if (!manifests.containsKey(manifest.epoch())) {
       check(manifest);

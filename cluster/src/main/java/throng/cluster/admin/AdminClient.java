@@ -21,6 +21,7 @@ import throng.cluster.folder.SignedCatalogFile;
 import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Parameters;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.node.ClientEndpoint;
@@ -94,7 +95,19 @@ public final class AdminClient implements Closeable {
   }
 
   Current current() throws IOException {
-    return learn(CatalogReader.of(this, ask(knownCatalog().nodes(Role.PROXY))));
+    return current(ask(knownCatalog().nodes(Role.PROXY)));
+  }
+
+  /** After a restore, this folder may be all that still knows of a revocation. It hands that on. */
+  private Current current(List<Member> proxies) throws IOException {
+    Revocations revocations = Revocations.of(knownCatalog());
+    Current current = CatalogReader.of(this, proxies);
+    while (!revocations.applyTo(current.catalog()).equals(current.catalog())) {
+      Catalog next =
+          revocations.applyTo(current.catalog()).withVersion(current.catalog().version() + 1);
+      current = insist(Member::ready, AdminProtocol.PROPOSE, next);
+    }
+    return learn(current);
   }
 
   static long version(Member member) {
@@ -114,9 +127,11 @@ public final class AdminClient implements Closeable {
   public ClusterStatus status() throws IOException {
     List<Member> members = ask(knownCatalog().nodes());
     List<Member> proxies = new ClusterStatus(members).nodes(Role.PROXY);
-    if (proxies.stream().anyMatch(proxy -> version(proxy) > knownCatalog().version())) {
+    long newest = proxies.stream().mapToLong(AdminClient::version).max().orElseThrow();
+    if (newest > knownCatalog().version()
+        || (newest < knownCatalog().version() && proxies.stream().allMatch(Member::ready))) {
       try {
-        members = ask(learn(CatalogReader.of(this, proxies)).catalog().nodes());
+        members = ask(current(proxies).catalog().nodes());
       } catch (IOException ledgerNotUp) {
         // A proxy gives the catalog only once its ledger is up. Its status says what it waits for.
       }

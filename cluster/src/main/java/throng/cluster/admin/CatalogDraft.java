@@ -37,12 +37,7 @@ public record CatalogDraft(
   }
 
   void revokeKeys(Predicate<PartnerKey> which) {
-    keys.replaceAll(key -> which.test(key) ? revoked(key) : key);
-  }
-
-  private static PartnerKey revoked(PartnerKey key) {
-    return new PartnerKey(
-        key.name(), key.hash(), key.requestsPerSecond(), key.costPerSecond(), true);
+    keys.replaceAll(key -> which.test(key) ? key.asRevoked() : key);
   }
 
   Catalog build() {

@@ -1,8 +1,9 @@
 package throng.cluster.backup;
 
 import static java.util.stream.Collectors.toSet;
-import com.google.common.collect.Range;
+
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -173,18 +174,23 @@ public final class Backup {
     }
 
     private boolean crossesGap(CheckedSpan done) {
-      return catalog.gapEpochs().intersects(Range.openClosed(done.before().epoch(), done.last().epoch()));
+      return catalog
+          .gapEpochs()
+          .intersects(Range.openClosed(done.before().epoch(), done.last().epoch()));
     }
 
     /** The commit deletes the hours that were not visited, which may be the only copies. */
     private void requireNothingDropped(List<CheckedSpan> kept) throws IOException {
-      Set<Long> visited = kept.stream().map(each -> spans.span(each.last().epoch())).collect(toSet());
+      Set<Long> visited =
+          kept.stream().map(each -> spans.span(each.last().epoch())).collect(toSet());
       for (CheckedSpan held : folder.index().spans()) {
         long hour = spans.span(held.last().epoch());
         if (hour >= firstKeptSpan
             && !visited.contains(hour)
             && !catalog.gapEpochs().contains(held.last().epoch())) {
-          throw refusal("holds the hour of %s, which the cluster's history lacks".formatted(Placement.start(hour)));
+          throw refusal(
+              "holds the hour of %s, which the cluster's history lacks"
+                  .formatted(Placement.start(hour)));
         }
       }
     }

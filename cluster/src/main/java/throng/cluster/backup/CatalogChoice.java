@@ -4,12 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import throng.model.Catalog;
-import throng.model.PartnerKey;
-import throng.model.Place;
 import throng.model.Signed;
 
 /** Chooses the catalog that a restored cluster goes on with, so that nothing is taken back. */
@@ -27,7 +23,7 @@ final class CatalogChoice {
     all.add(known);
     all.sort(Comparator.comparingLong(Catalog::version));
     for (int i = 1; i < all.size(); i++) {
-      if (!follows(all.get(i), all.get(i - 1))) {
+      if (!all.get(i).follows(all.get(i - 1))) {
         throw new IOException(
             "nodes, keys or places were changed after the cluster had lost its catalog, and a"
                 + " restore would undo those changes or the backup's. Stop every node, empty each"
@@ -42,24 +38,5 @@ final class CatalogChoice {
               + " restart the nodes, and restore again");
     }
     return StorageHeads.newestCatalog(signed.stream());
-  }
-
-  private static boolean follows(Catalog later, Catalog earlier) {
-    if (later.version() == earlier.version()) {
-      return later.equals(earlier);
-    }
-    return later.revoked().containsAll(earlier.revoked())
-        && later.gaps().containsAll(earlier.gaps())
-        && earlier.keys().stream().allMatch(key -> keeps(later, key))
-        && shapes(later).entrySet().containsAll(shapes(earlier).entrySet());
-  }
-
-  private static Map<Integer, String> shapes(Catalog catalog) {
-    return catalog.places().stream().collect(Collectors.toMap(Place::id, Place::shape));
-  }
-
-  private static boolean keeps(Catalog later, PartnerKey old) {
-    return later.keys().stream()
-        .anyMatch(key -> key.hash().equals(old.hash()) && (key.revoked() || !old.revoked()));
   }
 }

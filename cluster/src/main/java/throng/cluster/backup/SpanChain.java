@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import throng.model.Catalog;
 import throng.model.Digest;
-import throng.model.Gap;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 

@@ -43,8 +43,6 @@ public final class ClusterFolder {
   static final String REMOVED = "removed";
 
   /** Of the catalog that a cluster is created with, which is in its settings alone. */
-  static final long FIRST_VERSION = 1;
-
   private final Path path;
 
   private ClusterFolder(Path path) throws IOException {
@@ -110,7 +108,8 @@ public final class ClusterFolder {
         .forEach((name, place) -> places.add(place.toPlace(places.size() + 1, name, Place.ALWAYS)));
     List<PartnerKey> keys = new ArrayList<>();
     secrets.forEach((name, secret) -> keys.add(KeyAdmin.own(name, secret)));
-    Catalog catalog = new Catalog(FIRST_VERSION, definition.nodes(), places, keys, List.of());
+    Catalog catalog =
+        new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of());
     CatalogValidator.check(definition.parameters(), catalog);
     return catalog;
   }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.backup.StorageHeads;
+import throng.model.Catalog;
 import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Output;
@@ -39,7 +40,7 @@ public final class SignedCatalogFile {
 
   /** Fetches the catalog from storage, if the operator knows of a newer one than is here. */
   public void refresh(AdminClient admin) throws IOException {
-    long kept = read().map(SignedCatalogFile::version).orElse(ClusterFolder.FIRST_VERSION);
+    long kept = read().map(SignedCatalogFile::version).orElse(Catalog.FIRST_VERSION);
     if (kept < admin.knownCatalog().version() && Files.isWritable(folder)) {
       Optional<Signed> newest = StorageHeads.ask(admin, admin.knownCatalog()).signedCatalog();
       if (newest.isPresent() && version(newest.get()) > kept) {

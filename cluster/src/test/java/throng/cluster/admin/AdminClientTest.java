@@ -26,6 +26,7 @@ import throng.cluster.folder.FolderResolver;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
+import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.model.Role;
@@ -201,6 +202,40 @@ class AdminClientTest {
 
     assertThat(cluster.admin().catalog()).isEqualTo(catalog);
     assertThat(Settings.read(dir.resolve("feed")).catalog().version()).isEqualTo(catalog.version());
+  }
+
+  @Test
+  void aRevocationThatOnlyTheOperatorsFolderStillHasIsHandedOn() throws IOException {
+    Catalog restored = catalog;
+    run("proxy-1", "proxy-2", "proxy-3");
+    CertificateAdmin.revoke(dir, "feed");
+    catalog = restored;
+
+    try (LocalCluster later = LocalCluster.open(dir)) {
+      later.status();
+    }
+
+    assertThat(catalog.revoked()).containsExactly("feed");
+  }
+
+  @Test
+  void aProxyIsNotRemovedUntilItsReplacementRuns() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3");
+    NodeAdmin nodeAdmin = new NodeAdmin(cluster.admin());
+    nodeAdmin.add(
+        cluster.folder(), new NodeAdmin.Newcomer(Role.PROXY, null, "127.0.0.1", null, "", ""));
+    Catalog added = catalog;
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> nodeAdmin.remove("proxy-1", true, line -> {}))
+        .withMessageStartingWith("proxy-4 would have to take the vote of proxy-1");
+    assertThat(catalog).isEqualTo(added);
+
+    run("proxy-4");
+    Node replacement = added.node("proxy-4").orElseThrow();
+    Polling.until(Duration.ofMinutes(1), () -> cluster.admin().ask(replacement).ready());
+    nodeAdmin.remove("proxy-1", false, line -> {});
+    assertThat(catalog.nodes(Role.PROXY)).hasSize(3).allMatch(Node::voter);
   }
 
   private Path addOperator(String name) throws IOException {

@@ -4,7 +4,9 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.RangeSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +22,7 @@ import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.node.NodeContext;
@@ -56,6 +59,10 @@ public final class ManifestFollower {
   /** The catalog's version, or -1 until a new history's own catalog has come. */
   private long catalogSeen;
 
+  /** The version of the catalog that each server has shown, since any may hold a revocation. */
+  private final Map<Node, Long> catalogsShown = new HashMap<>();
+
+  private Revocations revocations;
   private Catalog catalog;
   private RangeSet<Long> declared;
   private ReplicaReader replicas;
@@ -67,6 +74,7 @@ public final class ManifestFollower {
     frames = new ReferenceFrames(context.settings().parameters());
     frame = frames.of(frames.parameters().initialRules());
     catalogSeen = catalog.version();
+    revocations = Revocations.of(catalog);
     declared = catalog.gapEpochs();
     replicas = replicasOf(catalog);
     lineage = new Lineage(replicas.placement());
@@ -170,7 +178,8 @@ public final class ManifestFollower {
   }
 
   private ReadProtocol.Seen seenFrom(Node server) {
-    return new ReadProtocol.Seen(propagation.shownBy(server), catalogSeen, lineage.newest());
+    return new ReadProtocol.Seen(
+        propagation.shownBy(server), catalogsShown.getOrDefault(server, -1L), lineage.newest());
   }
 
   /**
@@ -191,7 +200,7 @@ public final class ManifestFollower {
       throw new IllegalStateException(server.name() + " holds another history");
     }
     if (news.catalog() != null) {
-      takeCatalog(news.catalog());
+      takeCatalog(server, news.catalog());
     }
     if (news.oldest() != Epochs.NONE
         && (range.first() == Epochs.NONE || news.oldest() < range.first())) {
@@ -211,6 +220,7 @@ public final class ManifestFollower {
     lineage = new Lineage(replicas.placement());
     range = StoredRange.EMPTY;
     catalogSeen = -1;
+    catalogsShown.clear();
     propagation.clear();
     majority.forget();
     forgetReads();
@@ -221,20 +231,26 @@ public final class ManifestFollower {
     caches.forEach(Runnable::run);
   }
 
-  private void takeCatalog(Signed signed) {
+  /** Whichever catalog it goes by, it keeps what any has revoked. */
+  private void takeCatalog(Node server, Signed signed) {
     Catalog newer = Catalog.decode(signed.content());
-    if (newer.version() > catalogSeen) {
+    if (newer.version() > catalogSeen || !revocations.plus(newer).equals(revocations)) {
       verify(signed);
+      revocations = revocations.plus(newer);
+      catalog = revocations.applyTo(catalog);
+      context.onCatalog().accept(newer);
+    }
+    catalogsShown.put(server, newer.version());
+    if (newer.version() > catalogSeen) {
       if (!newer.nodes().equals(catalog.nodes())) {
         replicas = replicasOf(newer);
       }
-      catalog = newer;
+      catalog = revocations.applyTo(newer);
       catalogSeen = newer.version();
       if (!declared.equals(newer.gapEpochs())) {
         declared = newer.gapEpochs();
         forgetReads();
       }
-      context.onCatalog().accept(newer);
       majority.follow(newer.nodes(Role.STORAGE));
     }
   }

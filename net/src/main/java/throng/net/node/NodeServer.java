@@ -26,6 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.model.Catalog;
 import throng.model.Node;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.DurableFiles;
 import throng.net.Settings;
@@ -74,7 +75,7 @@ public final class NodeServer implements AutoCloseable {
   private final Routes routes = new Routes();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private @Nullable Service service;
-  private long catalogVersion;
+  private Revocations revocations;
   private volatile FileChannel lock;
   private volatile boolean stopping;
 
@@ -82,8 +83,8 @@ public final class NodeServer implements AutoCloseable {
     settings = Settings.read(folder);
     credentials = Credentials.load(folder);
     self = findSelf(settings, credentials);
-    credentials.setRevoked(settings.catalog().revoked());
-    catalogVersion = settings.catalog().version();
+    revocations = Revocations.of(settings.catalog());
+    credentials.setRevoked(revocations.names());
     data = folder.resolve(DATA);
     parameters = ParameterCheck.ofNode(settings.parameters(), data, this::refused);
     lock = lock(data);
@@ -259,9 +260,9 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void cutOffRevoked(Catalog catalog) {
-    if (catalog.version() > catalogVersion) {
-      catalogVersion = catalog.version();
-      credentials.setRevoked(catalog.revoked());
+    if (!revocations.names().containsAll(catalog.revoked())) {
+      revocations = revocations.plus(catalog);
+      credentials.setRevoked(revocations.names());
       calls.prune();
       client.dropRevoked();
     }

@@ -1,6 +1,7 @@
 package throng.proxy.decisions;
 
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ public final class LedgerClient {
   private final Ledger ledger;
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private LedgerState ledgerState = LedgerState.NOTHING;
+  private Catalog catalog;
 
   private record Waiter(Predicate<LedgerState> condition, CompletableFuture<LedgerState> met) {}
 
@@ -26,6 +28,7 @@ public final class LedgerClient {
       NodeContext context, Function<Ledger.Replica, Ledger> opener, Runnable onChange) {
     loop = context.loop();
     initial = context.settings().catalog();
+    catalog = initial;
     ledger =
         opener.apply(
             new Ledger.Replica() {
@@ -67,9 +70,9 @@ public final class LedgerClient {
     return ledgerState;
   }
 
+  /** The ledger's catalog, or that of the settings while the ledger has yet to get so far. */
   public Catalog catalog() {
-    Catalog changed = ledgerState.catalog();
-    return changed != null && changed.version() >= initial.version() ? changed : initial;
+    return catalog;
   }
 
   /** Completes on the loop once the entry is committed. Failure leaves that open. */
@@ -92,6 +95,10 @@ public final class LedgerClient {
   }
 
   private void changed(LedgerState next, Runnable onChange) {
+    Catalog decided = next.catalog();
+    if (!Objects.equals(decided, ledgerState.catalog())) {
+      catalog = decided == null || initial.follows(decided) ? initial : decided;
+    }
     ledgerState = next;
     onChange.run();
     waiters.stream().filter(waiter -> waiter.condition.test(next)).toList().forEach(this::wake);

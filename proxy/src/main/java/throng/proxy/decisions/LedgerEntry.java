@@ -49,7 +49,10 @@ public sealed interface LedgerEntry {
     }
   }
 
-  /** Storage has a manifest that this ledger has lost. Decisions go on from it. */
+  /**
+   * Storage has a manifest that this ledger has lost. Decisions go on from it, in place of any that
+   * are unpublished, which storage could never take.
+   */
   record Resume(Manifest manifest) implements LedgerEntry {
     @Override
     public void write(Output out) {

@@ -103,10 +103,19 @@ public record LedgerState(
       if (catalog == null || change.catalog().version() > catalog.version()) {
         return new LedgerState(change.catalog(), last, recent, unpublished, recovered);
       }
-    } else if (entry instanceof Resume resume && resume.manifest().epoch() > lastEpoch()) {
-      return new LedgerState(catalog, resume.manifest(), List.of(), List.of(), recovered);
+    } else if (entry instanceof Resume resume && lacks(resume.manifest())) {
+      // Releases that it drops may have begun to leave, so their epochs must become a gap.
+      boolean drops = resume.manifest().epoch() <= lastEpoch();
+      return new LedgerState(catalog, resume.manifest(), List.of(), List.of(), recovered || drops);
     }
     return this;
+  }
+
+  /** Whether a manifest comes after all that this ledger has published, and is not its own. */
+  public boolean lacks(Manifest manifest) {
+    return manifest.epoch() > published()
+        && unpublished.stream()
+            .noneMatch(own -> own.decision().manifest().id().equals(manifest.id()));
   }
 
   LedgerState afterDisaster() {

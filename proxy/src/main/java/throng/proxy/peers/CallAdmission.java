@@ -82,6 +82,10 @@ public final class CallAdmission implements Router {
       if (reconciler.catalogIsBehind()) {
         throw refusal("this proxy's catalog is behind");
       }
+      if (!reconciler.knowsRevocations()) {
+        throw refusal(
+            "this proxy hears neither the ledger nor storage, so can't tell who is revoked");
+      }
     }
   }
 

@@ -1,12 +1,19 @@
 package throng.proxy.publishing;
 
+import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Quorum;
 import throng.model.Role;
@@ -28,7 +35,7 @@ import throng.proxy.storage.StorageHighWatermark;
  * Keeps a ledger that has lost its tail, as when every proxy's disk is lost or restored from a
  * backup, from deciding anything twice. After each start, recovery or election that it wins, the
  * proxy asks storage what is newest there, and it seals and publishes nothing until the ledger has
- * got that far.
+ * got that far. It goes on asking now and then, since a server may return with a disk from before.
  */
 public final class LedgerReconciler {
   public static final String REOPEN =
@@ -40,12 +47,24 @@ public final class LedgerReconciler {
   /** One of the majority may have lost its disk, so the others are given a while to answer too. */
   private static final long STRAGGLERS_MILLIS = 500;
 
+  /** Between the questions that it asks once it has heard enough. */
+  private static final long PROBE_MILLIS = 2000;
+
+  /** How long storage's word on who is revoked holds, for a proxy that has no ledger. */
+  private static final long LEASE_MILLIS = 10_000;
+
   private final NodeContext context;
   private final Loop loop;
   private final ClusterClock clock;
   private final LedgerClient ledgerClient;
   private final StorageClient storage;
+  private final CatalogArbiter catalogs;
   private final Set<String> asking = new HashSet<>();
+
+  /** The newest manifest that each server has shown, and when it last answered. */
+  private final Map<String, Manifest> heads = new TreeMap<>();
+
+  private final Map<String, Long> answeredAt = new HashMap<>();
 
   /** The servers that have answered since the ledger last may have lost something. */
   private Set<String> heard = new HashSet<>();
@@ -54,7 +73,12 @@ public final class LedgerReconciler {
   private Set<String> heardSinceElection = new HashSet<>();
 
   private LedgerState seen = LedgerState.NOTHING;
-  private StorageHighWatermark newest = StorageHighWatermark.NOTHING;
+  private @Nullable Manifest newest;
+  private long noticed = Epochs.NONE;
+  private LedgerState probed = LedgerState.NOTHING;
+  private int probes;
+  private long catalogAgreedAt;
+  private long ledgerUpAt;
   private long majoritySince = Long.MAX_VALUE;
   private boolean heardEnough;
   private boolean heardUnconfirmed;
@@ -68,7 +92,11 @@ public final class LedgerReconciler {
     this.ledgerClient = ledgerClient;
     this.storage = storage;
     loop = context.loop();
+    catalogs = new CatalogArbiter(context.settings().catalog());
+    ledgerUpAt = loop.elapsedMillis();
+    catalogAgreedAt = loop.elapsedMillis();
     context.router().answer(BackupProtocol.RECONCILE, call -> askAgain());
+    loop.repeat(PROBE_MILLIS, this::probe);
   }
 
   /** Asks whoever has yet to be heard. If the ledger is behind storage, the leader mends it. */
@@ -87,14 +115,52 @@ public final class LedgerReconciler {
     if (waiting()) {
       askAllBut(heard);
     }
-    if (heardEnough && !appending && ledgerClient.ledger().leading()) {
-      missing().ifPresent(this::append);
+    if (ledgerClient.ledger().problems().isEmpty()) {
+      ledgerUpAt = loop.elapsedMillis();
+    }
+    Optional<Catalog> lost = lostCatalog().or(this::unpublishedSettings);
+    if (lost.isEmpty() || !ledgerClient.ledger().problems().isEmpty()) {
+      catalogAgreedAt = loop.elapsedMillis();
+    }
+    if (heardEnough && !appending) {
+      if (ledgerClient.ledger().leading()) {
+        lost.<LedgerEntry>map(Change::new)
+            .or(() -> lostManifest().map(Resume::new))
+            .ifPresent(this::append);
+      } else if (loop.elapsedMillis() - catalogAgreedAt > PROBE_MILLIS) {
+        // The leader may never be shown what this proxy has seen.
+        lost.map(Change::new).ifPresent(this::append);
+      }
+    }
+  }
+
+  /**
+   * The leader asks one server in turn, or all if publishing stands still. A proxy without a ledger
+   * asks all, since nobody else will tell it who is revoked.
+   */
+  private void probe() {
+    LedgerState now = ledgerClient.now();
+    boolean stuck = !probed.unpublished().isEmpty() && probed.published() == now.published();
+    probed = now;
+    List<Node> servers = catalog().nodes(Role.STORAGE);
+    boolean leading = ledgerClient.ledger().leading();
+    if ((leading && stuck) || !ledgerClient.ledger().problems().isEmpty()) {
+      servers.forEach(this::probe);
+    } else if (leading) {
+      probe(servers.get(Math.floorMod(probes++, servers.size())));
+    }
+  }
+
+  private void probe(Node server) {
+    if (asking.add(server.name())) {
+      Runnable done = () -> asking.remove(server.name());
+      loop.when(read(server), shown -> done.run(), failure -> done.run());
     }
   }
 
   /** Whether the ledger is known to have every catalog and manifest that storage has. */
   public boolean caughtUp() {
-    return !waiting() && missing().isEmpty();
+    return !waiting() && !isBehind();
   }
 
   /**
@@ -110,9 +176,16 @@ public final class LedgerReconciler {
     return lostCatalog().isPresent();
   }
 
+  /** Whether the ledger, or most of storage, has lately had the chance to say who is revoked. */
+  public boolean knowsRevocations() {
+    long since = loop.elapsedMillis() - LEASE_MILLIS;
+    return ledgerUpAt >= since
+        || majority(Maps.filterValues(answeredAt, at -> at >= since).keySet());
+  }
+
   /** Epochs up to this one were decided. If the ledger has lost them, they must become a gap. */
   public long noticed() {
-    return newest.noticed();
+    return noticed;
   }
 
   /** Whether most of storage has answered since the ledger last may have lost something. */
@@ -153,30 +226,52 @@ public final class LedgerReconciler {
     }
     LedgerState now = ledgerClient.now();
     boolean gapIsDue = noticed() > now.lastEpoch() && !now.recovered() && !awaitsOperator();
-    return gapIsDue || missing().isPresent()
-        ? Optional.of("the ledger is behind storage")
-        : Optional.empty();
+    return gapIsDue || isBehind() ? Optional.of("the ledger is behind storage") : Optional.empty();
+  }
+
+  /** What only an operator can mend, though the proxy does its job meanwhile. */
+  public List<String> warnings() {
+    return catalogs.revokedNodesIn(catalog()).stream()
+        .map("%1$s was revoked before a restore; run 'throng node remove %1$s' again"::formatted)
+        .toList();
   }
 
   /** A manifest on a single server is final too, so a lost epoch is a gap only if none has it. */
   private boolean waiting() {
-    return !heardEnough
-        || (newest.noticed() > ledgerClient.now().lastEpoch() && !unheard().isEmpty());
+    return !heardEnough || (noticed > ledgerClient.now().lastEpoch() && !unheard().isEmpty());
   }
 
-  private Optional<LedgerEntry> missing() {
-    return lostCatalog()
-        .<LedgerEntry>map(Change::new)
-        .or(
-            () ->
-                newest
-                    .manifest()
-                    .filter(manifest -> manifest.epoch() > ledgerClient.now().lastEpoch())
-                    .map(Resume::new));
+  private boolean isBehind() {
+    return lostCatalog().isPresent() || lostManifest().isPresent();
+  }
+
+  /**
+   * A later manifest than the ledger's. Or an earlier one, if most servers hold others than the
+   * ledger has decided: they will refuse all that it has yet to publish.
+   */
+  private Optional<Manifest> lostManifest() {
+    LedgerState now = ledgerClient.now();
+    if (newest != null && newest.epoch() > now.lastEpoch()) {
+      return Optional.of(newest);
+    }
+    Map<String, Manifest> others = Maps.filterValues(heads, now::lacks);
+    return ledgerClient.ledger().leading() && majority(others.keySet())
+        ? others.values().stream().max(Comparator.comparingLong(Manifest::epoch))
+        : Optional.empty();
   }
 
   private Optional<Catalog> lostCatalog() {
-    return newest.catalog().filter(catalog -> catalog.version() > ledgerClient.catalog().version());
+    Catalog ledgers = ledgerClient.catalog();
+    return Optional.of(catalogs.wanted(ledgers))
+        .filter(wanted -> wanted.version() > ledgers.version());
+  }
+
+  /** Storage may have been put back to before a change that only the settings still have. */
+  private Optional<Catalog> unpublishedSettings() {
+    Catalog decided = ledgerClient.now().catalog();
+    long version = decided == null ? Catalog.FIRST_VERSION : decided.version();
+    return Optional.of(ledgerClient.catalog())
+        .filter(catalog -> catalog.version() > version && !catalogs.hasShown(catalog.version()));
   }
 
   /** The settings may be old, so any one server's word on who the servers are is taken up. */
@@ -202,11 +297,29 @@ public final class LedgerReconciler {
     serversBut(names).stream().filter(server -> asking.add(server.name())).forEach(this::ask);
   }
 
-  /** For when an operator has restored storage under a running ledger. */
+  /** For when storage may have changed under a running ledger. */
   private Empty askAgain() {
     heard = new HashSet<>();
+    newest = null;
     startOver();
     return Empty.VALUE;
+  }
+
+  /** Asks storage afresh, and completes once enough has answered, or could have. */
+  public CompletableFuture<?> refresh() {
+    askAgain();
+    poll();
+    CompletableFuture<?> done = new CompletableFuture<>();
+    completeOnceHeard(done, loop.elapsedMillis() + PublishProtocol.CALL_MILLIS);
+    return done;
+  }
+
+  private void completeOnceHeard(CompletableFuture<?> done, long deadline) {
+    if (heardEnough || loop.elapsedMillis() >= deadline) {
+      done.complete(null);
+    } else {
+      loop.schedule(RETRY_MILLIS, () -> completeOnceHeard(done, deadline));
+    }
   }
 
   private void startOver() {
@@ -217,9 +330,7 @@ public final class LedgerReconciler {
   private void ask(Node server) {
     List<Set<String>> rounds = List.of(heard, heardSinceElection);
     loop.when(
-        storage
-            .call(server, PublishProtocol.TIP, Empty.VALUE)
-            .thenCompose(tip -> read(server, tip)),
+        read(server),
         shown -> {
           asking.remove(server.name());
           rounds.forEach(round -> round.add(server.name()));
@@ -235,31 +346,54 @@ public final class LedgerReconciler {
    * An unconfirmed server may hold the history from before a restore, so it is asked again. Only
    * its catalog is taken, since changing that may be what brings a majority back.
    */
+  private CompletableFuture<StorageHighWatermark> read(Node server) {
+    return storage
+        .call(server, PublishProtocol.TIP, Empty.VALUE)
+        .thenCompose(tip -> read(server, tip));
+  }
+
   private CompletableFuture<StorageHighWatermark> read(Node server, PublishProtocol.Tip tip) {
     return loop.offload(() -> StorageHighWatermark.in(tip, context.publisherKey()))
         .thenApply(
             shown -> {
+              shown.catalog().ifPresent(catalog -> learn(server, catalog));
+              heads.remove(server.name());
               if (tip.unconfirmed()) {
                 heardUnconfirmed = true;
-                learn(new StorageHighWatermark(Optional.empty(), shown.catalog(), Epochs.NONE));
                 throw new IllegalStateException(server.name() + " has yet to hear from its peers");
               }
+              shown.manifest().ifPresent(head -> heads.put(server.name(), head));
+              answeredAt.put(server.name(), loop.elapsedMillis());
               return shown;
             });
   }
 
+  private void learn(Node server, Catalog shown) {
+    Catalog before = catalog();
+    boolean rival = catalogs.show(server.name(), shown, ledgerClient.catalog());
+    if (rival && heardEnough) {
+      // The choice between two catalogs goes by what the servers hold now.
+      heard = new HashSet<>();
+    }
+    if (!catalog().equals(before)) {
+      context.onCatalog().accept(catalog());
+    }
+    if (rival || !catalog().nodes(Role.STORAGE).equals(before.nodes(Role.STORAGE))) {
+      startOver();
+    }
+  }
+
   private void learn(StorageHighWatermark shown) {
-    long version = catalog().version();
-    if (heardEnough && shown.noticed() > Math.max(noticed(), ledgerClient.now().lastEpoch())) {
+    if (heardEnough && shown.noticed() > Math.max(noticed, ledgerClient.now().lastEpoch())) {
       // Earlier answers may be from before that epoch's manifest.
       heard = new HashSet<>();
       startOver();
     }
-    newest = newest.or(shown);
-    if (catalog().version() > version) {
-      context.onCatalog().accept(catalog());
-      startOver();
-    }
+    noticed = Math.max(noticed, shown.noticed());
+    shown
+        .manifest()
+        .filter(manifest -> newest == null || manifest.epoch() > newest.epoch())
+        .ifPresent(manifest -> newest = manifest);
     poll();
   }
 

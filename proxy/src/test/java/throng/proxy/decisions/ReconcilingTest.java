@@ -21,6 +21,7 @@ import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.FormatException;
+import throng.model.Gap;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
@@ -125,6 +126,52 @@ class ReconcilingTest {
     assertThat(late).allMatch(each -> each.verdict == Verdict.LATE);
     assertCounts(cluster, (EPOCH + 51) * 10_000);
     assertThat(cluster.archive.manifests()).map(Manifest::gap).containsExactly(false, true, false);
+  }
+
+  @Test
+  void reopeningGoesOnFromEpochsThatAServerHasBroughtBack() {
+    ProxyCluster cluster = restoredToItsFirstEpoch();
+    Manifest returned = bringBackAnEpoch(cluster);
+
+    assertThat(cluster.reopen(EPOCH + 5)).isEqualTo(EPOCH + 5);
+
+    assertCounts(cluster, (EPOCH + 6) * 10_000);
+    assertThat(cluster.archive.manifests().get(2).parent()).isEqualTo(returned.id());
+  }
+
+  @Test
+  void aLedgerGivesUpAReleaseThatMostOfStorageCanNeverTake() {
+    ProxyCluster cluster = restoredToItsFirstEpoch();
+    cluster.archive.refuseNotices(true);
+    assertThatThrownBy(() -> cluster.reopen(EPOCH + 5)).hasMessageContaining("yet to take");
+    Manifest returned = bringBackAnEpoch(cluster);
+    cluster.world.runFor(10_000);
+    cluster.archive.refuseNotices(false);
+
+    assertThat(cluster.reopen(EPOCH + 5)).isEqualTo(EPOCH + 5);
+
+    assertCounts(cluster, (EPOCH + 6) * 10_000);
+    assertThat(cluster.archive.manifests().get(2).parent()).isEqualTo(returned.id());
+  }
+
+  @Test
+  void reopeningClosesEveryDeclaredGap() {
+    ProxyCluster cluster = restoredToItsFirstEpoch();
+    Catalog old = cluster.world.catalog();
+    List<Gap> gaps = List.of(new Gap(EPOCH + 20, EPOCH + 30, EPOCH + 19, Digest.NONE));
+    propose(
+        cluster, new Catalog(2, old.nodes(), old.places(), List.of(), List.of(), gaps, List.of()));
+
+    assertThat(cluster.reopen(EPOCH + 5)).isEqualTo(EPOCH + 29);
+  }
+
+  /** As when the other servers have taken it from one that kept its disk. */
+  private static Manifest bringBackAnEpoch(ProxyCluster cluster) {
+    ManifestId backedUp = cluster.archive.manifests().get(0).id();
+    Manifest later = VersionOne.manifest(EPOCH + 1, backedUp, List.of(), TOTALS, 0);
+    Signed signed = Signed.sign(later.encode(), cluster.world.signingKey());
+    cluster.storage.forEach(server -> cluster.archive.store(server.name(), signed));
+    return later;
   }
 
   @Test
@@ -378,7 +425,7 @@ class ReconcilingTest {
   private static Catalog propose(ProxyCluster cluster, Catalog next) {
     Network operator =
         cluster.world.client("operator-" + cluster.world.nowMillis(), Role.OPERATOR).network();
-    Node proxy = cluster.proxies.get(0).node();
+    Node proxy = cluster.world.machine(cluster.ledger.leader()).node();
     Catalog decided =
         cluster.world.await(operator.call(proxy, AdminProtocol.PROPOSE, next, 5000)).catalog();
     cluster.world.runFor(1000);

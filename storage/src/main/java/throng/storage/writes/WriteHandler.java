@@ -24,6 +24,7 @@ import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Partitions;
+import throng.model.Revocations;
 import throng.model.Signed;
 import throng.net.loop.Loop;
 import throng.protocol.EpochSummary;
@@ -129,9 +130,15 @@ public final class WriteHandler {
     contradiction = null;
   }
 
+  /** A peer's disk may be from before a restore, with a higher version that revokes less. */
   private CompletableFuture<?> adoptCatalog(@Nullable Signed signed) {
-    return signed != null
-            && Catalog.decode(signed.content()).version() > store.catalogs().published()
+    if (signed == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Catalog theirs = Catalog.decode(signed.content());
+    Catalog ours = store.catalogs().current();
+    return theirs.version() > store.catalogs().published()
+            && (theirs.version() <= ours.version() || Revocations.of(ours).areKeptBy(theirs))
         ? catalog(signed)
         : CompletableFuture.completedFuture(null);
   }

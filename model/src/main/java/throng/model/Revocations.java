@@ -1,0 +1,56 @@
+package throng.model;
+
+import com.google.common.collect.ImmutableSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * All that some catalogs revoke. A restore or a recovery can make two catalogs of which neither
+ * came from the other, so their versions say nothing of what is revoked: these only add up.
+ *
+ * @param names of certificates
+ * @param keys the hashes of partners' keys
+ */
+public record Revocations(Set<String> names, Set<String> keys) {
+  public static Revocations of(Catalog catalog) {
+    return new Revocations(Set.of(), Set.of()).plus(catalog);
+  }
+
+  public Revocations plus(Catalog catalog) {
+    List<String> hashes =
+        catalog.keys().stream().filter(PartnerKey::revoked).map(PartnerKey::hash).toList();
+    return new Revocations(
+        ImmutableSet.<String>builder().addAll(names).addAll(catalog.revoked()).build(),
+        ImmutableSet.<String>builder().addAll(keys).addAll(hashes).build());
+  }
+
+  /**
+   * The catalog with these in force, at the same version. Its {@link #nodesIn nodes} stay, since
+   * only {@code node remove} can take one out without stopping the cluster.
+   */
+  public Catalog applyTo(Catalog catalog) {
+    Stream<String> others = names.stream().filter(name -> catalog.node(name).isEmpty());
+    return new Catalog(
+        catalog.version(),
+        catalog.nodes(),
+        catalog.places(),
+        catalog.keys().stream()
+            .map(key -> keys.contains(key.hash()) ? key.asRevoked() : key)
+            .toList(),
+        Stream.concat(catalog.revoked().stream(), others).distinct().toList(),
+        catalog.gaps(),
+        catalog.changes());
+  }
+
+  /** The revoked names that a catalog has as nodes. */
+  public List<String> nodesIn(Catalog catalog) {
+    return catalog.nodes().stream().map(Node::name).filter(names::contains).toList();
+  }
+
+  /** Whether a catalog lets in none of these. */
+  public boolean areKeptBy(Catalog catalog) {
+    return catalog.revoked().containsAll(names)
+        && catalog.keys().stream().allMatch(key -> key.revoked() || !keys.contains(key.hash()));
+  }
+}

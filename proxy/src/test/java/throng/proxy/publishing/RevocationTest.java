@@ -1,0 +1,167 @@
+package throng.proxy.publishing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.wire.FeedProtocol;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Node;
+import throng.model.PartnerKey;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.rpc.Empty;
+import throng.net.rpc.Network;
+import throng.protocol.AdminProtocol;
+import throng.protocol.PublishProtocol.Tip;
+import throng.proxy.ProxyCluster;
+import throng.testkit.SimMachine;
+
+/** Whatever catalogs a restore, a recovery or an old disk leaves, a revocation is for good. */
+class RevocationTest {
+  private static final PartnerKey LEAKED = key("leaked");
+
+  private final ProxyCluster cluster = new ProxyCluster(1, 4, 10_000, ClockSource.WALL);
+  private final Network operator = cluster.world.client("operator", Role.OPERATOR).network();
+
+  @ParameterizedTest(name = "the proxies restart: {0}")
+  @ValueSource(booleans = {true, false})
+  void aHigherVersionOnOneOldDiskBringsNothingBack(boolean restart) {
+    propose(catalog(2, List.of("edge"), LEAKED.asRevoked()));
+
+    claim(1, catalog(5, List.of("other"), LEAKED, key("abandoned")));
+    if (restart) {
+      cluster.proxies.forEach(SimMachine::restart);
+    }
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(6, List.of("edge", "other"), LEAKED.asRevoked()));
+  }
+
+  @Test
+  void whatMostOfStorageHoldsOutlastsAChangeThatARecoveryCommitted() {
+    propose(catalog(2, List.of(), LEAKED, key("never confirmed")));
+
+    claim(ProxyCluster.STORAGE, catalog(2, List.of("edge"), LEAKED.asRevoked()));
+    cluster.proxies.forEach(SimMachine::restart);
+    cluster.world.runFor(10_000);
+
+    assertEverywhere(catalog(3, List.of("edge"), LEAKED.asRevoked()));
+  }
+
+  @Test
+  void aRevocationThatOnlyOneProxysSettingsHaveIsPublished() {
+    Catalog kept = catalog(3, List.of("edge"), LEAKED.asRevoked());
+    cluster.world.setCatalog(kept);
+
+    cluster.proxies.get(1).restart();
+    cluster.world.runFor(10_000);
+
+    assertEverywhere(kept);
+  }
+
+  @Test
+  void aNodeThatAnAbandonedCatalogRevokedIsNamedAndNotCutOff() {
+    propose(catalog(2, List.of("edge")));
+
+    claim(1, catalog(5, List.of("proxy-1")));
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(6, List.of("edge")));
+    assertThat(cluster.proxies.stream().flatMap(at -> at.service().status().problems().stream()))
+        .anyMatch(problem -> problem.contains("throng node remove proxy-1"));
+  }
+
+  @Test
+  void aProxyWithoutALedgerLearnsOfARevocationFromStorage() {
+    SimMachine<?> alone = cluster.proxies.get(3);
+    Network edge = cluster.world.client("edge", Role.FEED).network();
+    cluster.ledger.cutOff().add(alone.name());
+    cluster.world.runFor(5000);
+    assertThat(letsIn(alone, edge)).isTrue();
+
+    propose(catalog(2, List.of("edge")));
+    cluster.world.runFor(3000);
+
+    assertThat(letsIn(alone, edge)).isFalse();
+  }
+
+  @Test
+  void aProxyThatNobodyCanTellOfARevocationLetsNoFeedIn() {
+    SimMachine<?> alone = cluster.proxies.get(3);
+    Network edge = cluster.world.client("edge", Role.FEED).network();
+    cluster.ledger.cutOff().add(alone.name());
+    cluster.storage.forEach(server -> cluster.world.cut(alone.name(), server.name()));
+    cluster.world.runFor(15_000);
+    assertThat(letsIn(alone, edge)).isFalse();
+
+    cluster.world.heal();
+    cluster.world.runFor(10_000);
+
+    assertThat(letsIn(alone, edge)).isTrue();
+  }
+
+  @Test
+  void aProxyIsNotRevokedWhileTheLedgerNeedsItsVote() {
+    Catalog old = cluster.world.catalog();
+    Node leaver =
+        old.nodes(Role.PROXY).stream()
+            .filter(node -> !node.name().equals(cluster.ledger.leader()))
+            .findFirst()
+            .orElseThrow();
+    List<Node> rest = old.nodes().stream().filter(node -> !node.equals(leaver)).toList();
+    Catalog without = new Catalog(2, rest, old.places(), List.of(), List.of(leaver.name()));
+    cluster.ledger.voters().add(leaver.name());
+
+    assertThatThrownBy(() -> propose(without)).hasMessageContaining("still needs the vote");
+
+    cluster.ledger.voters().clear();
+    assertThat(propose(without)).isEqualTo(without);
+  }
+
+  private boolean letsIn(SimMachine<?> proxy, Network feed) {
+    return cluster.world.await(
+        feed.call(proxy.node(), FeedProtocol.WATCH, new FeedProtocol.Watch(0, true), 5000)
+            .handle((answer, failure) -> failure == null));
+  }
+
+  private void assertEverywhere(Catalog expected) {
+    for (SimMachine<?> proxy : cluster.proxies) {
+      assertThat(
+              cluster
+                  .world
+                  .await(operator.call(proxy.node(), AdminProtocol.READ, Empty.VALUE, 5000))
+                  .catalog())
+          .isEqualTo(expected);
+    }
+    assertThat(cluster.storage)
+        .map(server -> Catalog.decode(cluster.archive.tip(server.name()).catalog().content()))
+        .containsOnly(expected);
+  }
+
+  private void claim(int servers, Catalog catalog) {
+    Tip tip = new Tip(null, Signed.sign(catalog.encode(), cluster.world.signingKey()), null);
+    cluster.storage.stream().limit(servers).forEach(at -> cluster.archive.claim(at.name(), tip));
+  }
+
+  private Catalog propose(Catalog next) {
+    Node leader = cluster.world.machine(cluster.ledger.leader()).node();
+    Catalog decided =
+        cluster.world.await(operator.call(leader, AdminProtocol.PROPOSE, next, 5000)).catalog();
+    cluster.world.runFor(1000);
+    return decided;
+  }
+
+  private Catalog catalog(long version, List<String> revoked, PartnerKey... keys) {
+    Catalog first = cluster.world.catalog();
+    return new Catalog(version, first.nodes(), first.places(), List.of(keys), revoked);
+  }
+
+  private static PartnerKey key(String name) {
+    return new PartnerKey(name, PartnerKey.hashOf(name), 1, 1, false);
+  }
+}
