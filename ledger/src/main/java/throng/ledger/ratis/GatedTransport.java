@@ -71,9 +71,9 @@ final class GatedTransport implements ServerFactory, RaftServerRpc {
     return peers.isRevoked(peer.toString());
   }
 
-  /** Replaces connections that are silent, or that a revoked proxy could be behind. */
+  /** Replaces connections that are silent, or whose certificates are out of date. */
   void tend() {
-    if (peers.dropIfRevoked()) {
+    if (peers.dropIfOutdated()) {
       peers.names().stream().map(RaftPeerId::valueOf).forEach(this::redial);
     }
     replicators.values().stream()
@@ -121,7 +121,7 @@ final class GatedTransport implements ServerFactory, RaftServerRpc {
     try {
       return grpc().requestVote(request);
     } catch (StatusRuntimeException e) {
-      if (e.getStatus().getCode() == Status.Code.UNAVAILABLE
+      if (MemberClient.blamesConnection(e.getStatus().getCode())
           || e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
         redial(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
       }

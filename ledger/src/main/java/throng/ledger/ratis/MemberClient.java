@@ -2,6 +2,7 @@ package throng.ledger.ratis;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ public final class MemberClient implements AutoCloseable {
   private final Map<String, Link> links = new ConcurrentHashMap<>();
 
   private final Set<String> revoked = new HashSet<>();
+  private Instant expiry;
 
   private static final class Link {
     final ManagedChannel channel;
@@ -70,6 +72,7 @@ public final class MemberClient implements AutoCloseable {
   public MemberClient(Settings settings, Credentials credentials) {
     this.settings = settings;
     this.credentials = credentials;
+    this.expiry = credentials.expiry();
     this.trust = credentials.trustManager(Set.of(Role.PROXY));
     this.tls = new GrpcTlsConfig(credentials.keyManager(), trust, true);
     this.clientTls = GrpcUtil.buildSslContextForClient(tls);
@@ -94,15 +97,24 @@ public final class MemberClient implements AutoCloseable {
   }
 
   /**
-   * Drops every connection if a member has been revoked since the last call, and says so. Its
-   * certificate could be behind any of them, and is checked only in a handshake.
+   * Drops every connection, and says so, if since the last call a member has been revoked or this
+   * one's certificate renewed. A connection keeps the certificates of its handshake, and is refused
+   * once this member's has expired.
    */
-  boolean dropIfRevoked() {
-    if (!revoked.addAll(addresses.keySet().stream().filter(this::isRevoked).toList())) {
+  boolean dropIfOutdated() {
+    Instant shown = expiry;
+    expiry = credentials.expiry();
+    if (!revoked.addAll(addresses.keySet().stream().filter(this::isRevoked).toList())
+        && shown.equals(expiry)) {
       return false;
     }
     links.forEach(this::drop);
     return true;
+  }
+
+  /** Whether a call that failed so might succeed on a new connection, with a new handshake. */
+  static boolean blamesConnection(Status.Code code) {
+    return code == Status.Code.UNAVAILABLE || code == Status.Code.PERMISSION_DENIED;
   }
 
   /** Returns whether the configuration names anyone new. */
@@ -173,7 +185,7 @@ public final class MemberClient implements AutoCloseable {
   /** A new channel connects at once, where the old one would back off. */
   private void dropIfDead(String name, Link link, Status.Code code) {
     boolean silent = System.nanoTime() - link.answeredNanos > REDIAL_AFTER.toNanos();
-    if (code == Status.Code.UNAVAILABLE || (code == Status.Code.DEADLINE_EXCEEDED && silent)) {
+    if (blamesConnection(code) || (code == Status.Code.DEADLINE_EXCEEDED && silent)) {
       drop(name, link);
     }
   }
