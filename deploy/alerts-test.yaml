@@ -68,6 +68,17 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{}', value: 1}]
 
+  - name: a coverage that stays unknown pages
+    interval: 1m
+    input_series:
+      - {series: 'throng_ledger_leader{instance="p1"}', values: 1x5}
+      - {series: 'throng_coverage{instance="p1"}', values: 1 0 NaN NaN NaN NaN}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="ThrongCoverageLow"}', eval_time: 1m, exp_samples: []}
+      - expr: count(ALERTS{alertname="ThrongCoverageLow", alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: reports that are moved page nobody, and those that are refused do
     interval: 1m
     input_series:

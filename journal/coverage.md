@@ -72,3 +72,9 @@ and to bound phones that nobody has heard of yet.
 | The phones that such a shard carried. | | Its shortfall from the last epoch. We first charged it for one epoch. `chaos` then showed coverage 1 with 14% and 2.4% still absent, since rough phones take several epochs to come back. It is now carried on, at most half of it from each epoch to the next, so that a real fall can't hold it. |
 | Every proxy loses its disk, and so the last epoch's shards. `chaos` showed coverage 1 for a true 0.939. | Make gaps until the carry has passed; add up storage's blocks; or keep the total in the manifest. | In the manifest, which the proxies fetch anyway. Gaps pass it on. The shortfall is taken over all shards at once, since each shard's own would be biased by chance. It was first charged only within `carry`; after a longer stop, `chaos` then showed coverage 1 for a district with 6% counted, so it is charged for an hour when no table is left. Where those phones were is lost with the tables, so every area gets the same share. |
 | A small area at a district's edge. | Weigh districts by tiles, by area, by the area's own count in each, or by listed crowds. | By tiles, a 2 km circle read 0.135 for a true 0.065. By area, `chaos` found 0.31 for a true 0.075: a sliver of a live district weighed as if its distant crowd were spread over it. The area's own count is 0 where all are missing, and storage would have to sum by district. So an epoch with missing phones lists its fullest tiles' totals, as weights. Listing each tile's present and missing apart would have hidden the smaller of the two under the holdback: 60 present of 1,060 read as 0. With tiles alone, the thin rest of the live district still gave 0.119 for 0.076, so the other phones are listed by squares of 4 × 4 tiles. The ratio stays the district's, and a loss in one corner of a district is still spread over all of it. |
+
+## Stop guessing
+
+The second and third rows' estimates, and the shortfall from the headcount, each broke the 0.02 in some area. They are gone: where the tables lack phones, coverage is unknown.
+[cover-3](bug-cover-3-coverage-guessed-after-restarts.md) has that design, [cover-1](bug-cover-1-a-returning-source-reads-whole.md) how long a source is failing, and
+[cover-4](bug-cover-4-a-loss-spread-over-its-district.md) the loss in a district's corner.

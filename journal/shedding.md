@@ -19,7 +19,7 @@ A feed must never be told a smaller share than its epoch is tallied with, or the
 | The ledger decides it with the epoch before | That decision comes 1 to 3 s into the epoch, so the share is really set two epochs ahead. The first two epochs of an overload are unprotected, and recovery takes as long. |
 | **Anyone may lower it, nobody may raise it** | A smaller arc is part of every larger one, so the least share is safe whoever heard what. Proxies pass it on with their heartbeats, and the sealer takes the least of the inventories. |
 
-One case is left: a proxy tells a feed a new low and dies within the 200 ms before its next heartbeat. That epoch is then short by that last step.
+One case was left: a proxy tells a feed a new low and dies within the 200 ms before its next heartbeat. [Feeds now hear only of shares that two proxies have](bug-core-15-a-shed-share-lost-with-its-proxy.md).
 
 ## Choosing it
 
@@ -42,7 +42,7 @@ from a share that is only right at the tally. Capacity allows 80 bytes a report,
 refuse what does not fit, and `coverage` shows that.
 
 A shed phone is dropped from the table, to free its memory. When the share rises again it has nothing to carry, and an eighth of rough phones are then missed for an
-epoch. Keeping them warm for an epoch first would delay recovery, so the epoch's coverage counts them as forgotten instead.
+epoch. Keeping them warm for an epoch first would delay recovery, so the epoch's coverage counted them as forgotten instead. [It is now unknown for a carry](bug-cover-5-coverage-low-with-nobody-missing.md).
 
 ## What capacity is
 

@@ -116,6 +116,34 @@ class PromisesIT {
     assertThat(figures.get("phones_counted_within_budget")).isPositive();
   }
 
+  @Test
+  void aDeadFeedsPhonesAreMissingUntilTheyReportAgain() throws IOException {
+    LoadPlan plan = new LoadPlan(SEED, Scenario.RUSH, PHONES, Duration.ZERO, PROMISED);
+
+    Map<String, Long> figures =
+        run(
+            plan,
+            Parameters.DEFAULT_MAX_CELL,
+            Schedule.onceEach(SEED, EnumSet.of(FaultKind.DEAD_FEED)));
+
+    assertThat(figures.get("coverages_checked_under_1")).isPositive();
+    assertThat(figures).doesNotContainKey("coverages_unknown");
+  }
+
+  @Test
+  void coverageShowsWhatAnOverloadSheds() throws IOException {
+    LoadPlan plan = new LoadPlan(SEED, Scenario.RUSH, PHONES, Duration.ZERO, PROMISED);
+
+    Map<String, Long> figures =
+        run(
+            plan,
+            Parameters.DEFAULT_MAX_CELL,
+            Schedule.onceEach(SEED, EnumSet.of(FaultKind.OVERLOAD)));
+
+    assertThat(figures.get("coverages_checked_under_1")).isPositive();
+    assertThat(figures).containsKey("verdict_overloaded");
+  }
+
   private Map<String, Long> run(
       LoadPlan plan, int maxCell, Set<FaultKind> faults, Severity severity) throws IOException {
     return run(plan, maxCell, new Schedule(plan.seed(), faults, severity));

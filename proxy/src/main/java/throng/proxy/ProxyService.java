@@ -30,6 +30,7 @@ import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.FeedSilenceDetector;
 import throng.proxy.decisions.LedgerClient;
+import throng.proxy.holding.ClosingRecorder;
 import throng.proxy.holding.ReportHolder;
 import throng.proxy.holding.RulingStore;
 import throng.proxy.holding.SourceTracker;
@@ -73,6 +74,7 @@ public final class ProxyService implements Service {
   private final Loop loop;
   private final Epochs epochs;
   private final SourceTracker sources;
+  private final ClosingRecorder closings;
   private final ClusterClock clock;
   private final LoadShedder shedder;
   private final PeerClient peers;
@@ -129,6 +131,7 @@ public final class ProxyService implements Service {
     shedder = new LoadShedder(epochs, capacity, clock.hasDeadlines());
     peers = new PeerClient(context, clock, shedder, this::heldMillis, this::onTime);
     sources = new SourceTracker(epochs, clock);
+    closings = new ClosingRecorder(context, sources, ledgerClient);
     RulingStore rulings = new RulingStore(context, metrics);
     GeographyCache geographies = new GeographyCache(context, ledgerClient);
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
@@ -253,6 +256,7 @@ public final class ProxyService implements Service {
       peers.announce();
     }
     holder.tick();
+    closings.tick();
     leaderCheck.tick();
     if (clock.nowMillis() != ClusterClock.NO_TIME) {
       shedder.tick(clock.nowMillis());

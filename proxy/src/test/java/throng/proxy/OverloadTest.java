@@ -15,6 +15,7 @@ import throng.client.Verdict;
 import throng.client.wire.Shedding;
 import throng.model.Manifest;
 import throng.proxy.ProxyCluster.Sent;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /** More phones than the proxies can take are shed evenly, and the epoch says by how much. */
@@ -88,6 +89,36 @@ class OverloadTest {
             .isCloseTo(cluster.archive.weight(manifest) / (2.0 * PEAK), within(0.02));
       }
     }
+  }
+
+  @Test
+  void aShareThatAFeedFollowsIsNotLostWithTheProxyThatSetIt() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "   ", 500);
+    Feed feed = cluster.feed("a");
+    SimMachine<?> alone =
+        cluster.proxies.stream()
+            .filter(each -> !each.name().equals(cluster.ledger.leader()))
+            .findFirst()
+            .orElseThrow();
+    List<String> others =
+        cluster.proxies.stream()
+            .map(SimMachine::name)
+            .filter(name -> !name.equals(alone.name()))
+            .toList();
+    // What it says no longer reaches the others, and only it gets the surge.
+    others.forEach(other -> cluster.world.cut(alone.name(), other));
+    Feed surge = cluster.feed("surge");
+    others.forEach(other -> cluster.world.cut("surge", other));
+    cluster.sendCrowd(surge, 2000, cluster.world.nowMillis());
+    cluster.world.runFor(3000);
+    cluster.world.machine("surge").crash();
+    List<Sent> sent = cluster.sendCrowd(feed, 300, cluster.world.nowMillis());
+    alone.crash();
+    cluster.finish(feed);
+
+    Manifest manifest = manifest(cluster, (int) (sent.get(0).epoch - START / 10_000));
+    assertThat(ProxyCluster.coverage(manifest).admitted()).isEqualTo(Shedding.ALL);
+    assertThat(sent).allMatch(each -> each.verdict == Verdict.COUNTED);
   }
 
   /** Each phone reports once an epoch; a {@code rough} one is 1 to 7 s late, and loses some. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import throng.model.Epochs;
 import throng.model.Input;
@@ -37,6 +38,7 @@ public record CoverageMemory(
    * @param first the first epoch that had its reports
    * @param heard the last that had
    * @param owed for how many more epochs of reports its silent phones are missing
+   * @param lost the most reports that it has lost since it began to fail, or {@link #ANY_NUMBER}
    * @param phones those that last came through it, counted or missing; if they are forgotten, as
    *     many as there were before
    * @param peak its phones before it began to fail
@@ -47,24 +49,27 @@ public record CoverageMemory(
       long first,
       long heard,
       int owed,
+      int lost,
       long phones,
       long peak,
       boolean closed,
       long forgottenIn) {
+    public static final int ANY_NUMBER = Integer.MAX_VALUE;
+
     public boolean forgotten() {
       return forgottenIn != Epochs.NONE;
     }
 
-    public Source asClosed() {
-      return new Source(id, first, heard, owed, phones, peak, true, forgottenIn);
+    private Source asClosed() {
+      return new Source(id, first, heard, owed, lost, phones, peak, true, forgottenIn);
     }
 
     public Source asRememberedWith(long phonesNow) {
-      return new Source(id, first, heard, owed, phonesNow, peak, closed, Epochs.NONE);
+      return new Source(id, first, heard, owed, lost, phonesNow, peak, closed, Epochs.NONE);
     }
 
     public Source asForgottenIn(long epoch) {
-      return new Source(id, first, heard, owed, phones, peak, closed, epoch);
+      return new Source(id, first, heard, owed, lost, phones, peak, closed, epoch);
     }
   }
 
@@ -81,7 +86,9 @@ public record CoverageMemory(
     dark = ImmutableSortedMap.copyOfSorted(dark);
   }
 
-  public CoverageMemory withSources(List<Source> others) {
+  public CoverageMemory withClosed(IntPredicate closed) {
+    List<Source> others =
+        sources.stream().map(each -> closed.test(each.id) ? each.asClosed() : each).toList();
     return new CoverageMemory(released, others, unknownThrough, crowds, dark);
   }
 
@@ -90,8 +97,7 @@ public record CoverageMemory(
     return new CoverageMemory(released, sources, unknownThrough, otherCrowds, otherDark);
   }
 
-  /** The sources that have sent reports, and are not known to have closed. */
-  public Set<Integer> openSources() {
+  Set<Integer> openSources() {
     return sources.stream()
         .filter(each -> !each.closed)
         .map(Source::id)
@@ -101,7 +107,11 @@ public record CoverageMemory(
   void write(Output out) {
     out.signed(released).signed(unknownThrough).unsigned(sources.size());
     for (Source each : sources) {
-      out.signed(each.id).signed(each.first).signed(each.heard).unsigned(each.owed);
+      out.signed(each.id)
+          .signed(each.first)
+          .signed(each.heard)
+          .unsigned(each.owed)
+          .unsigned(each.lost);
       out.unsigned(each.phones).unsigned(each.peak).unsigned(each.closed ? 1 : 0);
       out.signed(each.forgottenIn);
     }
@@ -121,6 +131,7 @@ public record CoverageMemory(
               (int) in.signed(),
               in.signed(),
               in.signed(),
+              number(in),
               number(in),
               in.unsigned(),
               in.unsigned(),

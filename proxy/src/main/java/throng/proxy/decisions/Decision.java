@@ -7,6 +7,8 @@ import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
@@ -66,9 +68,21 @@ public record Decision(
 
   /** Without the bulk of its memory, which only the next epoch's sealer needs. */
   public Decision withoutTiles() {
-    CoverageMemory lean =
-        memory == null ? null : memory.withTiles(ImmutableSortedMap.of(), ImmutableSortedMap.of());
-    return new Decision(manifest, shards, catalog, failedBefore, failing, denseTiles, lean);
+    return withMemory(all -> all.withTiles(ImmutableSortedMap.of(), ImmutableSortedMap.of()));
+  }
+
+  Decision withClosed(Set<Integer> sources) {
+    return withMemory(all -> all.withClosed(sources::contains));
+  }
+
+  /** The sources that have sent reports, and are not known to have closed. */
+  public Set<Integer> openSources() {
+    return memory == null ? Set.of() : memory.openSources();
+  }
+
+  private Decision withMemory(UnaryOperator<CoverageMemory> change) {
+    CoverageMemory changed = memory == null ? null : change.apply(memory);
+    return new Decision(manifest, shards, catalog, failedBefore, failing, denseTiles, changed);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */

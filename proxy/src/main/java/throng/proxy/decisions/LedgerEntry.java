@@ -1,7 +1,9 @@
 package throng.proxy.decisions;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import throng.model.Catalog;
 import throng.model.Format;
 import throng.model.Input;
@@ -60,6 +62,23 @@ public sealed interface LedgerEntry {
     }
   }
 
+  /** These sources have closed since the last decision, so their phones are not to be missed. */
+  record Closed(Set<Integer> sources) implements LedgerEntry {
+    @Override
+    public void write(Output out) {
+      out.unsigned(4).unsigned(sources.size());
+      sources.stream().sorted().forEach(out::signed);
+    }
+
+    private static Closed read(Input in) {
+      Set<Integer> sources = new HashSet<>();
+      for (int left = in.length(); left > 0; left--) {
+        sources.add((int) in.signed());
+      }
+      return new Closed(sources);
+    }
+  }
+
   /** Writes the entry's kind, then its fields. */
   void write(Output out);
 
@@ -74,11 +93,12 @@ public sealed interface LedgerEntry {
   }
 
   static LedgerEntry read(Input in, int version) {
-    return switch (in.upTo(3)) {
+    return switch (in.upTo(4)) {
       case 0 -> Release.read(in, version);
       case 1 -> new Published(in.signed());
       case 2 -> new Change(Catalog.decode(in.bytes()));
-      default -> new Resume(Manifest.decode(in.bytes()));
+      case 3 -> new Resume(Manifest.decode(in.bytes()));
+      default -> Closed.read(in);
     };
   }
 }

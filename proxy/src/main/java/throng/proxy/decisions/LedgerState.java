@@ -13,6 +13,7 @@ import throng.model.Input;
 import throng.model.Manifest;
 import throng.model.Output;
 import throng.proxy.decisions.LedgerEntry.Change;
+import throng.proxy.decisions.LedgerEntry.Closed;
 import throng.proxy.decisions.LedgerEntry.Published;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerEntry.Resume;
@@ -99,6 +100,10 @@ public record LedgerState(
       List<Release> left =
           unpublished.stream().filter(each -> each.decision().epoch() > published.epoch()).toList();
       return new LedgerState(catalog, last, recent, left, recovered);
+    } else if (entry instanceof Closed closed && !recent.isEmpty()) {
+      Decision newest = recent.get(recent.size() - 1).withClosed(closed.sources());
+      List<Decision> marked = with(recent.subList(0, recent.size() - 1), newest);
+      return new LedgerState(catalog, last, marked, unpublished, recovered);
     } else if (entry instanceof Change change) {
       if (catalog == null || change.catalog().version() > catalog.version()) {
         return new LedgerState(change.catalog(), last, recent, unpublished, recovered);

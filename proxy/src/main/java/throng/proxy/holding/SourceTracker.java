@@ -1,6 +1,7 @@
 package throng.proxy.holding;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
@@ -19,7 +20,6 @@ import throng.model.Epochs;
 import throng.net.CallException;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.clock.FeedLeases;
-import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.Decision;
 import throng.proxy.wire.ProxyProtocol.LateRows;
 
@@ -80,6 +80,14 @@ public final class SourceTracker {
     }
   }
 
+  /** Those of some sources whose every feed has told this proxy that it has closed. */
+  Set<Integer> closedOf(Set<Integer> sources) {
+    Map<Integer, Boolean> done = new HashMap<>();
+    feeds.forEach(
+        (feed, told) -> done.merge(Parcel.source(feed), told.done(), Boolean::logicalAnd));
+    return Sets.filter(sources, source -> done.getOrDefault(source, false));
+  }
+
   List<LateRows> late() {
     return late.cellSet().stream()
         .map(each -> new LateRows(each.getColumnKey(), each.getRowKey(), each.getValue()))
@@ -100,17 +108,12 @@ public final class SourceTracker {
     long epoch = decision.epoch();
     long forgotten = epochs.at(epochs.startMillis(epoch) - MEMORY_MILLIS);
     feeds.values().removeIf(feed -> feed.epoch() < forgotten);
-    CoverageMemory memory = decision.memory();
-    if (memory != null) {
-      Set<Integer> open = memory.openSources();
-      feeds
-          .values()
-          .removeIf(
-              feed ->
-                  feed.done()
-                      && feed.epoch() <= epoch
-                      && !open.contains(Parcel.source(feed.feed())));
-    }
+    Set<Integer> open = decision.openSources();
+    feeds
+        .values()
+        .removeIf(
+            feed ->
+                feed.done() && feed.epoch() <= epoch && !open.contains(Parcel.source(feed.feed())));
     late.rowKeySet().removeIf(each -> each <= epoch);
     turnedAway.values().removeIf(last -> last <= epoch);
   }

@@ -25,7 +25,7 @@ import throng.proxy.places.Visits;
  * each phone the newest report wins. The phone is then in a cell, or nowhere, or has fallen silent.
  */
 final class ShardScan {
-  /** In place of a position's time: it has no position that still stands. */
+  /** In place of a position's time: it has had no position for an hour. */
   private static final int NO_FIX = Integer.MIN_VALUE;
 
   /** In place of a position's time: it was already silent in the epoch before. */
@@ -114,6 +114,7 @@ final class ShardScan {
       } else {
         sources.addNewPhone(high(reports[at + MOTION]));
       }
+      int first = at;
       int winner = NO_ROW;
       for (; reports[at + RANK] == rank; at += WORDS) {
         int time = high(reports[at + TIMES]);
@@ -141,10 +142,12 @@ final class ShardScan {
         sources.addPhone(source);
         locate(rank, position, (int) motion, fixTime, winner);
         next.add(rank, position, motion, pack(fixTime, heardTime));
-      } else if (heardTime >= window.oldest()) {
+      } else if (heardTime >= window.oldest() && (fixTime != SILENT || at > first)) {
         phones++;
         sources.addPhone(source);
-        next.add(rank, 0, pack(source, 0), pack(NO_FIX, heardTime));
+        // Its last position no longer counts, but says where it is missing if its source fails.
+        boolean placed = fixTime >= -MISSING_MILLIS;
+        next.add(rank, placed ? position : 0, motion, pack(placed ? fixTime : NO_FIX, heardTime));
       } else if (fixTime != NO_FIX) {
         miss(rank, position, source, fixTime == SILENT, heardTime);
       }

@@ -62,7 +62,7 @@ final class LastMemory {
     long heard = headcount.epoch();
     long phones = headcount.phones();
     Source all =
-        new Source(LOST_SOURCES, Epochs.NONE, heard, 0, phones, phones, closed, Epochs.NONE);
+        new Source(LOST_SOURCES, Epochs.NONE, heard, 0, 0, phones, phones, closed, Epochs.NONE);
     return new CoverageMemory(
         heard, phones > 0 ? List.of(all) : List.of(), Epochs.NONE, new TreeMap<>(), dark);
   }

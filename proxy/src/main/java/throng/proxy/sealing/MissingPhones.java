@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import throng.client.wire.Shedding;
 import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.CoverageMemory.Source;
@@ -24,6 +26,8 @@ import throng.proxy.wire.ProxyProtocol.SourceCount;
  * While they don't, coverage is unknown: nothing here guesses. See {@code journal/coverage.md}.
  */
 final class MissingPhones {
+  private static final Logger LOG = LoggerFactory.getLogger(MissingPhones.class);
+
   /** The share of phones that may be unaccounted for. */
   private static final double SLACK = 0.01;
 
@@ -62,17 +66,16 @@ final class MissingPhones {
     if (lacksForgottenPhones() || lostManyStrangers(tallied.phones())) {
       unknownForACarry();
     }
+    if (!known() && before.released() > before.unknownThrough()) {
+      LOG.warn("coverage is unknown from epoch {}: the tables lack some phones", draft.epoch());
+    }
     sources.forEach(this::miss);
   }
 
   /** What an epoch without reports hands on: only which sources have closed. */
   static CoverageMemory afterGap(EpochDraft draft, Collection<Inventory> inventories) {
     SourceEvidence evidence = new SourceEvidence(draft.epoch(), inventories);
-    CoverageMemory memory = LastMemory.of(draft);
-    return memory.withSources(
-        memory.sources().stream()
-            .map(each -> evidence.closed(each.id()) ? each.asClosed() : each)
-            .toList());
+    return LastMemory.of(draft).withClosed(evidence::closed);
   }
 
   /** Whether the proxies can tell who is missing. */
@@ -187,6 +190,10 @@ final class MissingPhones {
     }
     SourceCount count = health.count();
     if (source.owed() > 0) {
+      if (health.before().owed() == 0) {
+        LOG.info(
+            "source {} is failing from epoch {}: {}", source.id(), draft.epoch(), health.trouble());
+      }
       failing.add(source.id());
       double share = health.missingShare();
       count.absent().forEach((tile, phones) -> byTile.merge(tile, phones * share, Double::sum));

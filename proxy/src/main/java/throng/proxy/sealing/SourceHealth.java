@@ -1,5 +1,6 @@
 package throng.proxy.sealing;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import throng.client.wire.Shedding;
 import throng.model.ClockSource;
@@ -24,6 +25,8 @@ final class SourceHealth {
   private final boolean closed;
   private final long lost;
   private final double reach;
+  private final boolean lags;
+  private final boolean lostUntold;
   private final boolean lossy;
   private final boolean interrupted;
   private final long phones;
@@ -46,15 +49,16 @@ final class SourceHealth {
     this.reach = says || closed ? 1 : reach;
     boolean unaccounted =
         evidence.stuck(id) || evidence.turnedAway(id) || reach < 1 || (!wall && count.rows() == 0);
-    boolean lags = (long) ROWS_PER_LATE * evidence.late(id) > unshed(count.rows());
-    lossy = lost > 0 || (!closed && (lags || (!says && unaccounted)));
+    lags = (long) ROWS_PER_LATE * evidence.late(id) > unshed(count.rows());
+    lostUntold = !closed && (lags || (!says && unaccounted));
+    lossy = lost > 0 || lostUntold;
     interrupted = wall && !closed && (count.rows() == 0 || before.heard() < draft.epoch() - 1);
     phones = unshed(count.phones() + count.absentPhones());
   }
 
   /** A source that no epoch has heard of. */
   static Source fresh(int id, long epoch) {
-    return new Source(id, epoch, epoch, 0, 0, 0, false, Epochs.NONE);
+    return new Source(id, epoch, epoch, 0, 0, 0, 0, false, Epochs.NONE);
   }
 
   Source before() {
@@ -75,6 +79,17 @@ final class SourceHealth {
     return lossy || interrupted;
   }
 
+  /** What is wrong, for the operator. */
+  String trouble() {
+    if (lost > 0) {
+      return "some of its reports were lost";
+    }
+    if (lags) {
+      return "many of its reports were late";
+    }
+    return lossy ? "some of its reports may have been lost" : "it has been silent";
+  }
+
   /** Whether it has stopped without closing. */
   boolean dead() {
     return troubled() && !closed && count.rows() == 0;
@@ -82,11 +97,16 @@ final class SourceHealth {
 
   /** The share of its silent phones that is missing, while it is failing. */
   double missingShare() {
-    // Without a carry each lost report is a phone, and the other silent ones would not have
-    // counted.
-    return lost > 0 && draft.carryEpochs() == 0
-        ? Math.min(1, lost * (1 - newShare()) / Math.max(1, count.absentPhones()))
-        : 1;
+    // A lost report keeps out one phone at most, so any more have switched off.
+    double most = draft.carryEpochs() == 0 && lost > 0 ? lost * (1 - newShare()) : lostSoFar();
+    return Math.min(1, most / Math.max(1, count.absentPhones()));
+  }
+
+  private int lostSoFar() {
+    if (lostUntold || interrupted) {
+      return Source.ANY_NUMBER;
+    }
+    return Ints.saturatedCast(lost + (before.owed() > 0 ? before.lost() : 0));
   }
 
   /** About how many phones it lost that no table has, so that nobody knows where they are. */
@@ -113,6 +133,7 @@ final class SourceHealth {
         before.first(),
         count.rows() > 0 ? epoch : before.heard(),
         dead() && !replaced ? owed : Math.max(0, owed - 1),
+        lostSoFar(),
         before.forgotten() ? before.phones() : phones,
         Math.max(phones, troubled() || before.forgotten() ? before.peak() : before.phones()),
         closed,

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
@@ -23,7 +24,7 @@ public final class LoadShedder {
   private static final int LEAST_SHARE = Shedding.ALL / 100;
 
   /** The next epoch's share is set this long before it, so that feeds hear of it in time. */
-  private static final long NOTICE_MILLIS = FeedProtocol.WATCH_MILLIS + 400;
+  private static final long NOTICE_MILLIS = FeedProtocol.WATCH_MILLIS + 600;
 
   private static final int MAX_EPOCHS = 128;
   private static final int UNSHED_RESERVE_PART = 64;
@@ -41,6 +42,9 @@ public final class LoadShedder {
 
   private static final class Load {
     int share = Shedding.ALL;
+
+    /** The least that another proxy has given. */
+    int heardShare = Shedding.ALL;
 
     /** The reports that would have come here, had no feed shed any. */
     double offered;
@@ -83,15 +87,31 @@ public final class LoadShedder {
 
   /** The share of each undecided epoch that sheds. */
   public Map<Long, Integer> shares() {
+    return shares(load -> load.share);
+  }
+
+  /**
+   * Those that another proxy has too, so that no share that a feed follows is lost with this one.
+   */
+  public Map<Long, Integer> sharesForFeeds() {
+    return shares(load -> load.heardShare);
+  }
+
+  private Map<Long, Integer> shares(ToIntFunction<Load> shareOf) {
     Map<Long, Integer> shares = new HashMap<>();
-    loads.forEach((epoch, load) -> shares.put(epoch, load.share));
+    loads.forEach((epoch, load) -> shares.put(epoch, shareOf.applyAsInt(load)));
     shares.values().removeIf(share -> share == Shedding.ALL);
     return shares;
   }
 
   /** Takes another proxy's {@link #shares}. */
   public void heard(Map<Long, Integer> shares) {
-    shares.forEach((epoch, share) -> lower(load(epoch), share));
+    shares.forEach(
+        (epoch, share) -> {
+          Load load = load(epoch);
+          lower(load, share);
+          load.heardShare = Math.min(load.heardShare, Math.max(load.share, share));
+        });
   }
 
   /** Notes a parcel that this proxy did not have before. */

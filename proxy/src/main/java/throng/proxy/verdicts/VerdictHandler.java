@@ -80,7 +80,7 @@ public final class VerdictHandler {
                         .rulesAt(
                             context.settings().parameters(),
                             Math.max(clock.current(), now.published())),
-                    shedder.shares()));
+                    shedder.sharesForFeeds()));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

@@ -10,14 +10,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.model.ClockSource;
 import throng.model.EpochCoverage;
 import throng.model.Manifest;
 import throng.model.Role;
+import throng.net.node.NodeContext;
 import throng.net.rpc.Network;
 import throng.proxy.ProxyCluster;
 import throng.proxy.clock.FeedLeases;
@@ -53,8 +56,8 @@ class TownCoverageTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 40000", "true, 33000", "false, 33000"})
-  void aFeedThatRunsBehindLacksThePhonesThatItRefuses(boolean library, long lagMillis) {
+  @CsvSource({"true, 40000", "true, 33000", "false, 33000", "true, -3600000"})
+  void aFeedThatRunsBehindOrAheadLacksThePhonesThatItRefuses(boolean library, long lagMillis) {
     start(library ? cluster.feed("east") : cluster.mute("east"));
     east.lagMillis = lagMillis;
     run(80_000);
@@ -64,6 +67,16 @@ class TownCoverageTest {
 
     assertTrueThroughout();
     assertThat(newest().coverage()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("cover-2: a lag that refuses under a third of the reports does not show")
+  void aFeedThatRefusesAFewOfItsPhonesAsLateLacksThem() {
+    start(cluster.feed("east"));
+    east.lagMillis = 28_000;
+    run(80_000);
+
+    assertTrueThroughout();
   }
 
   @Test
@@ -128,6 +141,31 @@ class TownCoverageTest {
     run(80_000);
 
     assertThat(newest().coverage()).isOne();
+  }
+
+  @Test
+  void aFeedThatLosesAFewReportsIsNotShortOfAllWhoSwitchOff() {
+    long id = 1L << Integer.SIZE;
+    NodeContext context = cluster.world.client("east", Role.FEED).context();
+    start(
+        new Feed(
+            id,
+            context.settings(),
+            new byte[16],
+            context.loop(),
+            context.network(),
+            (tag, epoch, verdict, sent, answered) -> {}));
+    east.phones = PHONES / 2;
+    run(10_000);
+    // Another feed of its source says that it sent three rows, which never came.
+    Network network = cluster.world.client("other", Role.FEED).network();
+    long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
+    Progress told = new Progress(id + 1, epoch + 1, false, List.of(new Due(epoch, 3)));
+    cluster.world.await(
+        network.call(cluster.proxies.get(0).node(), FeedProtocol.PROGRESS, told, 5000));
+    run(60_000);
+
+    assertThat(afterFault()).allMatch(each -> each.coverage() > 1 - DOUBT);
   }
 
   @Test
@@ -208,6 +246,32 @@ class TownCoverageTest {
     }
 
     assertThat(released()).hasSizeGreaterThan(6).allMatch(each -> each.coverage() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 15_000})
+  void aFeedThatClosesAfterItsLastEpochStaysClosed(int millisBetweenRestarts) {
+    cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.FEED);
+    long start = cluster.world.nowMillis();
+    Feed first = cluster.feed("first");
+    cluster.sendCrowd(first, PHONES, start);
+    first.advanceTo(cluster.parameters.epochs().at(start) + 1);
+    cluster.world.runFor(10_000);
+    cluster.finish(first);
+    cluster.world.runFor(1000);
+    for (SimMachine<?> proxy : cluster.proxies) {
+      proxy.restart();
+      cluster.world.runFor(millisBetweenRestarts);
+    }
+    cluster.awaitReady();
+    Feed second = cluster.feed("second");
+    for (long now = start + 60_000; now < start + 100_000; now += 10_000) {
+      second.advanceTo(cluster.parameters.epochs().at(now));
+      cluster.sendCrowd(second, PHONES / 3, now);
+      cluster.world.runFor(10_000);
+    }
+
+    assertThat(released()).hasSize(4).allMatch(each -> each.coverage() == 1);
   }
 
   @Test

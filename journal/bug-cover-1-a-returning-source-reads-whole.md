@@ -1,0 +1,21 @@
+# cover-1: coverage was 1 in the epoch in which a failed source returned
+
+**Found by** the `record`, `feeds` and `proxies` testers, all models.
+
+**How it showed.** A JSON client, or a paused library feed, came back 8 s into an epoch. Its town read 1,911 of 8,575 phones at coverage 1.0, closed for good.
+With phones that report every 30 s, three epochs did.
+
+**Cause.** `MissingPhones` judged each source afresh in each epoch. One report made a source well, and every phone of it that had yet to report was then taken to have switched off.
+
+**Fix.** A source stays failing until it has delivered for a carry, since a phone that is on reports within that. The count of epochs that it still owes is in the ledger
+(`CoverageMemory`, `SourceHealth`). A wall-clock gap is a silence of every source, so phones whose carry ran out during gaps are missing too.
+
+**What did not work on paper.** Starting the count again after every empty epoch keeps a client that posts every 20 s failing for ever, and all its switched-off phones missing for an hour.
+So a silence shorter than the carry does not start it again. The price is that two such outages in quick succession are owed one carry between them.
+Marking each phone as missing for an hour keeps those that switched off during a hiccup.
+
+**Tests.** `TownCoverageTest.aSourceThatReturnsLateInAnEpochLacksThePhonesThatHaveYetToReport`, `phonesThatRanOutDuringGapsAreMissing` and
+`aSourceThatSendsInBatchesDoesNotKeepThoseWhoSwitchOff`.
+
+**Cost.** Phones that switch off during a source's fault, or in the carry after it, are missing until that carry ends. Where the feed has said how many reports it lost, no more phones than that are
+(`aFeedThatLosesAFewReportsIsNotShortOfAllWhoSwitchOff`).

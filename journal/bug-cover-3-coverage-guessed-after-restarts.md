@@ -1,0 +1,32 @@
+# cover-3: after proxies restarted, coverage was a guess
+
+**Found by** `chaos` and CI (as test-1), and by the `record` and `proxies` testers, both models.
+
+**How it showed.** After two or all proxies restarted, a town read 0.72 for a true 0.01, or 0.91 for 0.66. A dead feed's town read 0 people at coverage 1 after such a restart, or after an hour.
+`PromisesIT.everyPromiseHoldsUnderMixedFaults` failed in one run of four, and got a submission refused.
+
+**Cause.** Only the phone tables know where a silent phone was. Without them the sealer took the shortfall from the last total, halved it each epoch, and charged it to every area alike.
+Each of [the earlier designs](coverage.md) refined that guess.
+
+**Fix.** The guesses are deleted: the shards' `forgotten`, the sampling of old tables, the scaling of new phones and the doubted share. Where the proxies can't know, the manifest
+has `reached` 0, and answers have a null `coverage` and no estimate. [feeds.md](../docs/feeds.md#when-coverage-is-unknown) lists when.
+
+| Question | Choice | What lost |
+|---|---|---|
+| When is it known again? | A carry after the loss, if every source that the ledger lists is well. If one is not, when it is back or new sources have 99% as many phones. | Comparing totals alone: a large city's drift hides a dead town. It is used only when the ledger is lost too, where the manifest's headcount stands for one dead source. |
+| What of a feed that stays dead? | After an hour, a crowded tile that has next to no phones keeps its crowd as a noisy number in the ledger, until it reports (`DarkTiles`). | Keeping the phones for good: one trial feed, ended with Ctrl-C, would lower a cluster's coverage for ever. Unknown for good: one dead town would take every estimate in the country. |
+| What of a feed that crashed and was started again? | Once over half of its phones come through newer sources, the rest are missed for one more carry. | Going by certificate: feeds share one. Going by any source: a mirror of most of a feed would write off the rest. |
+| Gaps in place of unknown? | No. | A gap leaves the tables as they are, so they would never fill. |
+
+**Tests.** `TownCoverageTest.afterTablesAreLostItIsUnknownForAtMostTwoCarries`, `aDeadFeedsTownIsNeverEmptyAndWholeButIsWholeOnceItReports` and the cases beside them.
+The checker's new `UnknownCoverageCheck` fails an unknown within the budget or past its time. `CoverageCheck` still holds every number to 0.02. Tests that expected a guess now expect unknown.
+
+**Cost.** After two proxies restart, no area has a coverage, an estimate or a CAMARA answer for 40 s at the defaults. If a feed died with them, or the ledger was lost and the city has shrunk by 1%, that can be an hour.
+A window that holds one such epoch has none either. Ledger entries and states are version 3, so proxies of versions 2 and 3 can't run together.
+
+**What it still can't tell.**
+
+- If the whole ledger is lost, it knows only the last manifest. A feed that dies in that same outage, with under 1% of all phones, is not missed; a larger one is forgotten after the hour.
+- After the hour, phones in tiles of under 20 k are not kept, nor those in tiles where other feeds go on reporting.
+- A successor that takes only some of a town's phones, but over half of the dead feed's, looks like the rest switching off.
+- A crowded tile that really empties while the tables are lost and its feed is replaced reads as missing, until it has phones again.

@@ -1,0 +1,84 @@
+package throng.proxy.phones;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import throng.client.wire.Parcel;
+import throng.client.wire.Rows;
+import throng.client.wire.Shards;
+import throng.client.wire.Shedding;
+import throng.model.Bounds;
+import throng.model.ClockSource;
+import throng.model.Parameters;
+import throng.model.Rules;
+import throng.proxy.catalog.Geography;
+import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.ProxyProtocol.SourceCount;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/** What a scan remembers of one phone, whose source is failing. */
+class SilentPhonesTest {
+  private static final long PHONE = 7;
+  private static final int SHARD = Shards.of(PHONE);
+  private static final int SOURCE = 1;
+  private static final int LATITUDE = 450_500_000;
+  private static final Parameters PARAMETERS =
+      Parameters.defaults(new Bounds(10, 45, 10.1, 45.1), ClockSource.WALL);
+
+  private final BufferPool pool = new BufferPool(Runnable::run);
+  private Rules rules = PARAMETERS.initialRules();
+  private PhoneTable table;
+  private long epoch = 1000;
+
+  private record Found(int counted, long absent) {
+    static final Found COUNTED = new Found(1, 0);
+    static final Found MISSING = new Found(0, 1);
+  }
+
+  @Test
+  void aPhoneWhoseLastFixesWerePoorIsMissedWhereItLastWas() {
+    scan(LATITUDE);
+    scan(Rows.NO_POSITION);
+    scan(Rows.NO_POSITION);
+
+    assertThat(LongStream.range(0, 5).mapToObj(each -> scan()))
+        .containsExactly(Found.COUNTED, Found.COUNTED, Found.MISSING, Found.MISSING, Found.MISSING);
+  }
+
+  @Test
+  void aMissingPhoneStaysMissingWhenTheCarryIsRaised() {
+    scan(LATITUDE);
+    LongStream.range(0, 9).forEach(each -> scan());
+    rules = PARAMETERS.withCarry(300_000).initialRules();
+
+    assertThat(LongStream.range(0, 40).mapToObj(each -> scan())).containsOnly(Found.MISSING);
+  }
+
+  /** Scans the next epoch, with a report from its start for each latitude. */
+  private Found scan(int... latitudes) {
+    List<HeldParcel> parcels = List.of();
+    for (int latitude : latitudes) {
+      Rows rows = new Rows(new byte[Rows.BYTES]);
+      rows.set(0, PHONE, latitude, 100_500_000, 0, 0, 0);
+      Parcel parcel = new Parcel((long) SOURCE << Integer.SIZE, 0, SHARD, rows.bytes());
+      parcels = List.of(HeldParcel.keep(parcel, pool.arena()));
+    }
+    ScanContext context =
+        new ScanContext(
+            new Terms(epoch++, rules, 1, Shedding.ALL, new int[] {SOURCE}),
+            PARAMETERS.epochs(),
+            new Geography(
+                rules,
+                PARAMETERS.grid(rules),
+                PARAMETERS.motions(),
+                new PlaceIndex(PARAMETERS.epochs(), List.of())));
+    EpochScanner.Output output =
+        new EpochScanner(pool)
+            .scan(context, List.of(new EpochScanner.Input(SHARD, table, parcels)), false);
+    table = output.shards().get(0).table();
+    return new Found(
+        output.shards().get(0).phones(), SourceCount.sum(SOURCE, output.sources()).absentPhones());
+  }
+}
