@@ -18,3 +18,6 @@ Each request opens the token and looks the key up again, so revocation needs not
 
 The price: a token and a catalog together give the key, even after the token has expired. A partner can also make its own
 tokens, which gains it nothing, since the key already has every scope.
+
+That price was too high, since storage has the catalog. Tokens are now signed with the gateway's TLS key:
+see [leak-9](bug-leak-9-token-and-scraper-give-too-much.md).

@@ -18,7 +18,7 @@ import throng.model.Role;
 /** {@code throng cert}. */
 @Command(
     name = "cert",
-    description = "Add and revoke feeds and operators, and renew certificates.",
+    description = "Add and revoke feeds, operators and monitors, and renew certificates.",
     subcommands = {
       CertCommands.Add.class,
       CertCommands.Revoke.class,
@@ -26,9 +26,9 @@ import throng.model.Role;
       CertCommands.Show.class
     })
 final class CertCommands {
-  @Command(name = "add", description = "Write the folder of a new feed or operator.")
+  @Command(name = "add", description = "Write the folder of a new feed, operator or monitor.")
   static final class Add extends ClusterCommand {
-    @Parameters(index = "0", paramLabel = "feed|operator", description = "Its role.")
+    @Parameters(index = "0", paramLabel = "feed|operator|monitor", description = "Its role.")
     private Role role;
 
     @Parameters(index = "1", paramLabel = "NAME", description = "Its name, and its folder's.")
@@ -44,9 +44,9 @@ final class CertCommands {
     }
   }
 
-  @Command(name = "revoke", description = "Cut a feed or an operator off for good.")
+  @Command(name = "revoke", description = "Cut a feed, operator or monitor off for good.")
   static final class Revoke extends ClusterCommand {
-    @Parameters(paramLabel = "NAME", description = "The feed or operator.")
+    @Parameters(paramLabel = "NAME", description = "Its name.")
     private String name;
 
     @Override
@@ -64,7 +64,9 @@ final class CertCommands {
 
   @Command(name = "renew", description = "Write new certificates. Nothing needs a restart.")
   static final class Renew extends ClusterCommand {
-    @Parameters(paramLabel = "NAME", description = "Nodes, feeds or operators. Default: all.")
+    @Parameters(
+        paramLabel = "NAME",
+        description = "Nodes, feeds, operators or monitors. Default: all.")
     private List<String> names = new ArrayList<>();
 
     @Mixin private OutputOption output;

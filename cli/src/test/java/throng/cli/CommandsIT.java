@@ -220,6 +220,16 @@ class CommandsIT {
   }
 
   @Test
+  void aMonitorsFolderHasNoOtherSecretAndChangesNothing() throws Exception {
+    String monitor = throng.ok("cert", "add", "monitor", "prometheus", "--dir", DIR).out().strip();
+    assertThat(Path.of(monitor).toFile().list())
+        .contains("ca.pem", "identity.pem")
+        .doesNotContain("partner.key", "phone.pem", "signing.pem");
+    assertThat(throng.run("key", "create", "mine", "--dir", monitor).code()).isNotZero();
+    throng.ok("cert", "revoke", "prometheus", "--dir", DIR);
+  }
+
+  @Test
   void nodeStartBringsBackANodeThatWasKilledAndWiped() throws Exception {
     JsonNode before = count(0);
     for (String name : List.of("storage-2", "proxy-2")) {

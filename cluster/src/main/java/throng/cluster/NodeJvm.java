@@ -199,7 +199,8 @@ public final class NodeJvm {
       case PROXY -> PROXY;
       case STORAGE -> STORAGE;
       case GATEWAY -> GATEWAY;
-      case FEED, OPERATOR -> throw new IllegalArgumentException("a " + role + " is not a node");
+      case FEED, OPERATOR, MONITOR ->
+          throw new IllegalArgumentException("a " + role + " is not a node");
     };
   }
 

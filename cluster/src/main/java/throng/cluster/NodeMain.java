@@ -56,7 +56,8 @@ public final class NodeMain {
       case PROXY -> ProxyService::start;
       case STORAGE -> StorageService::start;
       case GATEWAY -> GatewayService::start;
-      case FEED, OPERATOR -> throw new IllegalArgumentException("a " + role + " is not a node");
+      case FEED, OPERATOR, MONITOR ->
+          throw new IllegalArgumentException("a " + role + " is not a node");
     };
   }
 

@@ -34,7 +34,8 @@ public final class GatewayService implements Service {
   private final AuditLog audit;
   private final WarmUp warmUp;
 
-  private GatewayService(NodeContext context, Routes http) throws IOException {
+  private GatewayService(NodeContext context, Credentials credentials, Routes http)
+      throws IOException {
     this.context = context;
     Parameters parameters = context.settings().parameters();
 
@@ -55,7 +56,7 @@ public final class GatewayService implements Service {
         (caller, request) ->
             completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller.key()))));
     pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list()));
-    new Camara(context, pipeline, http, partners)
+    new Camara(context, credentials, pipeline, http, partners)
         .addRoutes(follower::frame, readers.resolver(), countExecutor);
     Response openApi =
         Response.of(
@@ -69,18 +70,13 @@ public final class GatewayService implements Service {
     warmUp.start();
   }
 
-  /** Starts a gateway on the node's loop, and adds its routes to {@code http}. */
-  public static GatewayService start(NodeContext context, Routes http) throws IOException {
-    return new GatewayService(context, http);
-  }
-
   /**
-   * As a {@link throng.net.node.NodeServer.Factory}. A gateway holds no secret beyond its
-   * certificate.
+   * Starts a gateway on the node's loop, and adds its routes to {@code http}. It holds no secret
+   * beyond its certificate's key.
    */
   public static GatewayService start(NodeContext context, Credentials credentials, Routes http)
       throws IOException {
-    return start(context, http);
+    return new GatewayService(context, credentials, http);
   }
 
   @Override

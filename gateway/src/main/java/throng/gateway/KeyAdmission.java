@@ -32,8 +32,13 @@ record KeyAdmission(
 
   @Override
   public Response refuse(Request head, int status, String detail) {
-    boolean overLimit = status == Problem.Kind.OVER_LIMIT.status();
     return errors.apply(
-        head, overLimit ? Problem.overLimit(detail, 1) : Problem.unavailable(detail));
+        head,
+        switch (status) {
+          case 413 -> Problem.of(Problem.Kind.TOO_LARGE, detail);
+          case 415 -> Problem.of(Problem.Kind.COMPRESSED, detail);
+          case 429 -> Problem.overLimit(detail, 1);
+          default -> Problem.unavailable(detail);
+        });
   }
 }

@@ -3,6 +3,10 @@ package throng.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +27,8 @@ import throng.model.Role;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
+import throng.net.tls.CertificateAuthority;
+import throng.net.tls.Credentials;
 import throng.storage.StorageService;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -41,10 +47,14 @@ public final class GatewayCluster {
   private static final int SERVERS = 7;
   private static final long SETTLE_MILLIS = 3000;
 
+  /** Real certificates, from one authority for all tests. */
+  private static final Path AUTHORITY = newAuthority();
+
   public final World world;
   public final List<SimMachine<StorageService>> servers = new ArrayList<>();
   public final List<SimMachine<GatewayService>> gateways = new ArrayList<>();
   public final FakePublisher publisher;
+  public final Map<String, Credentials> credentials = new HashMap<>();
   private final Map<String, Routes> routes = new HashMap<>();
 
   /** A response, with its body parsed on demand. */
@@ -83,11 +93,36 @@ public final class GatewayCluster {
               context -> {
                 Routes http = new Routes();
                 routes.put(node.name(), http);
-                return GatewayService.start(context, http);
+                return GatewayService.start(
+                    context,
+                    credentials.computeIfAbsent(node.name(), name -> certify(name, Role.GATEWAY)),
+                    http);
               }));
     }
     publisher = new FakePublisher(world);
     world.runFor(SETTLE_MILLIS);
+  }
+
+  private static Path newAuthority() {
+    try {
+      Path home = Files.createTempDirectory(Path.of("target"), "authority");
+      CertificateAuthority.create(home);
+      return home;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static synchronized Credentials certify(String name, Role role) {
+    try {
+      Path folder = AUTHORITY.resolve(role + "-" + name);
+      if (Files.notExists(folder)) {
+        CertificateAuthority.open(AUTHORITY).issue(Files.createDirectory(folder), name, role, "");
+      }
+      return Credentials.load(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Stream<Node> nodes(Role role, int count) {

@@ -8,7 +8,9 @@ public enum Role {
   PROXY,
   STORAGE,
   GATEWAY,
-  OPERATOR;
+  OPERATOR,
+  /** Reads metrics and readiness over HTTPS, and may make no call. */
+  MONITOR;
 
   /** The name that users see. */
   @Override

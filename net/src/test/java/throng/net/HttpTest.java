@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.NetFixture.Running;
+import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
@@ -48,6 +49,14 @@ class HttpTest extends AbstractNetTest {
 
   private static void addRoutes(NodeContext context, Routes http) {
     http.on("POST", "/size", request -> completedFuture(text(request.body().length)));
+    http.admit(
+        "/own",
+        new Admission() {
+          @Override
+          public Response refuse(Request head, int status, String detail) {
+            return Response.problem(status, detail).withHeader("X", "own " + head.header("X"));
+          }
+        });
     http.on("GET", "/who", request -> completedFuture(text(request.caller())));
     http.on("GET", "/files/*", r -> completedFuture(text(r.path() + " " + r.parameter("q"))));
     http.on("GET", "/bug", request -> completedFuture(text(1 / request.body().length)));
@@ -213,6 +222,18 @@ class HttpTest extends AbstractNetTest {
   }
 
   @Test
+  void aBodyIsRefusedInItsRoutesOwnForm() throws IOException {
+    start();
+    String post = "POST /own HTTP/1.1\r\nX: 7\r\n%s\r\n\r\n";
+    assertThat(exchange(post.formatted("Content-Encoding: gzip")))
+        .startsWith("HTTP/1.1 415")
+        .contains("X: own 7");
+    assertThat(exchange(post.formatted("Content-Length: 9999999")))
+        .startsWith("HTTP/1.1 413")
+        .contains("X: own 7");
+  }
+
+  @Test
   void everyNodeReportsItsHealthAndMetrics() throws IOException {
     start();
     assertThat(exchange("GET /healthz" + CLOSE)).startsWith("HTTP/1.1 200");
@@ -246,6 +267,8 @@ class HttpTest extends AbstractNetTest {
     assertThat(get(anonymous(operator), "/readyz").body()).isEqualTo("{\"ready\":true}");
     assertThat(get(storage, "/metrics").statusCode()).isEqualTo(403);
     assertThat(get(client(operator.sslContext()), "/metrics").statusCode()).isEqualTo(200);
+    Credentials monitor = fixture.endpoint("m", Role.MONITOR).credentials();
+    assertThat(get(client(monitor.sslContext()), "/metrics").statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -49,10 +49,11 @@ public final class CertificateAdmin {
     return issued;
   }
 
-  /** Writes the folder of a new feed or operator. Nodes accept it at once. */
+  /** Writes the folder of a new client. Nodes accept it at once. */
   public Path addClient(AdminClient admin, String name, Role role) throws IOException {
-    if (role != Role.FEED && role != Role.OPERATOR) {
-      throw new IllegalArgumentException("a client is a feed or an operator; use 'node add'");
+    if (TopologyRules.NODE_ROLES.contains(role)) {
+      throw new IllegalArgumentException(
+          "a client is a feed, an operator or a monitor; use 'node add'");
     }
     TopologyRules.refuse(TopologyRules.nameProblem(name));
     Catalog catalog = admin.catalog();
@@ -96,7 +97,7 @@ public final class CertificateAdmin {
     return renewed;
   }
 
-  /** Cuts a feed or an operator off for good, with the partner key that its folder holds. */
+  /** Cuts a client off for good, with the partner key that its folder holds. */
   public static Revoked revoke(Path dir, String name) throws IOException {
     TopologyRules.refuse(TopologyRules.nameProblem(name));
     Predicate<PartnerKey> held = keysHeld(dir, name);

@@ -3,14 +3,14 @@ package throng.gateway.camara;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.primitives.Bytes;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
+import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.Partners;
 import throng.gateway.question.Problem;
@@ -20,13 +20,19 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
 import throng.net.node.NodeContext;
+import throng.net.tls.Credentials;
 
 /** What every CAMARA operation shares: its access token, its correlator and its form of error. */
 public final class Camara {
   private static final String CORRELATOR = "x-correlator";
   private static final Pattern VALID_CORRELATOR = Pattern.compile("[\\w:;./<>{}-]{0,256}");
-  private static final byte[] SINK = CallbackValidator.SINK.getBytes(UTF_8);
-  private static final List<String> OTHER_METHODS = List.of("GET", "PUT", "PATCH", "DELETE");
+
+  /**
+   * A callback's address and credential may hold secrets, and both names start alike. An escape, or
+   * the zero bytes of UTF-16 or UTF-32, could hide those names.
+   */
+  private static final Pattern SECRET_MAY_FOLLOW =
+      Pattern.compile(CallbackValidator.SINK + "|\\\\|\\x00", Pattern.CASE_INSENSITIVE);
 
   record ErrorInfo(int status, String code, String message) {}
 
@@ -34,10 +40,15 @@ public final class Camara {
   private final Routes http;
   private final Tokens tokens;
 
-  public Camara(NodeContext context, RequestPipeline pipeline, Routes http, Partners partners) {
+  public Camara(
+      NodeContext context,
+      Credentials credentials,
+      RequestPipeline pipeline,
+      Routes http,
+      Partners partners) {
     this.pipeline = pipeline;
     this.http = http;
-    tokens = new Tokens(context.loop(), partners);
+    tokens = new Tokens(context.loop(), partners, credentials);
   }
 
   /** Adds both APIs, and the endpoint that gives out their tokens. */
@@ -68,15 +79,12 @@ public final class Camara {
     Response notFound = error(404, "NOT_FOUND", "the only operation here is POST " + path);
     Response notAllowed =
         error(405, "METHOD_NOT_ALLOWED", "this path takes POST").withHeader("Allow", "POST");
-    always("POST", root + "*", notFound);
-    for (String method : OTHER_METHODS) {
-      always(method, root + "*", notFound);
-      always(method, path, notAllowed);
-    }
+    always(root + "*", notFound);
+    always(path, notAllowed);
   }
 
-  private void always(String method, String path, Response response) {
-    http.on(method, path, request -> completedFuture(correlated(request, response)));
+  private void always(String path, Response response) {
+    http.on(Routes.OTHER_METHODS, path, request -> completedFuture(correlated(request, response)));
   }
 
   private record Operation(RequestPipeline.Handler handler) implements RequestPipeline.Handler {
@@ -92,11 +100,11 @@ public final class Camara {
           .thenApply(response -> correlated(request, response));
     }
 
-    /** A callback's address and credential may hold secrets, and both names start alike. */
     @Override
     public byte[] audited(Request request) {
-      int at = Bytes.indexOf(request.body(), SINK);
-      return at < 0 ? request.body() : Arrays.copyOf(request.body(), at + SINK.length);
+      String start = AuditLog.Entry.excerpt(request.body());
+      Matcher cut = SECRET_MAY_FOLLOW.matcher(start);
+      return cut.find() ? start.substring(0, cut.end()).getBytes(UTF_8) : request.body();
     }
   }
 
@@ -115,6 +123,8 @@ public final class Camara {
           case UNAUTHORIZED ->
               error(401, "UNAUTHENTICATED", message).withHeader("WWW-Authenticate", "Bearer");
           case FORBIDDEN -> error(403, "PERMISSION_DENIED", message);
+          case TOO_LARGE -> error(413, "PAYLOAD_TOO_LARGE", message);
+          case COMPRESSED -> error(415, "UNSUPPORTED_MEDIA_TYPE", message);
           case OVER_LIMIT -> error(429, "TOO_MANY_REQUESTS", message);
           case INTERNAL -> error(500, "INTERNAL", message);
           case UNAVAILABLE -> error(503, "UNAVAILABLE", message);

@@ -77,7 +77,7 @@ final class TokenRoute implements RequestPipeline.Handler {
       return completedFuture(
           denial(400, "invalid_scope", "scope: the scopes are " + String.join(" and ", scopes)));
     }
-    String token = tokens.issue(caller.key(), client(request, form).secret(), granted);
+    String token = tokens.issue(caller.key(), granted);
     Grant grant = new Grant(token, "Bearer", Tokens.LIFETIME_SECONDS, String.join(" ", granted));
     return completedFuture(
         Response.json(200, grant)

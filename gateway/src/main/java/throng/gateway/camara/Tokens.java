@@ -2,16 +2,21 @@ package throng.gateway.camara;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import com.nimbusds.jose.EncryptionMethod;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWEAlgorithm;
 import com.nimbusds.jose.JWEHeader;
+import com.nimbusds.jose.JWEObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.DirectDecrypter;
 import com.nimbusds.jose.crypto.DirectEncrypter;
-import com.nimbusds.jwt.EncryptedJWT;
 import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import java.security.cert.CertificateEncodingException;
 import java.text.ParseException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,55 +24,71 @@ import throng.gateway.partner.Partners;
 import throng.gateway.question.Problem;
 import throng.model.PartnerKey;
 import throng.net.loop.Loop;
+import throng.net.tls.Credentials;
+import throng.net.tls.Identity;
 
 /**
  * Access tokens that any gateway can check, though gateways share no secret and keep no state.
  *
- * <p>A token is a JWT that holds an API key, some scopes and an expiry, encrypted under the key's
- * hash. A token alone does not give away the key. The catalog alone, which has the hashes and is on
- * every node, can't make a token, as it could if tokens were only signed with the hash.
+ * <p>A token holds a key's hash, some scopes and an expiry, and nothing of the key itself. It is
+ * signed by the gateway that made it, so the catalog, which has the hashes and is on every node,
+ * can't make one. That is then encrypted under the hash, so a stranger's text is refused before any
+ * signature is checked.
  */
 final class Tokens {
   static final long LIFETIME_SECONDS = 900;
 
   private static final int MAX_LENGTH = 4096;
   private static final String SCOPES = "scopes";
-  private static final String API_KEY = "api_key";
+  private static final int MAX_REMEMBERED = 1024;
+
+  /** A token whose signature was good. */
+  private record Opened(JWTClaimsSet claims, Identity signer) {}
 
   private final Loop loop;
   private final Partners partners;
+  private final TokenSigner signer;
+  private final Cache<String, Opened> opened =
+      CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
 
-  Tokens(Loop loop, Partners partners) {
+  Tokens(Loop loop, Partners partners, Credentials credentials) {
     this.loop = loop;
     this.partners = partners;
+    signer = new TokenSigner(credentials);
   }
 
   /** The key that a secret belongs to. To OAuth, one that was revoked is just not valid. */
   PartnerKey keyOf(String secret) {
-    PartnerKey key = partners.withSecret(secret).orElseThrow(Tokens::notValid);
+    return unrevoked(partners.withSecret(secret).orElseThrow(Tokens::notValid));
+  }
+
+  private static PartnerKey unrevoked(PartnerKey key) {
     if (key.revoked()) {
       throw unauthorized("the API key was revoked");
     }
     return key;
   }
 
-  String issue(PartnerKey key, String secret, List<String> scopes) {
-    EncryptedJWT token =
-        new EncryptedJWT(
-            new JWEHeader.Builder(JWEAlgorithm.DIR, EncryptionMethod.A256GCM)
-                .keyID(key.name())
-                .build(),
-            new JWTClaimsSet.Builder()
-                .claim(JWTClaimNames.EXPIRATION_TIME, loop.wallMillis() / 1000 + LIFETIME_SECONDS)
-                .claim(SCOPES, scopes)
-                .claim(API_KEY, secret)
-                .build());
+  String issue(PartnerKey key, List<String> scopes) {
+    JWTClaimsSet claims =
+        new JWTClaimsSet.Builder()
+            .subject(key.hash())
+            .claim(JWTClaimNames.EXPIRATION_TIME, loop.wallMillis() / 1000 + LIFETIME_SECONDS)
+            .claim(SCOPES, scopes)
+            .build();
     try {
+      JWEObject token =
+          new JWEObject(
+              new JWEHeader.Builder(JWEAlgorithm.DIR, EncryptionMethod.A256GCM)
+                  .keyID(key.name())
+                  .contentType("JWT")
+                  .build(),
+              new Payload(signer.sign(claims)));
       token.encrypt(new DirectEncrypter(cipherKey(key)));
-    } catch (JOSEException e) {
-      throw new IllegalStateException("every JDK has AES-GCM", e);
+      return token.serialize();
+    } catch (JOSEException | CertificateEncodingException e) {
+      throw new IllegalStateException("every JDK has AES-GCM and P-256", e);
     }
-    return token.serialize();
   }
 
   /**
@@ -82,19 +103,28 @@ final class Tokens {
       return keyOf(bearer);
     }
     try {
-      return authorize(open(bearer), scope);
+      return authorizeToken(bearer, scope);
     } catch (ParseException | JOSEException e) {
       throw notValid();
     }
   }
 
-  private PartnerKey authorize(JWTClaimsSet claims, String scope) throws ParseException {
-    String secret = claims.getStringClaim(API_KEY);
-    List<String> scopes = claims.getStringListClaim(SCOPES);
-    if (secret == null || scopes == null || claims.getExpirationTime() == null) {
+  private PartnerKey authorizeToken(String text, String scope)
+      throws ParseException, JOSEException {
+    JWEObject token = parse(text, JWEObject::parse);
+    String name = token.getHeader().getKeyID();
+    if (name == null || token.getHeader().getCompressionAlgorithm() != null) {
       throw notValid();
     }
-    PartnerKey key = keyOf(secret);
+    PartnerKey key = partners.named(name).orElseThrow(Tokens::notValid);
+    token.decrypt(new DirectDecrypter(cipherKey(key)));
+    JWTClaimsSet claims = signedClaims(unrevoked(key), token.getPayload().toString());
+    List<String> scopes = claims.getStringListClaim(SCOPES);
+    if (!key.hash().equals(claims.getSubject())
+        || scopes == null
+        || claims.getExpirationTime() == null) {
+      throw notValid();
+    }
     if (claims.getExpirationTime().toInstant().toEpochMilli() <= loop.wallMillis()) {
       throw unauthorized("the access token has expired");
     }
@@ -105,24 +135,34 @@ final class Tokens {
     return key;
   }
 
-  private JWTClaimsSet open(String text) throws ParseException, JOSEException {
-    if (text.length() > MAX_LENGTH) {
+  /** Checking a signature is slow, so it is done once for a token, and only so often for a key. */
+  private JWTClaimsSet signedClaims(PartnerKey key, String text)
+      throws ParseException, JOSEException {
+    Opened known = opened.getIfPresent(text);
+    if (known == null) {
+      partners.admitNewToken(key);
+      SignedJWT signed = parse(text, SignedJWT::parse);
+      Identity gateway = signer.signerOf(signed).orElseThrow(Tokens::notValid);
+      known = new Opened(signed.getJWTClaimsSet(), gateway);
+      opened.put(text, known);
+    }
+    if (signer.credentials().isRevoked(known.signer)) {
       throw notValid();
     }
-    EncryptedJWT token = parse(text);
-    String name = token.getHeader().getKeyID();
-    if (name == null || token.getHeader().getCompressionAlgorithm() != null) {
-      throw notValid();
-    }
-    PartnerKey key = partners.named(name).orElseThrow(Tokens::notValid);
-    token.decrypt(new DirectDecrypter(cipherKey(key)));
-    return token.getJWTClaimsSet();
+    return known.claims;
+  }
+
+  private interface Parser<T> {
+    T parse(String text) throws ParseException;
   }
 
   /** The library fails on some malformed headers with unchecked exceptions. */
-  private static EncryptedJWT parse(String text) throws ParseException {
+  private static <T> T parse(String text, Parser<T> parser) throws ParseException {
+    if (text.length() > MAX_LENGTH) {
+      throw notValid();
+    }
     try {
-      return EncryptedJWT.parse(text);
+      return parser.parse(text);
     } catch (RuntimeException e) {
       throw notValid();
     }

@@ -4,16 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +72,7 @@ public final class AuditLog implements AutoCloseable {
   private List<Entry> pending = new ArrayList<>();
   private MemoryBudget room = newRoom();
   private boolean writing;
-  private long dropped;
+  private final AtomicLong dropped = new AtomicLong();
   private @Nullable String problem;
 
   public AuditLog(Loop loop, Path folder, long maxFileBytes) {
@@ -80,13 +86,13 @@ public final class AuditLog implements AutoCloseable {
     if (room.open(entry.key).resize(BYTES_PER_ENTRY + 2L * entry.question.length())) {
       pending.add(entry);
     } else {
-      dropped++;
+      dropped.incrementAndGet();
     }
   }
 
   /** How many entries were lost. */
   public long dropped() {
-    return dropped;
+    return dropped.get();
   }
 
   /** Why the last write failed, if it did. */
@@ -118,7 +124,6 @@ public final class AuditLog implements AutoCloseable {
         },
         failure -> {
           writing = false;
-          dropped += batch.size();
           problem = "the audit log can't be written: " + failure.getMessage();
         });
   }
@@ -136,8 +141,14 @@ public final class AuditLog implements AutoCloseable {
 
   /** Synchronized, since {@link #close} may come during a flush. */
   private synchronized Path write(List<Entry> batch) throws IOException {
-    for (List<Entry> some : Lists.partition(batch, LINES_PER_WRITE)) {
-      append(some);
+    int unwritten = batch.size();
+    try {
+      for (List<Entry> some : Lists.partition(batch, LINES_PER_WRITE)) {
+        append(some);
+        unwritten -= some.size();
+      }
+    } finally {
+      dropped.addAndGet(unwritten);
     }
     return file(0);
   }
@@ -149,14 +160,36 @@ public final class AuditLog implements AutoCloseable {
       lines.write('\n');
     }
     Files.createDirectories(folder);
-    if (Files.exists(file(0)) && Files.size(file(0)) + lines.size() > maxFileBytes) {
+    long size = cutTornLine();
+    if (size > 0 && size + lines.size() > maxFileBytes) {
       for (int age = FILES - 1; age > 0; age--) {
         if (Files.exists(file(age - 1))) {
           Files.move(file(age - 1), file(age), ATOMIC_MOVE);
         }
       }
     }
-    Files.write(file(0), lines.toByteArray(), CREATE, APPEND);
+    try (FileChannel file = FileChannel.open(file(0), CREATE, APPEND)) {
+      long before = file.size();
+      try {
+        lines.writeTo(Channels.newOutputStream(file));
+      } catch (IOException e) {
+        // A full disk takes some of the bytes.
+        file.truncate(before);
+        throw e;
+      }
+    }
+  }
+
+  /** Removes the part of a line that a crash may have left, and returns the file's size. */
+  private long cutTornLine() throws IOException {
+    try (FileChannel file = FileChannel.open(file(0), CREATE, READ, WRITE)) {
+      long end = file.size();
+      ByteBuffer last = ByteBuffer.allocate(1);
+      while (end > 0 && file.read(last.clear(), end - 1) == 1 && last.get(0) != '\n') {
+        end--;
+      }
+      return file.truncate(end).size();
+    }
   }
 
   private Path file(int age) {

@@ -25,6 +25,7 @@ public final class Partners {
   private static final class Usage {
     final TokenBucket requests = new TokenBucket();
     final TokenBucket cost = new TokenBucket();
+    final TokenBucket newTokens = new TokenBucket();
     int inFlight;
   }
 
@@ -96,6 +97,16 @@ public final class Partners {
               used.inFlight--;
               inFlight--;
             });
+  }
+
+  /**
+   * Counts an access token that has yet to be checked, or throws a problem. It may be forged, so it
+   * takes nothing from the key's other limits.
+   */
+  public void admitNewToken(PartnerKey key) {
+    TokenBucket bucket = usageOf(key).newTokens;
+    requireBalance(bucket, key.requestsPerSecond(), "new tokens");
+    bucket.charge(1);
   }
 
   /** The requests that have been let in since this gateway started. */

@@ -15,6 +15,8 @@ public final class Problem extends RuntimeException {
     UNAUTHORIZED(401, "Unauthorized"),
     FORBIDDEN(403, "Forbidden"),
     EXPIRED(410, "Gone"),
+    TOO_LARGE(413, "Request Entity Too Large"),
+    COMPRESSED(415, "Unsupported Media Type"),
     OUTSIDE(422, "Unprocessable Content"),
     OVER_LIMIT(429, "Too Many Requests"),
     INTERNAL(500, "Internal Server Error"),

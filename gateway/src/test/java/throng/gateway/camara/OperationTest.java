@@ -1,5 +1,7 @@
 package throng.gateway.camara;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.GatewayCluster.START;
@@ -268,6 +270,37 @@ abstract class OperationTest {
         .hasSize(2)
         .allMatch(line -> line.contains(path()) && line.contains("area"));
     assertThat(audit(0) + " " + audit(1)).doesNotContain(GatewayCluster.KEY, token, "sesame");
+  }
+
+  @Test
+  void theAuditLogHasNoSecretHoweverItsFieldIsWritten() throws IOException {
+    String body = "{%s,'area':{}}".formatted(SINK).replace('\'', '"');
+    for (byte[] bytes :
+        List.of(
+            body.replace("sink", "s\\u0069nk").getBytes(UTF_8),
+            body.replace("sink", "Sink").getBytes(UTF_8),
+            body.getBytes(UTF_16LE),
+            body.getBytes(UTF_16))) {
+      cluster.call(Request.of("POST", path(), Map.of("Authorization", "Bearer " + token), bytes));
+    }
+    cluster.world.runFor(2000);
+
+    assertThat(audit(0))
+        .hasSize(5)
+        .noneMatch(line -> line.replace("\\u0000", "").contains("sesame"));
+  }
+
+  @Test
+  void everyOtherMethodGetsCamarasOwnRefusal() {
+    for (String method : List.of("OPTIONS", "TRACE", "HEAD", "GET")) {
+      Reply reply =
+          cluster.call(Request.of(method, path(), Map.of("x-correlator", "c-1"), new byte[0]));
+
+      assertThat(reply.json().path("code").asText()).isEqualTo("METHOD_NOT_ALLOWED");
+      assertThat(reply.response().headers())
+          .containsEntry("Allow", "POST")
+          .containsEntry("x-correlator", "c-1");
+    }
   }
 
   private List<String> audit(int gateway) throws IOException {

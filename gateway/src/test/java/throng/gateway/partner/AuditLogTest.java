@@ -78,4 +78,31 @@ class AuditLogTest {
 
     assertThat(folder.resolve("questions.jsonl")).content().contains("kept").doesNotContain("lost");
   }
+
+  @Test
+  void aTornLineSpoilsNoLaterOne() throws IOException {
+    Path file = Files.createDirectories(folder).resolve("questions.jsonl");
+    for (String whole : List.of("", "{}\n")) {
+      Files.writeString(file, whole + "{\"time\":\"19");
+      AuditLog roomy = new AuditLog(machine.loop(), folder, AuditLog.MAX_FILE_BYTES);
+      roomy.add(new AuditLog.Entry(Instant.EPOCH, "key", "/", 200, BigDecimal.ONE, 1, "next"));
+      roomy.close();
+
+      assertThat(file).content().startsWith(whole + "{\"time\":\"1970").contains("next");
+    }
+  }
+
+  @Test
+  void onlyTheLinesThatWereNotWrittenAreCounted() throws IOException {
+    // The first 500 are written, and then the files can't be moved on.
+    Files.createDirectories(folder.resolve("questions.7.jsonl/in the way"));
+    Files.createFile(folder.resolve("questions.6.jsonl"));
+    for (int i = 0; i < 600; i++) {
+      add("question " + i);
+    }
+    world.runFor(2000);
+
+    assertThat(Files.readAllLines(folder.resolve("questions.jsonl"))).hasSize(500);
+    assertThat(log.dropped()).isEqualTo(100);
+  }
 }

@@ -23,7 +23,7 @@ public interface Admission {
     return bodyBytes;
   }
 
-  /** The route's form of a 429 or 503. The server adds {@code Retry-After}. */
+  /** The route's form of a 413, 415, 429 or 503. The server adds any headers that go with it. */
   default Response refuse(Request head, int status, String detail) {
     return Response.problem(status, detail);
   }

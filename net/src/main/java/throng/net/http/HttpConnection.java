@@ -214,23 +214,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
-    long length =
-        HttpUtil.isTransferEncodingChunked(request)
-            ? Request.MAX_BODY_BYTES
-            : HttpUtil.getContentLength(request, 0L);
-    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING);
-    if (length > Request.MAX_BODY_BYTES) {
-      refuse(tooLarge());
-    } else if (encoding != null && COMPRESSED.matcher(encoding).find()) {
-      refuse(
-          Response.problem(415, "a body must not be compressed; send it with no Content-Encoding")
-              .withHeader("Accept-Encoding", "identity"));
-    } else {
-      admit(request, (int) length);
-    }
-  }
-
-  private void admit(HttpRequest request, int length) {
     Request head;
     try {
       Identity known = caller != null && !credentials.isRevoked(caller) ? caller : null;
@@ -240,6 +223,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     Admission admission = routes.admission(head);
+    long length =
+        HttpUtil.isTransferEncodingChunked(request)
+            ? Request.MAX_BODY_BYTES
+            : HttpUtil.getContentLength(request, 0L);
+    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING);
+    if (length > Request.MAX_BODY_BYTES) {
+      refuse(tooLarge(admission, head));
+    } else if (encoding != null && COMPRESSED.matcher(encoding).find()) {
+      refuse(
+          admission
+              .refuse(head, 415, "a body must not be compressed; send it with no Content-Encoding")
+              .withHeader("Accept-Encoding", "identity"));
+    } else {
+      admit(request, head, admission, (int) length);
+    }
+  }
+
+  private void admit(HttpRequest request, Request head, Admission admission, int length) {
     memory = server.open(admission.client(head));
     boolean room =
         reserve(admission, HttpUtil.isTransferEncodingChunked(request) ? SHORT_BODY_BYTES : length);
@@ -262,7 +263,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void append(Arriving request, ByteBuf body, ByteBuf content) {
     int length = body.readableBytes() + content.readableBytes();
     if (length > body.maxCapacity()) {
-      refuse(tooLarge());
+      refuse(tooLarge(request.admission, request.head));
     } else if (length <= SHORT_BODY_BYTES || reserve(request.admission, body.maxCapacity())) {
       body.writeBytes(content);
     } else {
@@ -383,8 +384,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return out;
   }
 
-  private static Response tooLarge() {
-    return Response.problem(413, "a body can have at most " + Request.MAX_BODY_BYTES + " bytes");
+  private static Response tooLarge(Admission admission, Request head) {
+    return admission.refuse(
+        head, 413, "a body can have at most " + Request.MAX_BODY_BYTES + " bytes");
   }
 
   private static Response malformed(Throwable cause) {

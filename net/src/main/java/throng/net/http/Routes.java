@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /** Says which handler answers a request. Use it on the node's loop, where handlers run. */
 public final class Routes {
+  /** In place of a method: every one for which the path has no handler. */
+  public static final String OTHER_METHODS = "*";
+
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
 
   private final Map<String, Resource> paths = new HashMap<>();
@@ -67,7 +70,8 @@ public final class Routes {
     if (resource == null) {
       return completedFuture(Response.problem(404, "there is nothing at this path"));
     }
-    Function<Request, CompletableFuture<Response>> handler = resource.methods.get(request.method());
+    Function<Request, CompletableFuture<Response>> handler =
+        resource.methods.getOrDefault(request.method(), resource.methods.get(OTHER_METHODS));
     if (handler == null) {
       String allowed = String.join(", ", resource.methods.keySet());
       return completedFuture(

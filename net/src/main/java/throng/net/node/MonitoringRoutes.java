@@ -29,7 +29,8 @@ import throng.net.tls.Credentials;
 
 /**
  * The {@code /healthz}, {@code /readyz} and {@code /metrics} of every node. A proxy's metrics hold
- * exact totals, so beyond loopback only an operator sees more than whether a node is ready.
+ * exact totals, so beyond loopback only a monitor or an operator sees more than whether a node is
+ * ready.
  */
 final class MonitoringRoutes {
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
@@ -77,7 +78,7 @@ final class MonitoringRoutes {
   }
 
   private boolean isTrusted(Request request) {
-    return loopback || request.hasRole(Role.OPERATOR);
+    return loopback || request.hasRole(Role.MONITOR) || request.hasRole(Role.OPERATOR);
   }
 
   private Response readiness(Request request) {
@@ -88,7 +89,8 @@ final class MonitoringRoutes {
 
   private CompletableFuture<Response> metrics(Request request) {
     if (!isTrusted(request)) {
-      return completedFuture(Response.problem(403, "metrics need an operator's certificate"));
+      return completedFuture(
+          Response.problem(403, "metrics need a monitor's or an operator's certificate"));
     }
     // The node's own callbacks read its state, so they run on the loop.
     MetricSnapshots own = context.metrics().scrape();

@@ -117,11 +117,19 @@ public final class Credentials {
   public Optional<Identity> identify(SSLSession session) {
     try {
       Certificate[] shown = session.getPeerCertificates();
-      X509Certificate[] chain = Arrays.copyOf(shown, shown.length, X509Certificate[].class);
+      return identify(Arrays.copyOf(shown, shown.length, X509Certificate[].class));
+    } catch (SSLPeerUnverifiedException stranger) {
+      return Optional.empty();
+    }
+  }
+
+  /** Who holds a certificate, if it is a good one of this cluster. */
+  public Optional<Identity> identify(X509Certificate... chain) {
+    try {
       trustManager(EnumSet.allOf(Role.class))
           .checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
       return Optional.of(Identity.of(chain[0]));
-    } catch (SSLPeerUnverifiedException | CertificateException stranger) {
+    } catch (CertificateException stranger) {
       return Optional.empty();
     }
   }
