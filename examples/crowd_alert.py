@@ -47,6 +47,12 @@ def count(url, key, question):
             sys.exit(f"no answer from {url}: {failure}")
 
 
+def is_withheld(numbers, caveats):
+    """Whether an estimate is null because too few are there, and not because too little is known."""
+    few = caveats["withheld_at_most"] > 0 or numbers["max"] == 0
+    return few and numbers["min"] == 0 and caveats["coverage"] is not None
+
+
 def describe(point):
     """One point of a series, in words."""
     if point["count"] is None:
@@ -55,7 +61,8 @@ def describe(point):
         return f"{point['count']:,.0f} ({point['min']:,.0f} to {point['max']:,.0f})"
     estimate = point["estimate"]
     if estimate is None:
-        return f"withheld, at most {point['max']:,.0f}"
+        why = "withheld" if is_withheld(point, point) else "no estimate"
+        return f"{why}, at most {point['max']:,.0f}"
     return f"{estimate['value']:,} ({estimate['low']:,} to {estimate['high']:,})"
 
 
@@ -70,6 +77,8 @@ def verdict(answer, threshold):
         return "UNKNOWN: some reports may have been lost"
     if answer["clipped"]:
         return "UNKNOWN: part of the circle is outside the service area"
+    if not peak and not is_withheld(answer["peak"], answer):
+        return "UNKNOWN: there is no forecast"
     most = peak["high"] if peak else answer["peak"]["max"]
     if most > threshold:
         return f"UNKNOWN: up to {most:,} people may be there"

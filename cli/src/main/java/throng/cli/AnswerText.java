@@ -44,6 +44,7 @@ final class AnswerText {
     }
     if (people.path("estimate").isNull()
         && !unknownCoverage(answer, people)
+        && people.path("min").asLong() == 0
         && answer.path("withheld_at_most").asLong() > 0) {
       WHY_WITHHELD.forEach(line -> table.add("", line));
     }

@@ -54,12 +54,35 @@ final class Corrections {
           .flatMap(List::stream)
           .toList();
 
+  /** Ranges that were too narrow. Every value, count, min and max is as it was saved. */
+  private static final List<Correction> WIDENED =
+      List.of(
+          range("/0/answer/people", 529, 225, 833, 225, 893),
+          range("/0/answer/peak", 529, 225, 833, 225, 893),
+          range("/0/answer/mean", 529, 225, 833, 225, 893),
+          range("/1/answer/people", 549, 245, 853, 245, 913),
+          range("/1/answer/peak", 549, 245, 853, 245, 913),
+          range("/1/answer/mean", 549, 245, 853, 245, 913),
+          range("/2/answer/people", 659, 355, 962, 260, 963),
+          range("/2/answer/peak", 659, 413, 904, 260, 963),
+          range("/2/answer/mean", 557, 260, 853, 260, 913),
+          range("/2/answer/series/0", 549, 245, 853, 245, 913),
+          range("/2/answer/series/1", 563, 264, 862, 264, 922),
+          range("/2/answer/series/2", 565, 274, 855, 274, 913),
+          range("/2/answer/series/3", 544, 243, 846, 243, 906),
+          range("/3/answer/people", 659, 355, 962, 260, 963),
+          range("/3/answer/peak", 659, 413, 904, 260, 963),
+          range("/3/answer/mean", 557, 260, 853, 260, 913),
+          range("/4/answer/people", 444, 409, 479, 407, 493),
+          range("/4/answer/peak", 421, 394, 448, 380, 459),
+          range("/4/answer/mean", 407, 384, 430, 380, 442));
+
   private Corrections() {}
 
   /** A fixture's questions, each with the answer that it must get. */
   static JsonNode answersOf(Fixture fixture) throws IOException {
     JsonNode answers = Json.MAPPER.readTree(fixture.answers().toFile());
-    for (Correction each : Iterables.concat(WRONG, ADDED)) {
+    for (Correction each : Iterables.concat(WRONG, WIDENED, ADDED)) {
       if (each.releases.contains(fixture.toString())) {
         JsonPointer path = JsonPointer.compile(each.path);
         assertThat(answers.at(path)).as(each.path).isEqualTo(Json.MAPPER.readTree(each.saved));
@@ -69,6 +92,16 @@ final class Corrections {
       }
     }
     return answers;
+  }
+
+  private static Correction range(
+      String numbers, int value, int savedLow, int savedHigh, int low, int high) {
+    String estimate = "{\"value\": %d, \"low\": %d, \"high\": %d}";
+    return new Correction(
+        Set.of("version-2"),
+        numbers + "/estimate",
+        estimate.formatted(value, savedLow, savedHigh),
+        estimate.formatted(value, low, high));
   }
 
   private static List<Correction> added(String paths, String... values) {

@@ -53,7 +53,8 @@ record StoredEpochReader(
     }
     PlaceHours hours = readers.places().open(place);
     return inPages(part.first(), end, (from, to) -> readPlace(part.area(), hours, from, to))
-        .thenCompose(done -> worker.run(() -> builder.addVisitors(hours, part.first(), end)));
+        .thenCompose(
+            done -> worker.run(() -> builder.addVisitors(part.area(), hours, part.first(), end)));
   }
 
   private CompletableFuture<Void> inPages(

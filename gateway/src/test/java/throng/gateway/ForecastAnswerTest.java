@@ -95,7 +95,7 @@ class ForecastAnswerTest {
   @ParameterizedTest
   @CsvSource({"7, 8", "8, 7"})
   void aFewLostReportsAreNoTrend(int eighthsBefore, int eighthsNow) {
-    publishShort(START - 30, eighthsBefore);
+    List.of(30, 20, 10).forEach(ago -> publishShort(START - ago, eighthsBefore));
     publishShort(START, eighthsNow);
 
     JsonNode answer = cluster.count(BY_STEPS).json();
@@ -107,7 +107,7 @@ class ForecastAnswerTest {
   @ParameterizedTest
   @CsvSource({"6, 8", "8, 6"})
   void anEpochThatLostManyIsAsAGap(int eighthsBefore, int eighthsNow) {
-    publishShort(START - 30, eighthsBefore);
+    List.of(30, 20, 10).forEach(ago -> publishShort(START - ago, eighthsBefore));
     publishShort(START, eighthsNow);
 
     assertExactOnly(cluster.count(BY_STEPS).json());
@@ -148,8 +148,9 @@ class ForecastAnswerTest {
   }
 
   private void grow(int epochsAgo) {
-    publish(START - epochsAgo - 30, 5000);
-    publish(START - epochsAgo, 10_000);
+    for (int part = 0; part <= 3; part++) {
+      publish(START - epochsAgo - 30 + 10 * part, 5000 + 5000 * part / 60 * 20);
+    }
   }
 
   /** Some eighths of a steady crowd. */
@@ -162,6 +163,8 @@ class ForecastAnswerTest {
     Grid grid = cluster.world.parameters().grid();
     long region = grid.regionAt(0, grid.columns() / 2, grid.rows() / 2);
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    // The city has enough phones for the crowd to grow.
+    objects.add(CloakedObjects.key(grid.regionAt(0, 0, 0), Motions.STILL), 100_000);
     objects.add(CloakedObjects.key(region, Motions.STILL), people);
     cluster.publisher.publish(epoch, objects.build());
     cluster.world.runFor(200);

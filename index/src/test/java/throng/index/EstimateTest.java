@@ -13,6 +13,7 @@ import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.estimate.AreaEstimator;
+import throng.index.geometry.Figure;
 import throng.index.geometry.Polygons;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.History;
@@ -40,6 +41,7 @@ class EstimateTest {
       Parameters.defaults(new Bounds(10, 45, 10.2, 45.1), ClockSource.FEED);
   private static final ReferenceFrame FRAME =
       new ReferenceFrame(PARAMETERS, PARAMETERS.initialRules());
+  private static final Figure SQUARE = new Figure(400, 10_000);
   private static final Grid GRID = FRAME.grid();
   private static final int TILE = GRID.nearestTile(GRID.x(10.1), GRID.y(45.05));
 
@@ -122,12 +124,14 @@ class EstimateTest {
     Area cell = area(GRID.box(GRID.region(TILE, 0, 0)));
 
     Approximation estimate =
-        estimator(90, EpochCoverage.FULL).estimate(evidence(cell, crowd()), 0, Integer.MAX_VALUE);
+        estimator(90, EpochCoverage.FULL)
+            .estimate(evidence(cell, crowd()), SQUARE, 0, Integer.MAX_VALUE);
 
     assertThat(estimate.value()).isBetween(1070.0, 1090.0);
-    assertThat(estimate.sd()).isBetween(15.0, 100.0);
-    assertThat(estimator(0, EpochCoverage.FULL).estimate(evidence(cell, crowd()), 1000, 1000))
-        .isEqualTo(new Approximation(1000, 3));
+    assertThat(estimate.above() / Approximation.REACH).isBetween(15.0, 100.0);
+    assertThat(
+            estimator(0, EpochCoverage.FULL).estimate(evidence(cell, crowd()), SQUARE, 1000, 1000))
+        .isEqualTo(Approximation.normal(1000, 3));
   }
 
   @Test
@@ -138,11 +142,14 @@ class EstimateTest {
     for (int rest : new int[] {20, 90, 700, 1_000_000}) {
       assertThat(
               estimator(rest, EpochCoverage.FULL)
-                  .estimate(evidence(all, crowd()), 0, Integer.MAX_VALUE)
+                  .estimate(evidence(all, crowd()), SQUARE, 0, Integer.MAX_VALUE)
                   .value())
           .isCloseTo(1000 + rest, within(1e-6));
     }
-    assertThat(estimator(700, half).estimate(evidence(all, crowd()), 0, Integer.MAX_VALUE).value())
+    assertThat(
+            estimator(700, half)
+                .estimate(evidence(all, crowd()), SQUARE, 0, Integer.MAX_VALUE)
+                .value())
         .isCloseTo(3400, within(1e-6));
   }
 
@@ -159,7 +166,10 @@ class EstimateTest {
         .isTrue();
     assertThat(fifty.isBlank(evidence(area(GRID.tileBox(TILE)), nothing))).isTrue();
     assertThat(fifty.isBlank(evidence(area(GRID.extent()), nothing))).isFalse();
-    assertThat(fifty.estimate(evidence(area(GRID.extent()), nothing), 0, Integer.MAX_VALUE).value())
+    assertThat(
+            fifty
+                .estimate(evidence(area(GRID.extent()), nothing), SQUARE, 0, Integer.MAX_VALUE)
+                .value())
         .isEqualTo(50);
   }
 

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.EpochEstimate.Basis;
+import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
@@ -22,6 +22,7 @@ import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
 import throng.index.counts.Total;
 import throng.index.geometry.ReferenceFrames;
+import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceSample;
 import throng.index.places.PresenceSum;
 import throng.index.prediction.Prediction;
@@ -35,8 +36,6 @@ import throng.protocol.EpochSummary;
  * epoch.
  */
 public final class AnswerBuilder {
-  private static final Approximation NOBODY = new Approximation(0, 0);
-
   private final QuestionPlan plan;
   private final Window window;
 
@@ -68,7 +67,7 @@ public final class AnswerBuilder {
     for (EpochSummary summary : spanCounts.present()) {
       EpochEstimate estimate = CellEstimator.estimate(area, counts, summary);
       Total total = addCells(summary.epoch(), counts, estimate, area, summary);
-      people.addCells(area, counts, summary, total);
+      people.addCells(area, counts, summary, total, estimate.present());
     }
   }
 
@@ -78,13 +77,15 @@ public final class AnswerBuilder {
     for (RulesRun run : RulesRun.split(frames, present)) {
       Area area = outline.in(run.frame()).orElseThrow();
       clipped |= area.clipped();
+      PlaceAnswers place = PlaceEstimator.answers(area, hours);
       for (EpochSummary summary : run.present()) {
         PlaceSample sample = requireNonNull(hours.at(summary.epoch()));
-        PresenceSum own = PresenceSum.of(sample);
+        EpochEstimate estimate = PlaceEstimator.estimate(place, sample, summary);
+        PresenceSum own = requireNonNull(estimate.own());
         addEpoch(
             summary.epoch(),
             Total.atLeast(sample.entry().present(), own.most()),
-            new EpochEstimate(own),
+            estimate,
             area.coverage(summary.totals()),
             own.isBlank() ? own.most() : 0);
       }
@@ -92,8 +93,8 @@ public final class AnswerBuilder {
   }
 
   /** Adds a place's different visitors in {@code [from, to)}, once those epochs have been read. */
-  public void addVisitors(PlaceHours hours, long from, long to) {
-    people.addPlace(hours, from, to);
+  public void addVisitors(Area outline, PlaceHours hours, long from, long to) {
+    people.addPlace(outline, hours, from, to);
   }
 
   /** Whether any stored epoch was counted by a named place's own outline. */
@@ -112,13 +113,14 @@ public final class AnswerBuilder {
     QuestionPlan ahead = plan.predictedIn(newest.frame()).orElseThrow();
     Area area = ahead.area();
     EpochTotals totals = newest.summary().totals();
-    forecast = past.flatMap(read -> new Forecaster(ahead, read).forecast(newest, prediction));
+    forecast =
+        past.map(read -> new Forecaster(ahead, newest.summary(), prediction, read).forecast());
+    EpochEstimate unforeseen =
+        new EpochEstimate(
+            Approximation.NOBODY, Grounds.of(Basis.UNKNOWN, newest.frame().k(), totals));
     long max = 0;
     for (int at = 0; at < window.predicted(); at++) {
-      EpochEstimate estimate =
-          forecast.isPresent()
-              ? new EpochEstimate(forecast.get().present().get(at), Basis.RELEASED)
-              : new EpochEstimate(NOBODY, Basis.UNFORESEEN);
+      EpochEstimate estimate = forecast.isPresent() ? forecast.get().present().get(at) : unforeseen;
       max +=
           addCells(window.split() + at, prediction.counts(), estimate, area, newest.summary())
               .max();
@@ -131,7 +133,8 @@ public final class AnswerBuilder {
         passing,
         atFirst.total(from).plus(area.rest(totals, atFirst, from).total()),
         max,
-        forecast.map(Projection::coming).orElse(null));
+        unforeseen.grounds().admitted(),
+        forecast);
     return this;
   }
 
@@ -204,8 +207,10 @@ public final class AnswerBuilder {
       return new Answer.People(null, null, null, method, null);
     }
     return switch (method) {
-      case SNAPSHOT -> people(whole.total(), method).with(whole.estimates().statedPeak());
-      case PREDICTED -> people(requireNonNull(passing), method).with(people.estimate(whole));
+      case SNAPSHOT -> people(whole.total(), method).with(whole.peakEstimate());
+      case PREDICTED ->
+          people(requireNonNull(passing), method)
+              .with(people.estimate(whole, passing.min(), passing.max()));
       case DISTINCT -> distinct.orElseGet(() -> people.people(whole, method));
       case VISITS -> people.people(whole, method);
     };
@@ -225,7 +230,7 @@ public final class AnswerBuilder {
             Decimals.of(whole.peak()),
             Decimals.of((double) whole.peakMin()),
             Decimals.of((double) whole.peakMax()),
-            whole.estimates().statedPeak());
+            whole.peakEstimate());
   }
 
   private List<Answer.Point> series() {

@@ -1,11 +1,13 @@
 package throng.gateway.answer;
 
-import throng.gateway.answer.EpochEstimate.Basis;
+import throng.gateway.answer.Grounds.Basis;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
 import throng.index.estimate.AreaEstimator;
+import throng.index.geometry.Figure;
+import throng.index.geometry.ReferenceFrame;
 import throng.model.EpochTotals;
 import throng.protocol.EpochSummary;
 
@@ -19,14 +21,31 @@ final class CellEstimator {
   static EpochEstimate estimate(Area area, Counts counts, EpochSummary summary) {
     long epoch = summary.epoch();
     Total total = counts.total(epoch).plus(area.rest(summary.totals(), counts, epoch).total());
+    int k = area.frame().k();
     if (!(summary.totals() instanceof EpochTotals.V2 totals)) {
       return new EpochEstimate(
-          new Approximation(total.count(), Math.sqrt(COUNT_VARIANCE * total.count())), Basis.COUNT);
+          Approximation.normal(total.count(), Math.sqrt(COUNT_VARIANCE * total.count())),
+          Grounds.of(Basis.COUNT, k, summary.totals()));
     }
-    AreaEstimator estimator = new AreaEstimator(totals, area.frame().grid().tiles());
-    AreaEstimator.Evidence evidence = area.evidence(counts, epoch);
+    return estimate(
+        area.frame(),
+        totals,
+        area.evidence(counts, epoch),
+        area.figure(),
+        total.min(),
+        total.max());
+  }
+
+  static EpochEstimate estimate(
+      ReferenceFrame frame,
+      EpochTotals.V2 totals,
+      AreaEstimator.Evidence evidence,
+      Figure figure,
+      long min,
+      long max) {
+    AreaEstimator estimator = new AreaEstimator(totals, frame.grid().tiles());
     return new EpochEstimate(
-        estimator.estimate(evidence, total.min(), total.max()),
-        estimator.isBlank(evidence) ? Basis.BLANK : Basis.RELEASED);
+        estimator.estimate(evidence, figure, min, max),
+        Grounds.of(estimator.isBlank(evidence) ? Basis.BLANK : Basis.RELEASED, frame.k(), totals));
   }
 }

@@ -1,6 +1,7 @@
 package throng.gateway.answer;
 
 import org.jspecify.annotations.Nullable;
+import throng.gateway.answer.Grounds.Basis;
 import throng.index.counts.Approximation;
 import throng.index.places.PresenceSum;
 
@@ -9,36 +10,24 @@ import throng.index.places.PresenceSum;
  *
  * @param own there if it is from a named place's own count
  */
-public record EpochEstimate(Approximation present, Basis basis, @Nullable PresenceSum own) {
-  public EpochEstimate(Approximation present, Basis basis) {
-    this(present, basis, null);
+public record EpochEstimate(Approximation present, Grounds grounds, @Nullable PresenceSum own) {
+  /** A blank's forecast is no longer one if its range reaches so many times as high. */
+  private static final double FILLING = 2;
+
+  public EpochEstimate(Approximation present, Grounds grounds) {
+    this(present, grounds, null);
   }
 
-  EpochEstimate(PresenceSum own) {
-    this(own.estimate(), own.isBlank() ? Basis.BLANK : Basis.RELEASED, own);
+  boolean isBlank() {
+    return grounds.basis() == Basis.BLANK;
   }
 
-  /** Several epochs together have the last in this order that any of them has. */
-  public enum Basis {
-    /** Version 1's count, which answers give with no estimate. */
-    COUNT,
-    /** Too few were released to say, so the number is only good as a part of a mean. */
-    BLANK,
-    RELEASED,
-    /** A predicted epoch without a forecast. Nothing that holds one has an estimate. */
-    UNFORESEEN;
-
-    Basis or(Basis other) {
-      return compareTo(other) >= 0 ? this : other;
-    }
-
-    /** The field that an answer has for a number with this basis, if any. */
-    @Nullable Estimate state(Approximation number) {
-      return switch (this) {
-        case COUNT -> null;
-        case BLANK, UNFORESEEN -> Estimate.UNKNOWN;
-        case RELEASED -> Estimate.of(number);
-      };
-    }
+  /** That of a later epoch. Too few now are too few then, unless a crowd may come. */
+  EpochEstimate later(Approximation forecast) {
+    boolean blank =
+        isBlank()
+            && forecast.value() < present.high() + grounds.k()
+            && forecast.high() < FILLING * present.high() + grounds.k();
+    return new EpochEstimate(forecast, grounds.predicting(blank ? Basis.BLANK : Basis.RELEASED));
   }
 }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.io.IOException;
-import throng.index.counts.Approximation;
 
 /**
  * The number to use, in whole phones. Nine times in ten the true one is from {@code low} to {@code
@@ -13,18 +12,8 @@ import throng.index.counts.Approximation;
  */
 @JsonSerialize(using = Estimate.Writer.class)
 public record Estimate(long value, long low, long high) {
-  /** Too few were released to say. Partners get it as null. */
+  /** Too few were released, or too little is known, to say. Partners get it as null. */
   public static final Estimate UNKNOWN = new Estimate(-1, -1, -1);
-
-  /** The normal distribution's 95th percentile. */
-  private static final double REACH = 1.645;
-
-  public static Estimate of(Approximation number) {
-    double value = Math.max(0, number.value());
-    double reach = REACH * number.sd();
-    return new Estimate(
-        Math.round(value), Math.round(Math.max(0, value - reach)), Math.round(value + reach));
-  }
 
   public boolean known() {
     return value >= 0;

@@ -1,66 +1,105 @@
 package throng.gateway.answer;
 
 import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.EpochEstimate.Basis;
+import throng.gateway.answer.Grounds.Basis;
 import throng.index.counts.Approximation;
 import throng.index.places.PresenceSum;
 
 /**
  * The mean and the highest of some epochs' estimates. The sums are of integers, so they are the
  * same however the epochs are cut into steps. An area's error comes mostly from where its buildings
- * stand, and so does not average away: a mean has its epochs' mean deviation. The error of a named
+ * stand, and so does not average away: a mean has its epochs' mean range. The error of a named
  * place's own counts is mostly noise, which does.
  */
 final class EstimateSum {
-  private static final double PARTS = 1024;
+  private static final double PARTS = 1 << 20;
 
   private final PresenceSum own = new PresenceSum();
   private long epochs;
   private long values;
-  private long deviations;
-  private Approximation peak = new Approximation(-1, 0);
-  private Basis basis = Basis.COUNT;
+  private long below;
+  private long above;
+  private long reached;
+  private Grounds grounds = Grounds.NONE;
 
-  void add(EpochEstimate estimate) {
+  // The highest value, and the highest of each end of the ranges.
+  private double peak;
+  private double peakLow;
+  private double peakHigh;
+
+  /** The highest that a range reaches once lost reports are allowed for. */
+  private double peakOfAll;
+
+  /** Takes the area's coverage in that epoch. */
+  void add(EpochEstimate estimate, double coverage) {
+    Approximation present = estimate.present();
+    double share = Math.min(1, coverage / estimate.grounds().admitted());
     epochs++;
     if (estimate.own() != null) {
       own.add(estimate.own());
     }
-    values += Math.round(estimate.present().value() * PARTS);
-    deviations += Math.round(estimate.present().sd() * PARTS);
-    addExtremes(estimate.present(), estimate.basis());
+    values += Math.round(present.value() * PARTS);
+    below += Math.round(present.below() * PARTS);
+    above += Math.round(present.above() * PARTS);
+    reached += Math.round(share * PARTS);
+    grounds = grounds.or(estimate.grounds());
+    if (Double.isNaN(share) && grounds.basis() != Basis.COUNT) {
+      grounds = grounds.or(Basis.UNKNOWN);
+    }
+    addPeak(present.value(), present.low(), present.high(), present.high() / share);
   }
 
   void add(EstimateSum later) {
     epochs += later.epochs;
     own.add(later.own);
     values += later.values;
-    deviations += later.deviations;
-    addExtremes(later.peak, later.basis);
+    below += later.below;
+    above += later.above;
+    reached += later.reached;
+    grounds = grounds.or(later.grounds);
+    addPeak(later.peak, later.peakLow, later.peakHigh, later.peakOfAll);
   }
 
-  private void addExtremes(Approximation present, Basis itsBasis) {
-    peak = present.value() > peak.value() ? present : peak;
-    basis = basis.or(itsBasis);
+  private void addPeak(double value, double low, double high, double ofAll) {
+    peak = Math.max(peak, value);
+    peakLow = Math.max(peakLow, low);
+    peakHigh = Math.max(peakHigh, high);
+    peakOfAll = Math.max(peakOfAll, ofAll);
   }
 
-  Basis basis() {
-    return basis;
+  Grounds grounds() {
+    return grounds;
   }
 
+  /** The mean share of the phones that no fault kept out. There must be an epoch. */
+  double reached() {
+    return reached / PARTS / epochs;
+  }
+
+  /**
+   * The highest of many noisy numbers is most likely one that erred upwards, so the range reaches
+   * further down the more there are, though never under the mean's.
+   */
   Approximation peak() {
-    return peak;
+    double reach = Approximation.REACH;
+    double lean = Math.sqrt(1 + 2 * StrictMath.log((double) epochs) / (reach * reach));
+    double low = Math.max(mean().low(), peak - lean * (peak - peakLow));
+    return Approximation.between(Math.min(peakLow, low), peak, peakHigh);
   }
 
-  @Nullable Estimate statedPeak() {
-    return basis.state(peak);
+  private Approximation mean() {
+    double parts = PARTS * epochs;
+    return own.epochs() == epochs
+        ? own.estimate()
+        : new Approximation(values / parts, below / parts, above / parts);
   }
 
-  @Nullable Estimate statedMean() {
-    if (epochs > 0 && own.epochs() == epochs) {
-      return own.isBlank() ? Estimate.UNKNOWN : Estimate.of(own.estimate());
-    }
-    double parts = PARTS * Math.max(1, epochs);
-    return basis.state(new Approximation(values / parts, deviations / parts));
+  @Nullable Estimate statedPeak(double min, double max) {
+    return epochs == 1 ? statedMean(min, max) : grounds.state(peak().holding(peakOfAll), min, max);
+  }
+
+  @Nullable Estimate statedMean(double min, double max) {
+    boolean blank = own.epochs() == epochs && own.isBlank() && grounds.basis() == Basis.RELEASED;
+    return (blank ? grounds.with(Basis.BLANK) : grounds).state(mean().ofShare(reached()), min, max);
   }
 }

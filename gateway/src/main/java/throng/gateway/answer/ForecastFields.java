@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.QuestionPlan;
-import throng.index.counts.Approximation;
 
 /**
  * An answer's {@code forecast} fields, which restate the estimate of its predicted epochs alone.
@@ -16,14 +15,15 @@ record ForecastFields(QuestionPlan plan) {
   /** Their numbers are null unless the forecast has a trend to go on. */
   Answer addTo(Answer answer, Optional<Projection> forecast) {
     return forecast
-        .filter(Projection::hasTrend)
+        .filter(
+            known -> known.hasTrend() && !known.present().stream().allMatch(EpochEstimate::isBlank))
         .map(known -> addTo(answer, known))
         .orElseGet(
             () -> answer.with(new Answer.Outlook(time(0), null, null, null, 0), answer.series()));
   }
 
   private Answer addTo(Answer answer, Projection forecast) {
-    double[] counts = forecast.present().stream().mapToDouble(Approximation::value).toArray();
+    double[] counts = forecast.present().stream().mapToDouble(at -> at.present().value()).toArray();
     int peak = 0;
     for (int i = 1; i < counts.length; i++) {
       peak = counts[i] > counts[peak] ? i : peak;

@@ -1,68 +1,127 @@
 package throng.gateway.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import throng.gateway.question.QuestionPlan;
-import throng.gateway.read.EpochSnapshot;
+import throng.gateway.question.Window;
 import throng.gateway.read.ForecastInputs;
+import throng.gateway.read.PlaceHours;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
+import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.estimate.AreaEstimator;
+import throng.index.estimate.EntryEstimator;
+import throng.index.places.PlaceAnswers;
+import throng.index.places.PlaceForecast;
+import throng.index.places.PlaceSample;
+import throng.index.places.SettledHistory;
 import throng.index.prediction.Forecast;
 import throng.index.prediction.Prediction;
+import throng.index.prediction.StraightLines;
 import throng.protocol.EpochSummary;
 
-/** Makes the forecast that is the estimate of an open window's predicted epochs. */
-record Forecaster(QuestionPlan plan, ForecastInputs.Past past) {
-  /** A larger loss may have fallen far more on some areas than on others. */
-  private static final double MIN_COVERAGE = 0.875;
-
-  /**
-   * Nothing if the newest epoch released too few.
-   *
-   * @param predicted from the newest's objects
-   */
-  Optional<Projection> forecast(EpochSnapshot newest, Prediction predicted) {
-    return past.place() == null
-        ? fromCells(newest, predicted).map(forecast -> Projection.of(forecast, plan.window()))
-        : Projection.of(plan.epochs(), past.place(), plan.window());
+/**
+ * Makes the forecast that is the estimate of an open window's predicted epochs.
+ *
+ * @param predicted from the newest epoch's objects
+ */
+record Forecaster(
+    QuestionPlan plan, EpochSummary newest, Prediction predicted, ForecastInputs.Past past) {
+  Projection forecast() {
+    return past.place() == null ? fromCells() : fromPlace(past.place());
   }
 
-  private Optional<Forecast> fromCells(EpochSnapshot newest, Prediction predicted) {
-    long epoch = newest.summary().epoch();
-    Counts present = predicted.at(epoch);
-    EpochEstimate now = CellEstimator.estimate(plan.area(), present, newest.summary());
-    if (now.basis() == EpochEstimate.Basis.BLANK) {
-      return Optional.empty();
-    }
-    double coverage = reached(plan.area(), newest.summary());
-    Map<Long, Double> stored = coverage < MIN_COVERAGE ? Map.of() : stored(past.cells());
-    return Optional.of(
-        new Forecast(
-            plan.epochs(),
-            epoch,
-            now.present(),
-            earlier -> stored.getOrDefault(earlier, Double.NaN) * coverage,
-            later -> predicted.at(later).count(later) - present.count(epoch)));
-  }
-
-  /** As if no report had been lost, or a loss would be taken for a trend. */
-  private Map<Long, Double> stored(List<SpanCounts> spans) {
+  private Projection fromCells() {
+    long epoch = newest.epoch();
+    EpochEstimate now = CellEstimator.estimate(plan.area(), predicted.at(epoch), newest);
+    double reached = reached(plan.area(), newest);
+    long recently = epoch - Forecast.trendEpochs(plan.epochs());
     Map<Long, Double> stored = new HashMap<>();
-    for (SpanCounts span : spans) {
+    EntryEstimator entries = new EntryEstimator();
+    for (SpanCounts span : Forecast.isWhole(reached) ? past.cells() : List.<SpanCounts>of()) {
       Counts counts = span.counts().get();
       for (EpochSummary summary : span.present()) {
-        double coverage = reached(span.area(), summary);
-        if (coverage >= MIN_COVERAGE) {
-          EpochEstimate estimate = CellEstimator.estimate(span.area(), counts, summary);
-          stored.put(summary.epoch(), estimate.present().value() / coverage);
+        double then = reached(span.area(), summary);
+        if (Forecast.isWhole(then)) {
+          Approximation present = CellEstimator.estimate(span.area(), counts, summary).present();
+          // As if it had lost as many as the newest, or a loss would be taken for a trend.
+          stored.put(summary.epoch(), present.value() * reached / then);
+          if (summary.epoch() >= recently) {
+            entries.add(span.area(), counts, summary.epoch(), summary.totals(), present.value());
+          }
         }
       }
     }
-    return stored;
+    Forecast forecast =
+        new Forecast(
+            now.present(),
+            earlier -> stored.getOrDefault(earlier, Double.NaN),
+            entries.carriedOn(epoch - recently, 0).value(),
+            straightLines(now),
+            plan.window().end());
+    return new Projection(
+        later(now, forecast::estimate),
+        forecast.hasTrend(),
+        forecast.earlierDays(),
+        entries.carriedOn(ahead(), (epoch - recently) / 2),
+        false);
+  }
+
+  private Projection fromPlace(ForecastInputs.OwnCounts own) {
+    PlaceHours hours = own.hours();
+    Map<Long, Double> reached = new HashMap<>();
+    for (EpochSummary summary : own.summaries()) {
+      reached.put(
+          summary.epoch(),
+          plan.area()
+              .in(own.frames().of(summary.totals()))
+              .map(then -> reached(then, summary))
+              .orElse(Double.NaN));
+    }
+    PlaceAnswers stored = PlaceEstimator.answers(plan.area(), hours);
+    PlaceSample sample = requireNonNull(hours.at(newest.epoch()));
+    EpochEstimate now = PlaceEstimator.estimate(stored, sample, newest);
+    long until = plan.window().end();
+    SettledHistory history =
+        new SettledHistory(
+            stored, epoch -> reached.getOrDefault(epoch, Double.NaN), newest.epoch(), until);
+    PlaceForecast forecast =
+        new PlaceForecast(history, sample, now.present(), straightLines(now), until);
+    return new Projection(
+        later(now, forecast::estimate),
+        forecast.hasTrend(),
+        forecast.earlierDays(),
+        forecast.arrivals(ahead()),
+        true);
+  }
+
+  private StraightLines straightLines(EpochEstimate now) {
+    double admitted = now.grounds().admitted();
+    return new StraightLines(
+        plan.epochs(),
+        newest.epoch(),
+        now.present().value(),
+        past.phones() / admitted,
+        epoch -> predicted.at(epoch).count(epoch) / admitted);
+  }
+
+  private List<EpochEstimate> later(EpochEstimate now, LongFunction<Approximation> forecast) {
+    return LongStream.range(plan.window().split(), plan.window().end())
+        .mapToObj(forecast)
+        .map(now::later)
+        .toList();
+  }
+
+  /** The epochs in which people may come. */
+  private long ahead() {
+    Window window = plan.window();
+    return window.end() - 1 - Math.max(window.first(), window.newest());
   }
 
   /** The coverage, but for shedding, which estimates make up for. */

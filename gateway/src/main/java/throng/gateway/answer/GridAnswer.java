@@ -59,7 +59,7 @@ public record GridAnswer(
         sums.question(),
         window,
         Double.isNaN(coverage) ? null : coverage,
-        cells(sums),
+        cells(sums, coverage),
         sums.regions());
   }
 
@@ -103,7 +103,7 @@ public record GridAnswer(
     return IntStream.rangeClosed(0, cells).mapToDouble(edge).mapToObj(Decimals::degrees).toList();
   }
 
-  private static Cells cells(GridSums sums) {
+  private static Cells cells(GridSums sums, double coverage) {
     HeatMap map = sums.at(sums.epoch());
     Raster raster = map.raster();
 
@@ -112,7 +112,7 @@ public record GridAnswer(
         rows(raster, map::min),
         rows(raster, map::max),
         rows(raster, map::withheldAtMost),
-        GridEstimate.of(sums));
+        GridEstimate.of(sums, coverage));
   }
 
   private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {

@@ -24,7 +24,7 @@ final class PartialSum {
       long epoch, Total numbers, EpochEstimate estimate, double itsCoverage, long itsWithheld) {
     total = total.plus(numbers);
     present++;
-    estimates.add(estimate);
+    estimates.add(estimate, itsCoverage);
     addExtremes(numbers.count(), epoch, numbers.min(), numbers.max(), itsCoverage, itsWithheld);
   }
 
@@ -84,7 +84,11 @@ final class PartialSum {
             Decimals.of(total.count() / present),
             Decimals.of((double) total.min() / present),
             Decimals.of((double) total.max() / present),
-            estimates.statedMean());
+            estimates.statedMean((double) total.min() / present, (double) total.max() / present));
+  }
+
+  @Nullable Estimate peakEstimate() {
+    return estimates.statedPeak((double) peakMin, (double) peakMax);
   }
 
   /** Null if that of any epoch is unknown. */

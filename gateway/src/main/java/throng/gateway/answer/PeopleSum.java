@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.EpochEstimate.Basis;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.PlaceHours;
 import throng.index.area.Area;
@@ -17,7 +21,6 @@ import throng.index.estimate.EntryEstimator;
 import throng.index.places.PlaceAnswer;
 import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceSample;
-import throng.index.places.PresenceSum;
 import throng.protocol.EpochSummary;
 
 /**
@@ -26,10 +29,15 @@ import throng.protocol.EpochSummary;
  * prediction.
  */
 final class PeopleSum {
-  private static final Approximation NOBODY = new Approximation(0, 0);
+  /** Two outlines are of one place if they share so much. */
+  private static final double MOSTLY = 0.99;
 
-  /** A place's different visitors, and those of them who were there in its first epoch. */
-  private record Own(PlaceAnswer visitors, PlaceSample first) {}
+  /**
+   * A place's different visitors.
+   *
+   * @param there those of them who were present in its first epoch
+   */
+  private record Own(Area outline, PlaceAnswer visitors, PlaceSample first, Approximation there) {}
 
   private final QuestionPlan plan;
   private final EntryEstimator entries = new EntryEstimator();
@@ -44,7 +52,7 @@ final class PeopleSum {
   // The predicted epochs.
   private double brought;
   private long predictedMax;
-  private @Nullable Approximation coming;
+  private Approximation coming = Approximation.NOBODY;
 
   private @Nullable Approximation firstEstimate;
 
@@ -57,22 +65,25 @@ final class PeopleSum {
     firstEstimate = firstEstimate == null ? present : firstEstimate;
   }
 
-  void addCells(Area area, Counts counts, EpochSummary summary, Total total) {
+  void addCells(
+      Area area, Counts counts, EpochSummary summary, Total total, Approximation present) {
     if (summary.epoch() < firstCellEpoch) {
       firstCellEpoch = summary.epoch();
       firstCells = total;
     }
     lastCells = total;
     cells = cells.plus(total);
-    entries.add(area.frame(), area.outlineCells(), counts, summary.epoch(), summary.totals());
+    entries.add(area, counts, summary.epoch(), summary.totals(), present.value());
   }
 
   /** Adds a place's visitors in the epochs {@code [from, to)}, if it was counted in any. */
-  void addPlace(PlaceHours hours, long from, long to) {
+  void addPlace(Area outline, PlaceHours hours, long from, long to) {
     PlaceSample first = hours.first(from, to);
     if (first != null) {
-      PlaceAnswers answers = new PlaceAnswers(plan.epochs(), hours, hours.place().minStayMillis());
-      places.add(new Own(answers.visitors(from, to), first));
+      PlaceAnswers answers = PlaceEstimator.answers(outline, hours);
+      places.add(
+          new Own(
+              outline, answers.visitors(from, to), first, answers.presentOnceSettled(first, to)));
     }
   }
 
@@ -83,11 +94,20 @@ final class PeopleSum {
    * @param atFirst those of them who are there from the start
    * @param max the sum of the epochs' {@code max}
    */
-  void addPredicted(Total passing, Total atFirst, long max, @Nullable Approximation forecast) {
+  void addPredicted(
+      Total passing, Total atFirst, long max, double admitted, Optional<Projection> forecast) {
     boolean followsCells = places.isEmpty() && plan.window().first() <= plan.window().newest();
     brought = passing.count() - (followsCells ? lastCells : atFirst).count();
     predictedMax = max;
-    coming = forecast == null ? EntryEstimator.coming(brought) : forecast;
+    Approximation byVectors = EntryEstimator.coming(brought / admitted);
+    coming =
+        forecast
+            .map(
+                lately ->
+                    lately.ofPlace()
+                        ? lately.coming().holding(byVectors.value())
+                        : lately.coming().max(byVectors))
+            .orElse(byVectors);
   }
 
   boolean hasPlace() {
@@ -121,30 +141,45 @@ final class PeopleSum {
     }
     count = Math.max(count + Math.max(0, brought), least);
     max = Math.max(max, min);
-    return Answer.People.of(Math.min((double) max, count), min, max, method).with(estimate(whole));
+    return Answer.People.of(Math.min((double) max, count), min, max, method)
+        .with(estimate(whole, min, max));
   }
 
   /** No fewer than were there at once. */
-  @Nullable Estimate estimate(PartialSum whole) {
-    Basis basis = whole.estimates().basis();
-    Approximation visits = startsWithCells() ? requireNonNull(firstEstimate) : NOBODY;
+  @Nullable Estimate estimate(PartialSum whole, long min, long max) {
+    Grounds grounds = whole.estimates().grounds();
+    Approximation visits = startsWithCells() ? requireNonNull(firstEstimate) : Approximation.NOBODY;
     visits = visits.plus(entries.entries());
-    Approximation peak = whole.estimates().peak();
-    double least = peak.value();
-    for (Own place : places) {
+    Approximation least = whole.estimates().peak();
+    for (int i = 0; i < places.size(); i++) {
+      Own place = places.get(i);
       Approximation own = place.visitors.estimate();
-      if (own == null) {
-        return Estimate.UNKNOWN;
-      }
       visits =
-          visits.plus(isFirst(place) ? own : own.without(PresenceSum.of(place.first).estimate()));
-      least = Math.max(least, own.value());
+          visits.plus(isFirst(place) ? own : newcomers(place, i == 0 ? place : places.get(i - 1)));
+      least = least.max(own);
       // A quiet place may be blank in every epoch, and still have had a crowd in all.
-      basis = basis.or(Basis.RELEASED);
+      grounds = place.visitors.blank() ? grounds : grounds.or(Basis.RELEASED);
     }
-    visits = coming == null ? visits : visits.plus(coming);
-    double sd = hasPlace() ? visits.sd() : Math.max(visits.sd(), peak.sd());
-    return basis.state(new Approximation(Math.max(visits.value(), least), sd));
+    if (coming.low() >= grounds.k()) {
+      grounds = grounds.or(Basis.RELEASED);
+    }
+    visits = visits.plus(coming).max(least).ofShare(whole.estimates().reached());
+    return grounds.state(visits, (double) min, (double) max);
+  }
+
+  /**
+   * Those at a place's start were counted before it, unless its name was given to other ground.
+   * Then as many were as stand on the old ground, though any may have moved with the name.
+   */
+  private static Approximation newcomers(Own place, Own before) {
+    Geometry ground = place.outline.geometry();
+    double same =
+        OverlayNGRobust.overlay(ground, before.outline.geometry(), OverlayNG.INTERSECTION).getArea()
+            / ground.getArea();
+    Approximation all = place.visitors.estimate();
+    Approximation came = all.plusAlike(Approximation.normal(-place.there.value(), 0));
+    Approximation either = same < MOSTLY ? came.holding(all) : came;
+    return either.at(Math.max(0, all.value() - same * place.there.value()));
   }
 
   private boolean startsWithCells() {

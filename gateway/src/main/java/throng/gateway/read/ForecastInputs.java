@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Window;
+import throng.index.geometry.ReferenceFrames;
 import throng.index.places.PlaceForecast;
 import throng.index.prediction.Forecast;
 import throng.model.Place;
@@ -31,19 +32,28 @@ public final class ForecastInputs {
   private static final ReplicaReader.Timeouts TIMEOUTS =
       new ReplicaReader.Timeouts(100, WAIT_MILLIS);
 
-  /** A named place's own counts, if it has one in the newest epoch, and otherwise the cells'. */
-  public record Past(List<SpanCounts> cells, @Nullable PlaceHours place) {}
+  /**
+   * A named place's own counts, if it has one in the newest epoch, and otherwise the cells'.
+   *
+   * @param phones in the whole service area in the newest epoch
+   */
+  public record Past(List<SpanCounts> cells, @Nullable OwnCounts place, double phones) {}
+
+  /** A place's counts, with the summaries of their epochs. */
+  public record OwnCounts(PlaceHours hours, List<EpochSummary> summaries, ReferenceFrames frames) {}
 
   private final Loop loop;
   private final ManifestFollower follower;
   private final HistoryReader past;
   private final PlaceReader places;
+  private final PhoneTotals totals;
 
   ForecastInputs(Loop loop, ManifestFollower follower, HistoryReader past, PlaceReader places) {
     this.loop = loop;
     this.follower = follower;
     this.past = past;
     this.places = places;
+    totals = new PhoneTotals(follower, past);
   }
 
   /**
@@ -58,8 +68,13 @@ public final class ForecastInputs {
         place != null
             && place.countedIn(plan.epochs().slot(newest.epoch()))
             && newest.has(PlaceBlock.partitionOf(place.id()));
+    CompletableFuture<Double> phones = totals.in(newest, TIMEOUTS, worker);
     CompletableFuture<Optional<Past>> all =
-        (counted ? readPlace(plan, requireNonNull(place)) : readCells(plan, worker))
+        (counted
+                ? readPlace(plan, requireNonNull(place))
+                    .thenCombine(phones, (own, total) -> new Past(List.of(), own, total))
+                : readCells(plan, worker)
+                    .thenCombine(phones, (cells, total) -> new Past(cells, null, total)))
             .thenApply(Optional::of)
             .exceptionally(failure -> Optional.empty());
     if (all.isDone()) {
@@ -69,30 +84,34 @@ public final class ForecastInputs {
     return all.whenComplete((read, never) -> timer.cancel());
   }
 
-  private CompletableFuture<Past> readPlace(QuestionPlan plan, Place place) {
+  private CompletableFuture<OwnCounts> readPlace(QuestionPlan plan, Place place) {
     PlaceHours hours = places.open(place);
     Window window = plan.window();
-    return CompletableFuture.allOf(
-            PlaceForecast.reads(plan.epochs(), window.newest(), window.end())
-                .subRangeSet(Range.atLeast(follower.range().oldest()))
-                .asRanges()
-                .stream()
-                .map(run -> places.read(hours, run.lowerEndpoint(), run.upperEndpoint(), TIMEOUTS))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(done -> new Past(List.of(), hours));
+    return all(PlaceForecast.reads(
+                plan.epochs(), place.minStayMillis(), window.newest(), window.end())
+            .subRangeSet(Range.atLeast(follower.range().oldest()))
+            .asRanges()
+            .stream()
+            .map(run -> places.read(hours, run.lowerEndpoint(), run.upperEndpoint(), TIMEOUTS))
+            .toList())
+        .thenApply(summaries -> new OwnCounts(hours, summaries, follower.frames()));
   }
 
-  private CompletableFuture<Past> readCells(QuestionPlan plan, QuestionWorker worker) {
-    long trendStart = plan.window().newest() - Forecast.trendEpochs(plan.epochs());
+  private CompletableFuture<List<SpanCounts>> readCells(QuestionPlan plan, QuestionWorker worker) {
+    long newest = plan.window().newest();
+    long trendStart = newest - Forecast.trendEpochs(plan.epochs());
     List<CompletableFuture<List<SpanCounts>>> reads = new ArrayList<>();
-    reads.add(read(plan, trendStart, trendStart + 1, worker));
+    reads.add(read(plan, Math.max(trendStart, follower.range().oldest()), newest + 1, worker));
     for (int back : Forecast.DAYS_BACK) {
       long ago = back * Forecast.dayEpochs(plan.epochs());
       reads.add(read(plan, trendStart - ago, plan.window().end() - ago, worker));
     }
+    return all(reads);
+  }
+
+  private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<List<T>>> reads) {
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            done -> new Past(reads.stream().flatMap(read -> read.join().stream()).toList(), null));
+        .thenApply(done -> reads.stream().flatMap(read -> read.join().stream()).toList());
   }
 
   private CompletableFuture<List<SpanCounts>> read(

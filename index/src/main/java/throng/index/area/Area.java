@@ -19,6 +19,7 @@ import throng.index.counts.RestShare;
 import throng.index.estimate.AreaEstimator;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Disc;
+import throng.index.geometry.Figure;
 import throng.index.geometry.MotionZone;
 import throng.index.geometry.Outline;
 import throng.index.geometry.OutlineBand;
@@ -72,6 +73,7 @@ public final class Area {
   private final Supplier<AreaCover> cover;
   private final Supplier<OutlineBand[]> bands = Suppliers.memoize(this::findBands);
   private final int keptVertices;
+  private final Supplier<Figure> figure = Suppliers.memoize(() -> Figure.of(geometry()));
   private final int outlineCells;
   private final int innerCells;
 
@@ -165,6 +167,11 @@ public final class Area {
   /** The length of the outline, in sides of the finest cell. */
   public int outlineCells() {
     return outlineCells;
+  }
+
+  /** Its size on the ground. */
+  public Figure figure() {
+    return figure.get();
   }
 
   /** As {@link #outlineCells}, without what runs along the service area's edge and cuts nothing. */

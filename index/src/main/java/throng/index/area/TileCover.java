@@ -65,7 +65,8 @@ public final class TileCover {
   public CutRegion cut() {
     CutRegion known = cut;
     if (known == null) {
-      known = CutRegion.of(area.frame().grid(), tile, area.shape(), area.outlineCells());
+      known =
+          CutRegion.of(area.frame().grid(), tile, area.shape(), area.outlineCells(), area.figure());
       cut = known;
     }
     return known;

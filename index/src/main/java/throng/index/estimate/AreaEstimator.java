@@ -1,6 +1,7 @@
 package throng.index.estimate;
 
 import throng.index.counts.Approximation;
+import throng.index.geometry.Figure;
 import throng.index.geometry.Share;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
@@ -21,6 +22,12 @@ public final class AreaEstimator {
   private static final double BLANK_TILE_ERROR = 0.35;
 
   private static final double BLANK_COMMON_ERROR = 0.4;
+
+  /** Movers and GPS error blur any outline. It is a share of the people, in an area of one tile. */
+  private static final double EDGE_ERROR = 0.009;
+
+  /** An area holds more than its share more often than less, so the range reaches further up. */
+  private static final double GATHERING = 1.2;
 
   /** Phones that are on but unheard, or have no position, as a share of all. */
   private static final double UNSEEN = 0.003;
@@ -48,6 +55,10 @@ public final class AreaEstimator {
 
   private final double leftOver;
   private final double leftOverVariance;
+
+  /** The largest crowd that often releases nothing of its own. */
+  private final double hidden;
+
   private final int releasingTiles;
   private final int blankTiles;
   private final double inReleasing;
@@ -60,6 +71,7 @@ public final class AreaEstimator {
     leftOver = leftOver(rules);
     double sd = HoldbackSpec.STILL.scaled(rules.holdback()).sd();
     leftOverVariance = sd * sd + (double) rules.k() * rules.k() / 12;
+    hidden = HoldbackSpec.STILL.scaled(rules.holdback()).mean() + rules.k() + sd;
     releasingTiles = totals.releasingTiles();
     blankTiles = tiles - releasingTiles;
     double beyond = Math.max(0, totals.restWeight() - leftOver * releasingTiles);
@@ -86,7 +98,7 @@ public final class AreaEstimator {
   }
 
   /** The estimate, which is kept within the area's bounds before shedding is made up for. */
-  public Approximation estimate(Evidence area, long min, long max) {
+  public Approximation estimate(Evidence area, Figure figure, long min, long max) {
     double blank = Math.max(0, area.tiles - area.releasing);
     double ofReleasing = releasingTiles == 0 ? 0 : area.releasing / releasingTiles;
     double ofBlank = blankTiles == 0 ? 0 : Math.min(1, blank / blankTiles);
@@ -94,20 +106,22 @@ public final class AreaEstimator {
     double inItsBlank =
         Math.max(
             inBlank * ofBlank, Math.min(inBlank * ofReleasing, BLANK_NEIGHBOUR * leftOver * blank));
-    double users =
-        Math.max(
-            (double) min,
-            Math.min((double) max, area.users + inReleasing * ofReleasing + inItsBlank));
+    double users = area.users + inReleasing * ofReleasing + inItsBlank;
     double variance =
         area.variance
             + leftOverVariance * area.releasing * Math.min(1, area.releasing) * (1 - ofReleasing)
             + square(BLANK_TILE_ERROR * leftOver) * blank * Math.min(1, blank) * (1 - ofBlank)
-            + square(BLANK_COMMON_ERROR * inItsBlank * (1 - ofBlank));
-    variance =
-        Math.min(variance, square((double) (max - min)))
-            + square(UNSEEN * users)
-            + users * (1 - admitted);
-    return new Approximation(users, Math.sqrt(Math.max(0, variance))).times(1 / admitted);
+            + square(BLANK_COMMON_ERROR * inItsBlank * (1 - ofBlank))
+            + square(EDGE_ERROR * users * (1 - ofReleasing)) / Math.max(1, area.releasing);
+    // Areas are drawn where people gather, so many of them err alike, and each may hide a crowd.
+    double reach = Approximation.REACH * Math.sqrt(Math.max(0, variance) * figure.pieces());
+    Approximation counted = new Approximation(users, reach, GATHERING * reach);
+    counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
+    counted = counted.within((double) min, (double) max);
+    double all = counted.value();
+    return counted
+        .blurred(Math.sqrt(square(UNSEEN * all) + all * (1 - admitted)))
+        .times(1 / admitted);
   }
 
   private static double square(double value) {

@@ -3,6 +3,7 @@ package throng.index.estimate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.index.geometry.Figure;
 import throng.index.geometry.Shape;
 import throng.index.geometry.Share;
 import throng.model.Box;
@@ -12,8 +13,9 @@ import throng.model.TileCells;
 /** A region of one tile, and how a shape cuts it. Threads may share it. */
 public final class CutRegion {
   /**
-   * An outline of up to so many cells is followed to the finest, and each doubling stops a level
-   * sooner. That bounds a question's work, and a large area's error hardly comes from single cells.
+   * An outline of up to so many cells for each of its {@link Figure#pieces} is followed to the
+   * finest, and each doubling stops a level sooner. A broad area's error hardly comes from single
+   * cells.
    */
   private static final int FINEST_OUTLINE = 128;
 
@@ -47,9 +49,10 @@ public final class CutRegion {
   }
 
   /** A whole tile, as cut by a shape whose outline is so many cells long. */
-  public static CutRegion of(Grid grid, int tile, Shape shape, int outlineCells) {
+  public static CutRegion of(Grid grid, int tile, Shape shape, int outlineCells, Figure figure) {
+    int ofPiece = outlineCells / figure.pieces();
     int lowestLevel =
-        Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, outlineCells - 1) / FINEST_OUTLINE);
+        Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, ofPiece - 1) / FINEST_OUTLINE);
     return new CutRegion(
         new Tile(grid, grid.cellsOf(tile), shape, lowestLevel),
         grid.topLevel(),

@@ -1,8 +1,10 @@
 package throng.index.estimate;
 
+import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.geometry.Figure;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.EpochTotals;
 
@@ -12,7 +14,7 @@ import throng.model.EpochTotals;
  * <p>Vectors show some. The movers who kept none are in their tiles' mixed objects, beside what the
  * four quarters passed up less what the tile did: three leftovers, of people who go nowhere. The
  * drift beyond that is noisy, so it is added up over a slot before it is kept from going negative.
- * The constants are fixed for ever; journal/area-estimates.md has how they were fitted.
+ * journal/area-estimates.md has how the constants were fitted.
  */
 public final class EntryEstimator {
   private static final double IDLE_LEFTOVERS = 3;
@@ -22,13 +24,29 @@ public final class EntryEstimator {
 
   private static final double PER_DRIFT = 1.75;
 
-  /** The error is a share of the entries, and of the idle drift. */
-  private static final double ENTRY_ERROR = 0.24;
+  /** The error is a share of the entries. */
+  private static final double ENTRY_ERROR = 0.22;
 
-  private static final double IDLE_ERROR = 0.04;
+  /** It is also a share of the idle drift, which may hide movers far more than invent them. */
+  private static final double IDLE_BELOW = 0.17;
 
-  /** An outline of fewer cells than this may miss every road, or lie along one. */
-  private static final double SHORT_OUTLINE = 10;
+  private static final double IDLE_ABOVE = 0.3;
+
+  /** An outline of fewer cells than these may miss every road, or lie along one. */
+  private static final double SHORT_BELOW = 21;
+
+  private static final double SHORT_ABOVE = 14;
+
+  /** In metres a second. People who walk every way cross a line as if at 1 / π of it. */
+  private static final double WALKING = 1.4;
+
+  /** Each entry that was seen rules out so many that were not. */
+  private static final double RULED_OUT = 10;
+
+  private long epochs;
+
+  /** The entries if all those who are present were walking. */
+  private double ifWalking;
 
   private double entries;
   private double idleDrift;
@@ -41,8 +59,14 @@ public final class EntryEstimator {
 
   private double drift;
 
-  /** Adds an epoch of an area that has an outline of so many cells. */
-  public void add(ReferenceFrame frame, int cells, Counts counts, long epoch, EpochTotals totals) {
+  /** Adds an epoch, in which so many were estimated to be present. */
+  public void add(Area area, Counts counts, long epoch, EpochTotals totals, double present) {
+    ReferenceFrame frame = area.frame();
+    if (epochs++ > 0) {
+      Figure figure = area.figure();
+      double metres = WALKING / Math.PI * frame.epochs().lengthMillis() / 1000;
+      ifWalking += present / figure.squareMetres() * figure.outlineMetres() * metres;
+    }
     entries += PER_INFLOW * inflow;
     driftInSlot += drift;
     if (frame.epochs().slot(epoch) != slot) {
@@ -56,18 +80,34 @@ public final class EntryEstimator {
     inflow = total.inflow() / admitted;
     drift = (total.drift() - idle) / admitted;
     idleDrift += idle / admitted;
-    outlineCells = Math.max(1, cells);
+    outlineCells = Math.max(1, area.outlineCells());
   }
 
+  /**
+   * Reports need not have a velocity, and storage can't tell those without one from people who
+   * stand. So where next to no entries are seen, the range holds all being on the move.
+   */
   public Approximation entries() {
     double all = entries + PER_DRIFT * Math.max(0, driftInSlot);
-    return new Approximation(all, all * ENTRY_ERROR)
-        .plus(new Approximation(0, all * SHORT_OUTLINE / outlineCells))
-        .plus(new Approximation(0, IDLE_ERROR * idleDrift));
+    double missed = SHORT_BELOW / outlineCells;
+    double below = StrictMath.hypot(all * missed * missed, IDLE_BELOW * idleDrift);
+    double above = StrictMath.hypot(all * SHORT_ABOVE / outlineCells, IDLE_ABOVE * idleDrift);
+    return Approximation.normal(all, all * ENTRY_ERROR)
+        .plus(new Approximation(0, below, above).times(Approximation.REACH))
+        .holding(Math.max(all, ifWalking - RULED_OUT * all));
+  }
+
+  /**
+   * The entries in so many more epochs, at the rate of those that were added. With fewer than
+   * {@code enough}, that rate is mostly noise, and only widens the range.
+   */
+  public Approximation carriedOn(long ahead, long enough) {
+    Approximation all = entries().times((double) ahead / Math.max(1, epochs - 1));
+    return epochs < enough ? all.at(0) : all;
   }
 
   /** Future entries, from those whom straight lines bring. Many will turn or stop. */
   public static Approximation coming(double brought) {
-    return new Approximation(1, 0.5).times(Math.max(0, brought));
+    return Approximation.normal(1, 0.5).holding(0).times(Math.max(0, brought));
   }
 }

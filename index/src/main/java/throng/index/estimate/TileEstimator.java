@@ -13,8 +13,8 @@ import throng.index.geometry.ReferenceFrame;
  * the <em>shift</em> against spreading evenly, and the variance of its error.
  *
  * <p>An epoch's numbers depend on that epoch and tile alone, and are rounded to integers, so they
- * add up alike in any order. The constants are fixed for ever, since closed answers rest on them;
- * journal/area-estimates.md has how they were fitted. Not for sharing between threads.
+ * add up alike in any order. Closed answers rest on the constants; journal/area-estimates.md has
+ * how they were fitted. Not for sharing between threads.
  */
 public final class TileEstimator {
   /** Shifts and variances are in these parts of one. */
@@ -38,6 +38,12 @@ public final class TileEstimator {
   private static final ErrorModel IN_CELL = new ErrorModel(40, 0.15);
 
   private static final ErrorModel IN_REGION = new ErrorModel(3, 0.07);
+
+  /** A cell of so many is half likely to hold a packed crowd, which ends at a wall. */
+  private static final double PACKED = 800;
+
+  /** The deviation that this adds, as a share of the cell's users. */
+  private static final double WALLED = 0.6;
 
   /** A variance for each user, and a deviation that is a share of them all. */
   private record ErrorModel(double each, double share) {
@@ -182,9 +188,10 @@ public final class TileEstimator {
 
   /** Leaves users spread evenly over a region, for lack of evidence. */
   private void spread(CutRegion region, int i, double users) {
+    double walled = region.level == 0 ? WALLED * users * users / (users + PACKED) : 0;
     variance[i] +=
         region.inside
             * (1 - region.inside)
-            * (region.level == 0 ? IN_CELL : IN_REGION).variance(users);
+            * ((region.level == 0 ? IN_CELL : IN_REGION).variance(users) + walled * walled);
   }
 }

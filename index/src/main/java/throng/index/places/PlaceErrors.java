@@ -1,40 +1,68 @@
 package throng.index.places;
 
 import throng.index.counts.Approximation;
+import throng.index.geometry.Figure;
 
 /**
- * From the phones that the proxies counted to those that were really there. GPS error and late
- * reports put some on the wrong side of an outline, and overload sheds a known share of all.
+ * From the phones that the proxies counted at a place to those that were really there. GPS error
+ * and late reports put some on the wrong side of an outline, and overload sheds a known share of
+ * all. The narrower a place, the more of it is near its outline. Those who stay just inside are
+ * more often missed than those just outside are taken in, and traffic beside it adds visitors.
+ *
+ * @param minStayMillis the place's; without one its visitors include passers-by, and are less sure
  */
-final class PlaceErrors {
-  // These are fitted to simulated phones. Chance is a variance for each phone, and bias a share.
-  private static final double PRESENT_CHANCE = 0.1;
-  private static final double PRESENT_BIAS = 0.022;
-  private static final double VISITORS_CHANCE = 0.05;
-  private static final double VISITORS_BIAS = 0.012;
+public record PlaceErrors(Figure figure, long minStayMillis) {
+  // These are fitted to simulated phones, at a place of the usual breadth.
+  private static final Fit PRESENT_BELOW = new Fit(0.35, 0.02, 1.5);
+  private static final Fit PRESENT_ABOVE = new Fit(0.8, 0.022, 2.5);
+  private static final Fit VISITORS_BELOW = new Fit(0.2, 0.012, 2);
+  private static final Fit VISITORS_ABOVE = new Fit(1, 0.022, 3.1);
+  private static final Fit PASSING_BELOW = new Fit(0, 0.063, 2);
+  private static final Fit PASSING_ABOVE = new Fit(0, 0.04, 1);
 
-  /** Those who pass in an epoch or two, or along the outline, are often counted wrongly. */
-  private static final double PASSING_BIAS = 0.045;
+  // In metres. The fits say nothing of narrower or broader places.
+  private static final double USUAL_BREADTH = 250;
+  private static final double LEAST_BREADTH = 100;
+  private static final double MOST_BREADTH = 280;
 
-  private PlaceErrors() {}
+  /**
+   * An error on one side.
+   *
+   * @param chance a variance for each phone
+   * @param bias a deviation, as a share of them all
+   * @param power of the place's narrowness, which the bias grows by
+   */
+  private record Fit(double chance, double bias, double power) {
+    double reach(double phones, double narrowness) {
+      double biased = phones * bias * StrictMath.pow(narrowness, power);
+      return Approximation.REACH * Math.sqrt(chance * phones + biased * biased);
+    }
+  }
 
-  static Approximation present(Approximation counted, double admitted) {
-    return widened(counted, PRESENT_CHANCE, PRESENT_BIAS, admitted);
+  double narrowness() {
+    return USUAL_BREADTH / Math.max(LEAST_BREADTH, Math.min(MOST_BREADTH, figure.breadth()));
+  }
+
+  static Approximation present(Approximation counted, double narrowness, double admitted) {
+    return withShed(
+        counted.plus(error(PRESENT_BELOW, PRESENT_ABOVE, counted.value(), narrowness)), admitted);
   }
 
   /** A share of the visitors may only have been {@code passing}. */
-  static Approximation visitors(Approximation counted, double passing, double admitted) {
-    return widened(
-        counted,
-        VISITORS_CHANCE,
-        StrictMath.hypot(VISITORS_BIAS, PASSING_BIAS * passing),
+  Approximation visitors(Approximation counted, double passing, double admitted) {
+    double passers = minStayMillis > 0 ? 0 : passing * counted.value();
+    return withShed(
+        counted
+            .plus(error(VISITORS_BELOW, VISITORS_ABOVE, counted.value(), narrowness()))
+            .plus(error(PASSING_BELOW, PASSING_ABOVE, passers, narrowness())),
         admitted);
   }
 
-  private static Approximation widened(
-      Approximation counted, double chance, double bias, double admitted) {
-    double n = counted.value();
-    double variance = n * (chance + 1 - admitted) + n * n * bias * bias;
-    return counted.plus(new Approximation(0, Math.sqrt(variance))).times(1 / admitted);
+  private static Approximation error(Fit below, Fit above, double phones, double narrowness) {
+    return new Approximation(0, below.reach(phones, narrowness), above.reach(phones, narrowness));
+  }
+
+  private static Approximation withShed(Approximation counted, double admitted) {
+    return counted.blurred(Math.sqrt(counted.value() * (1 - admitted))).times(1 / admitted);
   }
 }

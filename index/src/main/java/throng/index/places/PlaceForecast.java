@@ -1,27 +1,36 @@
 package throng.index.places;
 
+import static throng.index.prediction.Course.NOISE_PHONES;
+import static throng.index.prediction.Course.belief;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
+import throng.index.prediction.Course;
+import throng.index.prediction.Forecast;
+import throng.index.prediction.StraightLines;
 import throng.model.Epochs;
 
 /**
  * How many phones will be at a named place, from its stored numbers up to the newest epoch.
  *
- * <p>A place's counts are sharp enough to show a trend within a minute. That trend is carried on if
- * it stands clear of how rough the count has lately been; trains make it rough. Otherwise the last
- * five minutes' trend is, if it stands clear of chance and the last minute agrees. Then each
- * earlier day has a say, as far as it looked like today. {@code journal/named-places.md} tells how
- * the constants were fitted.
+ * <p>A place's counts are sharp enough to show within a minute that a crowd has begun to leave.
+ * That is carried on if it stands clear of how rough the count has lately been; trains make it
+ * rough. Otherwise the last five minutes' trend is, if it stands clear of chance and the last
+ * minute agrees. Growth always needs those five minutes, since a train takes one to unload. Then
+ * each earlier day has a say, as far as it looked like today. {@code journal/named-places.md} tells
+ * how the constants were fitted.
  */
 public final class PlaceForecast {
-  private static final List<Integer> DAYS_BACK = List.of(1, 7);
+  /** A crowd that came and went within so long may come again. */
+  private static final int MEMORY_MINUTES = 60;
 
   /** Roughness is a high quantile of how the change in one minute differs from the next. */
   private static final int ROUGH_MINUTES = 15;
@@ -32,12 +41,16 @@ public final class PlaceForecast {
   private static final double CLEAR = 4.7;
   private static final double DISAGREES = 1.1;
 
-  /** Chance moves a count of n about as it would n + this many, because of the holdback. */
-  private static final double NOISE_PHONES = 500;
-
   private static final double SLOW_CHANCE = 7.6;
+
+  /** The highest and lowest of many counts are further apart by chance than two are. */
+  private static final double SWING_CHANCE = 2;
+
   private static final double SLOW_GAIN = 0.9;
   private static final double GROWING_GAIN = 1.1;
+
+  /** A growing crowd is taken to grow at most so many times as fast as in the last five minutes. */
+  private static final double MOST_QUICKENING = 1.5;
 
   /** Past this a trend has no more to say. */
   private static final double FURTHEST_MINUTES = 15;
@@ -55,65 +68,120 @@ public final class PlaceForecast {
   /** Of the arrivals that are expected. */
   private static final double ERROR_OF_ARRIVALS = 0.25;
 
-  private record Day(long epochsAgo, double likeness, double level) {}
+  /** Arrivals of so many times their range's reach are half believed. */
+  private static final double ARRIVALS_CLEAR = 1.5;
+
+  /** From {@code firstStep} on, it only widens the range. */
+  private record Day(long epochsAgo, double likeness, double level, long firstStep) {}
 
   private final Epochs epochs;
   private final PlaceHistory history;
+  private final StraightLines straight;
+  private final Course course;
+  private final PlaceSample sample;
   private final long newest;
   private final long minute;
+  private final Approximation present;
   private final double now;
   private final double roughness;
   private final double level;
+  private final boolean hasTrend;
 
-  /** Phones an epoch. */
+  /** Phones an epoch: as expected, and if the last minute's change were to go on. */
   private final double slope;
+
+  private final double latestSlope;
+
+  /** What a fall stops at, if it only undoes a rise. */
+  private final double floor;
+
+  /** The range of the same as now, with what has lately come and gone at once. */
+  private final Approximation swinging;
 
   private final List<Day> days = new ArrayList<>();
 
-  public PlaceForecast(Epochs epochs, PlaceHistory history, long newest) {
-    this.epochs = epochs;
+  /**
+   * A forecast of the epochs before {@code until}.
+   *
+   * @param sample the newest epoch's
+   * @param present the estimate for that epoch
+   */
+  public PlaceForecast(
+      SettledHistory history,
+      PlaceSample sample,
+      Approximation present,
+      StraightLines straight,
+      long until) {
     this.history = history;
-    this.newest = newest;
+    this.sample = sample;
+    this.present = present;
+    this.straight = straight;
+    epochs = straight.epochs();
+    newest = sample.epoch();
     minute = minute(epochs);
-    now = presentAt(newest);
+    now = present.value();
+    course = new Course(epochs, epoch -> epoch == newest ? now : history.present(epoch));
     roughness = roughness();
-    double before = presentAt(newest - epochs.perSlot());
-    double fast = orZero(now - presentAt(newest - minute));
-    double slow = orZero(now - before);
-    double clear = belief(fast, square(CLEAR * roughness));
-    double turned = belief(fast - slow * minute / epochs.perSlot(), square(DISAGREES * roughness));
-    double steady = SLOW_GAIN * (1 - turned) * belief(slow, SLOW_CHANCE * (now + NOISE_PHONES));
-    slope = clear * fast / minute + (1 - clear) * steady * slow / epochs.perSlot();
-    // Without a clear trend, half of the last minute's wobble is taken to pass.
+    long slot = epochs.perSlot();
+    hasTrend = !Double.isNaN(course.at(newest - slot));
+    double fast = course.trend(newest - minute, newest);
+    double latest = orZero(now - course.at(newest - minute));
+    double slow = course.trend(newest - slot, newest);
+    double sharp = belief(fast, square(CLEAR * roughness));
+    double turned = belief(latest - slow * minute / slot, square(DISAGREES * roughness));
+    double lasting = belief(slow, SLOW_CHANCE * (now + NOISE_PHONES));
+    double pace = Math.min(fast / minute, MOST_QUICKENING * lasting * Math.max(0, slow) / slot);
+    slope = sharp * pace + (1 - sharp) * SLOW_GAIN * (1 - turned) * lasting * slow / slot;
+    latestSlope = sharp * fast / minute;
+    // Without a clear change, half of the last minute's wobble is taken to pass.
     double lately =
         LongStream.range(0, minute)
-            .mapToDouble(ago -> orZero(presentAt(newest - ago) + slope * ago - now))
+            .mapToDouble(ago -> orZero(course.at(newest - ago) + slope * ago - now))
             .sum();
-    level = now + (1 - clear) * lately / minute / 2;
-    for (int back : DAYS_BACK) {
-      long ago = back * day(epochs);
-      double then = presentAt(newest - ago);
-      double apart = now - then;
-      double apartBefore = before - presentAt(newest - ago - epochs.perSlot());
-      double distance = Math.sqrt((square(apart) + square(apartBefore)) / 2);
+    level = now + (1 - belief(latest, square(CLEAR * roughness))) * lately / minute / 2;
+    double[] past =
+        LongStream.rangeClosed(newest - MEMORY_MINUTES * minute, newest)
+            .mapToDouble(course::at)
+            .toArray();
+    Swings swings = Swings.of(past, (int) (ROUGH_MINUTES * minute));
+    double chance = SLOW_CHANCE * (now + NOISE_PHONES);
+    floor = Math.min(now, swings.base()) * belief(swings.rise(), SWING_CHANCE * chance);
+    double explained = Math.max(0, slope) * ROUGH_MINUTES * minute;
+    double undone = Math.max(0, now - swings.base() - MOST_QUICKENING * explained);
+    double spike = swings.spike() * belief(swings.spike(), SWING_CHANCE * chance);
+    swinging =
+        present
+            .holding(now - undone * belief(undone, chance))
+            .holding(Math.max(now, Math.min(now, swings.base()) + spike));
+    for (int back : Forecast.DAYS_BACK) {
+      long ago = back * Forecast.dayEpochs(epochs);
+      double then = course.at(newest - ago);
+      double apartBefore = course.at(newest - slot) - course.at(newest - ago - slot);
+      double distance = Math.sqrt((square(now - then) + square(apartBefore)) / 2);
       if (!Double.isNaN(distance)) {
         double tolerance = 2 * (now + NOISE_PHONES) + square(LIKENESS_SHARE * now);
-        days.add(new Day(ago, 1 - belief(distance, tolerance), then));
+        long firstStep = course.firstStep(newest - ago, until - ago) + ago;
+        days.add(new Day(ago, 1 - belief(distance, tolerance), then, firstStep));
       }
     }
   }
 
   /** The epochs that forecasts of those before {@code until} read. Any may be missing. */
-  public static RangeSet<Long> reads(Epochs epochs, long newest, long until) {
-    long minute = minute(epochs);
+  public static RangeSet<Long> reads(Epochs epochs, long minStayMillis, long newest, long until) {
+    long settling = SettledHistory.settlingEpochs(epochs, minStayMillis);
     RangeSet<Long> reads = TreeRangeSet.create();
-    reads.add(Range.closedOpen(newest - (ROUGH_MINUTES + 2) * minute, newest + 1));
-    for (int back : DAYS_BACK) {
-      long then = newest - back * day(epochs);
+    reads.add(Range.closedOpen(newest - MEMORY_MINUTES * minute(epochs) - settling, newest + 1));
+    for (int back : Forecast.DAYS_BACK) {
+      long then = newest - back * Forecast.dayEpochs(epochs);
       long end = Math.min(newest, then + Math.max(0, until - newest)) + 1;
-      reads.add(Range.closedOpen(then - epochs.perSlot() - minute, end));
+      reads.add(Range.closedOpen(then - epochs.perSlot() - settling, end));
     }
     return reads;
+  }
+
+  /** Whether the epoch that the trend starts from was there. */
+  public boolean hasTrend() {
+    return hasTrend;
   }
 
   /** How many earlier days had data to compare with today's. */
@@ -121,49 +189,69 @@ public final class PlaceForecast {
     return days.size();
   }
 
-  /** The phones present in the newest epoch or a later one; null if that epoch's count is blank. */
-  public @Nullable Approximation present(long epoch) {
-    PlaceSample sample = history.last(newest, newest + 1);
-    Approximation known = sample == null ? null : PlaceAnswers.present(sample).estimate();
-    if (sample == null || known == null || epoch <= newest) {
-      return known;
-    }
+  /** The phones present in an epoch after the newest. */
+  public Approximation estimate(long epoch) {
     double minutes = (epoch - newest) * epochs.lengthMillis() / 60_000.0;
-    double change = slope * (epoch - newest) * Math.min(1, FURTHEST_MINUTES / minutes);
-    double byTrend = Math.max(0, level + change * (change > 0 ? GROWING_GAIN : 1));
+    double ahead = (epoch - newest) * Math.min(1, FURTHEST_MINUTES / minutes);
+    double byTrend = Math.max(floor, level + slope * ahead * (slope > 0 ? GROWING_GAIN : 1));
+    double variance =
+        ERROR_CHANCE * now
+            + square(ERROR_A_MINUTE * minutes * now)
+            + square(ERROR_OF_ROUGHNESS * roughness) * Math.sqrt(minutes / 5);
+    Approximation range =
+        present
+            .blurred(Math.sqrt(variance))
+            .holding(swinging)
+            .holding(Math.min(straight.total(), now + latestSlope * ahead));
     double sum = 0;
     double weight = 0;
     for (Day day : days) {
-      double then = presentAt(epoch - day.epochsAgo) - day.level;
-      if (!Double.isNaN(then)) {
-        sum += day.likeness * (level + then * belief(then, SLOW_CHANCE * (now + NOISE_PHONES)));
-        weight += day.likeness;
+      double change = course.at(epoch - day.epochsAgo) - day.level;
+      if (!Double.isNaN(change)) {
+        change *= belief(change, SLOW_CHANCE * (now + NOISE_PHONES));
+        range = range.holding(now + day.likeness * change);
+        if (epoch < day.firstStep) {
+          sum += day.likeness * (level + change);
+          weight += day.likeness;
+        }
       }
     }
     double value = Math.max(0, weight >= 1 ? sum / weight : sum + (1 - weight) * byTrend);
-    double variance =
-        square(sample.present().spec().sd())
-            + ERROR_CHANCE * now
-            + square(ERROR_OF_CHANGE * (value - now))
-            + square(ERROR_A_MINUTE * minutes * now)
-            + square(ERROR_OF_ROUGHNESS * roughness) * Math.sqrt(minutes / 5);
-    return new Approximation(value, Math.sqrt(variance));
+    return straight.applyTo(Course.changed(range, value - now, ERROR_OF_CHANGE), epoch);
   }
 
   /**
-   * The different phones in the epochs {@code [from, to)}, none of them before the newest: those
-   * who will be there at first, and arrivals at the last five minutes' rate.
+   * Those who will come in so many epochs. The last quarter of an hour, or as much of it as is
+   * unbroken, is taken in parts: they come at the middle one's rate, and may come at any's.
    */
-  public @Nullable Approximation visitors(long from, long to) {
-    Approximation first = present(from);
-    PlaceSample last = history.last(newest, newest + 1);
-    PlaceSample before = history.first(newest - epochs.perSlot(), newest);
-    if (first == null || last == null || before == null) {
-      return first;
+  public Approximation arrivals(long ahead) {
+    PlaceSample first = sample;
+    while (first.epoch() > newest - ROUGH_MINUTES * minute) {
+      PlaceSample before = history.last(first.epoch() - minute, first.epoch());
+      if (before == null || !first.follows(before)) {
+        break;
+      }
+      first = before;
     }
-    double came = new VisitFlow(epochs, history).arrivals(before, last) / last.admitted();
-    double arrivals = Math.max(0, came) * (to - 1 - from) / (newest - before.epoch());
-    return first.plus(new Approximation(arrivals, ERROR_OF_ARRIVALS * arrivals));
+    if (newest - first.epoch() < Course.PARTS) {
+      return Approximation.between(0, 0, ahead == 0 ? 0 : straight.total());
+    }
+    VisitFlow flow = new VisitFlow(epochs, history);
+    List<Approximation> rates = new ArrayList<>();
+    PlaceSample from = first;
+    for (int part = 1; part <= Course.PARTS; part++) {
+      long end = Course.part(first.epoch(), newest, part);
+      PlaceSample to = Objects.requireNonNullElse(history.first(end, newest), sample);
+      Approximation came = flow.arrivals(from, to).max(Approximation.NOBODY);
+      double clear = belief(came.value(), square(came.above() * ARRIVALS_CLEAR));
+      long length = Math.max(1, to.epoch() - from.epoch());
+      rates.add(came.at(clear * came.value()).times(ahead / sample.admitted() / length));
+      from = to;
+    }
+    rates.sort(Comparator.comparingDouble(Approximation::value));
+    Approximation middle = rates.get(Course.PARTS / 2);
+    return rates.stream()
+        .reduce(middle.blurred(ERROR_OF_ARRIVALS * middle.value()), Approximation::holding);
   }
 
   /** With too little history to tell, it is what chance would make it. */
@@ -171,7 +259,7 @@ public final class PlaceForecast {
     double[] turns =
         IntStream.range(0, ROUGH_MINUTES)
             .mapToLong(ago -> newest - (ago + 1) * minute)
-            .mapToDouble(at -> presentAt(at - minute) - 2 * presentAt(at) + presentAt(at + minute))
+            .mapToDouble(at -> course.at(at - minute) - 2 * course.at(at) + course.at(at + minute))
             .filter(Double::isFinite)
             .map(Math::abs)
             .sorted()
@@ -181,23 +269,8 @@ public final class PlaceForecast {
         : turns[(int) (ROUGH_QUANTILE * turns.length)];
   }
 
-  /** By the newest sample of the minute up to an epoch, or NaN. */
-  private double presentAt(long epoch) {
-    PlaceSample sample = history.last(epoch - minute + 1, Math.min(epoch, newest) + 1);
-    return sample == null ? Double.NaN : sample.present().expected() / sample.admitted();
-  }
-
-  /** From 0 for a change well within chance, to 1 for one far beyond it. */
-  private static double belief(double change, double chanceSquared) {
-    return square(square(change)) / (square(square(change)) + square(chanceSquared) + 1);
-  }
-
   private static long minute(Epochs epochs) {
     return Math.max(1, 60_000 / epochs.lengthMillis());
-  }
-
-  private static long day(Epochs epochs) {
-    return (long) Epochs.SLOTS_PER_DAY * epochs.perSlot();
   }
 
   private static double orZero(double value) {

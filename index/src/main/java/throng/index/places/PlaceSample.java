@@ -21,6 +21,11 @@ public record PlaceSample(
     return count(entry.visits(), PlaceHoldback.VISITS);
   }
 
+  /** Whether the proxies followed the same phones, without a break, since an earlier sample. */
+  boolean follows(PlaceSample earlier) {
+    return since == earlier.since && admitted == earlier.admitted;
+  }
+
   boolean hasLadder() {
     return !entry.visitors().isEmpty();
   }

@@ -16,37 +16,45 @@ public final class PresenceSum {
 
   private long epochs;
   private long blanks;
-  private long stored;
   private long most;
   private long expected;
   private long admitted;
-  private long deviations;
-  private long blankDeviations;
+  private long noise;
+  private long blankBelow;
+  private long blankAbove;
 
-  public static PresenceSum of(PlaceSample sample) {
+  /** The highest, if the place was redrawn. */
+  private double narrowness;
+
+  public static PresenceSum of(PlaceSample sample, PlaceErrors errors) {
     StoredCount present = sample.present();
-    long deviation = Math.round(Math.sqrt(present.variance()) * PARTS);
+    Approximation estimate = present.estimate();
     PresenceSum one = new PresenceSum();
     one.epochs = 1;
+    one.narrowness = errors.narrowness();
     one.blanks = present.blank() ? 1 : 0;
-    one.stored = present.stored();
     one.most = present.most();
     one.expected = Math.round(present.expected() * PARTS);
     one.admitted = Math.round(sample.admitted() * EpochCoverage.WHOLE);
-    one.deviations = present.blank() ? 0 : deviation;
-    one.blankDeviations = present.blank() ? deviation : 0;
+    if (present.blank()) {
+      one.blankBelow = Math.round(estimate.below() * PARTS);
+      one.blankAbove = Math.round(estimate.above() * PARTS);
+    } else {
+      one.noise = Math.round(present.spec().sd() * PARTS);
+    }
     return one;
   }
 
   public void add(PresenceSum other) {
     epochs += other.epochs;
+    narrowness = Math.max(narrowness, other.narrowness);
     blanks += other.blanks;
-    stored += other.stored;
     most += other.most;
     expected += other.expected;
     admitted += other.admitted;
-    deviations += other.deviations;
-    blankDeviations += other.blankDeviations;
+    noise += other.noise;
+    blankBelow += other.blankBelow;
+    blankAbove += other.blankAbove;
   }
 
   public long epochs() {
@@ -67,19 +75,11 @@ public final class PresenceSum {
   public Approximation estimate() {
     double scales = epochs == 1 ? 0 : StrictMath.log((double) epochs) / StrictMath.log(4);
     double kept = Math.max(NEVER_AVERAGED, 1 - AVERAGED_PER_SCALE * scales);
-    double sd = deviations / (PARTS * epochs);
-    double blankSd = blankDeviations / (PARTS * epochs);
+    double parts = PARTS * epochs;
     return PlaceErrors.present(
-        new Approximation(
-            expected / (PARTS * epochs), Math.sqrt(kept * sd * sd + blankSd * blankSd)),
+        new Approximation(expected / parts, blankBelow / parts, blankAbove / parts)
+            .blurred(Math.sqrt(kept) * noise / parts),
+        narrowness,
         (double) admitted / EpochCoverage.WHOLE / epochs);
-  }
-
-  PlaceAnswer mean() {
-    if (epochs == 0) {
-      return PlaceAnswer.NO_DATA;
-    }
-    double count = (double) stored / epochs;
-    return new PlaceAnswer(count, count, (double) most / epochs, isBlank() ? null : estimate(), 1);
   }
 }

@@ -1,5 +1,6 @@
 package throng.index.places;
 
+import throng.index.counts.Approximation;
 import throng.model.HoldbackSpec;
 
 /**
@@ -24,6 +25,13 @@ record StoredCount(int stored, int k, HoldbackSpec spec) {
   /** A blank is taken to be anywhere under its threshold. */
   double expected() {
     return blank() ? threshold() / 2 : stored + spec.mean();
+  }
+
+  /** A blank may stand for nobody, or for more than its threshold. */
+  Approximation estimate() {
+    return blank()
+        ? Approximation.between(0, expected(), threshold() + spec.sd())
+        : Approximation.normal(expected(), spec.sd());
   }
 
   double variance() {

@@ -1,6 +1,7 @@
 package throng.index.places;
 
 import java.util.Objects;
+import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
 /** The visits that began or ended between two samples, from the visits since midnight. */
@@ -24,30 +25,73 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
     return visits.most() + mostArrivals(after, last(after, midnight(through)));
   }
 
-  /** Expected. Noise can make it negative. */
-  double arrivals(PlaceSample after, PlaceSample through) {
+  /** Noise can make it negative. */
+  Approximation arrivals(PlaceSample after, PlaceSample through) {
     long restart = Math.max(midnight(through), through.since());
     if (restart <= after.epoch()) {
-      return visits(through) - visits(after);
+      return sameDay(after, through);
     }
     // The count starts again from those who are present.
     PlaceSample before = last(after, restart);
     PlaceSample first =
         Objects.requireNonNullElse(history.first(restart, through.epoch()), through);
-    return arrivals(after, before) + visits(through) - visits(first);
+    return arrivals(after, before).plus(growth(before, first)).plus(sameDay(first, through));
   }
 
   /** The expected visits whose last epoch is from one sample's to before another's. */
   double departures(PlaceSample from, PlaceSample before) {
-    return from.present().expected() + arrivals(from, before) - before.present().expected();
+    return from.present().expected() + arrivals(from, before).value() - before.present().expected();
+  }
+
+  /** A number that follows a blank counts every visit of the day, so its step is no arrival. */
+  private Approximation sameDay(PlaceSample after, PlaceSample through) {
+    PlaceSample first = after;
+    while (first.visits().blank() && first.epoch() < through.epoch()) {
+      first =
+          Objects.requireNonNullElse(history.first(first.epoch() + 1, through.epoch()), through);
+    }
+    PlaceSample last = through;
+    while (last.visits().blank() && last.epoch() > first.epoch()) {
+      last = last(first, last.epoch());
+    }
+    Approximation shown =
+        first.epoch() == last.epoch()
+            ? Approximation.NOBODY
+            : Approximation.normal(
+                last.visits().expected() - first.visits().expected(),
+                Math.sqrt((first.visits().variance() + last.visits().variance()) / 2));
+    return whileBlank(after, first).plus(shown).plus(whileBlank(last, through));
+  }
+
+  /**
+   * While the visits are blank, the day's different phones are under a threshold. Half of those
+   * that it has room for are taken to have come, evenly over the day so far.
+   */
+  private Approximation whileBlank(PlaceSample after, PlaceSample through) {
+    if (after.epoch() == through.epoch()) {
+      return Approximation.NOBODY;
+    }
+    StoredCount visits = through.visits();
+    double had = Math.max(after.visits().stored(), after.present().stored());
+    double room = Math.max(0, visits.threshold() - had - after.present().spec().mean());
+    double day = (double) (through.epoch() - Math.max(midnight(through), through.since()));
+    double guess = room / 2 * (through.epoch() - after.epoch()) / day;
+    double most = Math.max(0, visits.threshold() - had) + visits.spec().sd();
+    return Approximation.between(0, guess, most).plus(growth(after, through));
+  }
+
+  /** Those who must have come, if the phones present have grown beyond doubt. */
+  private static Approximation growth(PlaceSample before, PlaceSample after) {
+    Approximation was = before.present().estimate();
+    Approximation is = after.present().estimate();
+    return is.low() - is.below() > was.high()
+        ? Approximation.between(
+            is.low() - was.high(), is.value() - was.value(), is.high() - was.low())
+        : Approximation.NOBODY;
   }
 
   private PlaceSample last(PlaceSample from, long before) {
     return Objects.requireNonNullElse(history.last(from.epoch(), before), from);
-  }
-
-  private static double visits(PlaceSample sample) {
-    return sample.visits().expected();
   }
 
   private long day(PlaceSample sample) {

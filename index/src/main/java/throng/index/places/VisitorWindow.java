@@ -1,6 +1,8 @@
 package throng.index.places;
 
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
@@ -15,7 +17,7 @@ import throng.model.VisitorLadder;
  */
 final class VisitorWindow {
   /** The share of the arrivals that were new to the window is taken from so many slots. */
-  static final int RECENT_SLOTS = 3;
+  private static final int RECENT_SLOTS = 3;
 
   /** How unevenly the returns of earlier visitors may be spread over a stretch of time. */
   private static final double RETURNS_ERROR = 0.15;
@@ -34,7 +36,7 @@ final class VisitorWindow {
     flow = new VisitFlow(epochs, history);
   }
 
-  PlaceAnswer answer(long minStayMillis) {
+  PlaceAnswer answer(PlaceErrors errors) {
     long min = Math.max(first.present().stored(), last.present().stored());
     long max = first.present().most() + flow.mostArrivals(first, last);
     PlaceSample sample = newestLadder();
@@ -44,7 +46,7 @@ final class VisitorWindow {
           min,
           max,
           byVisits(),
-          minStayMillis);
+          errors);
     }
     Ladder ladder = new Ladder(sample);
     min = Math.max(min, ladder.inner.stored());
@@ -53,24 +55,60 @@ final class VisitorWindow {
         ladder.storedVisitors() + flow.storedArrivals(sample, last),
         min,
         max,
-        ladder.outer.blank() ? byVisits() : ladder.estimate(),
-        minStayMillis);
+        ladder.estimate(),
+        errors);
   }
 
-  private PlaceAnswer of(
-      long count, long min, long max, @Nullable Approximation counted, long minStayMillis) {
-    Approximation estimate = null;
-    if (counted != null) {
-      double value = Math.max((double) min, Math.min((double) max, counted.value()));
-      double admitted = (first.admitted() + last.admitted()) / 2;
-      double staying = Math.max(first.present().expected(), last.present().expected());
-      estimate =
-          PlaceErrors.visitors(
-              new Approximation(value, counted.sd()),
-              minStayMillis > 0 ? 0 : unit(1 - staying / Math.max(1, value)),
-              admitted);
+  private PlaceAnswer of(long count, long min, long max, Approximation seen, PlaceErrors errors) {
+    Approximation staying = first.present().estimate().max(last.present().estimate());
+    Approximation counted = seen.max(staying).within((double) min, (double) max);
+    double passing = unit(1 - staying.value() / Math.max(1, counted.value()));
+    return new PlaceAnswer(
+        Math.max(min, Math.min(max, count)),
+        min,
+        max,
+        withShed(counted, passing, errors),
+        min < last.k() && counted.low() < last.k(),
+        1);
+  }
+
+  /**
+   * Whoever stayed was counted unless shed throughout, and whoever passed unless shed just then.
+   * Shed phones that are taken again also look like arrivals.
+   */
+  private Approximation withShed(Approximation counted, double passing, PlaceErrors errors) {
+    List<PlaceSample> ends = lastOfEachShare();
+    double most = ends.stream().mapToDouble(PlaceSample::admitted).max().orElseThrow();
+    Approximation missed = first.present().estimate().times(1 / first.admitted() - 1 / most);
+    double back = 0;
+    PlaceSample from = first;
+    for (PlaceSample end : ends) {
+      if (end.admitted() < most) {
+        missed = missed.plus(flow.arrivals(from, end).times(1 / end.admitted() - 1 / most));
+      }
+      back += from.present().expected() * Math.max(0, end.admitted() / from.admitted() - 1) / most;
+      from = end;
     }
-    return new PlaceAnswer(Math.max(min, Math.min(max, count)), min, max, estimate, 1);
+    Approximation taken = errors.visitors(counted, passing, most);
+    return taken
+        .holding(taken.low() - back)
+        .holding(taken.plus(missed).high())
+        .at(taken.value() + passing * Math.max(0, missed.value()));
+  }
+
+  /** The last sample of each run in which the same share of phones was taken. */
+  private List<PlaceSample> lastOfEachShare() {
+    List<PlaceSample> ends = new ArrayList<>(List.of(first));
+    history
+        .between(first.epoch(), last.epoch() + 1)
+        .forEach(
+            sample -> {
+              if (ends.get(ends.size() - 1).admitted() == sample.admitted()) {
+                ends.remove(ends.size() - 1);
+              }
+              ends.add(sample);
+            });
+    return ends;
   }
 
   private @Nullable PlaceSample newestLadder() {
@@ -90,23 +128,11 @@ final class VisitorWindow {
   }
 
   /** For a window with no ladder: few phones come twice in a short one. */
-  private @Nullable Approximation byVisits() {
-    StoredCount present = first.present();
-    double value = present.expected() + Math.max(0, flow.arrivals(first, last));
+  private Approximation byVisits() {
+    Approximation arrivals = flow.arrivals(first, last).max(Approximation.NOBODY);
     boolean brief = last.epoch() - first.epoch() < 2L * epochs.perSlot();
-    if (present.blank() && (last.visits().blank() || value < present.threshold() || !brief)) {
-      return null;
-    }
-    double arrivals = value - present.expected();
-    double returns = brief ? 0 : square(RETURNS_ERROR * arrivals);
-    return new Approximation(
-        value, Math.sqrt(present.variance() + arrivalsVariance(first) + returns));
-  }
-
-  private double arrivalsVariance(PlaceSample after) {
-    return after.epoch() == last.epoch()
-        ? 0
-        : (after.visits().variance() + last.visits().variance()) / 2;
+    // Over a longer time, any who left may have come back.
+    return first.present().estimate().plus(brief ? arrivals : arrivals.holding(0));
   }
 
   private static double square(double value) {
@@ -149,18 +175,28 @@ final class VisitorWindow {
     Approximation estimate() {
       PlaceSample early =
           Objects.requireNonNullElse(history.first(outerEpoch, first.epoch()), first);
-      return untilLadder(early).plus(afterLadder(early));
+      Approximation until = outer.blank() ? underThreshold() : untilLadder(early);
+      return until.plus(afterLadder(early, until));
+    }
+
+    /** A blank ladder still holds those who were present. */
+    private Approximation underThreshold() {
+      Approximation present = first.present().estimate().max(sample.present().estimate());
+      Approximation few = present.holding(outer.estimate().high());
+      return few.at(Math.max(present.value(), outer.expected()));
     }
 
     private Approximation untilLadder(PlaceSample early) {
       if (early.epoch() == first.epoch()) {
-        return new Approximation(outer.expected(), outer.spec().sd());
+        return outer.estimate();
       }
       PlaceSample late =
           Objects.requireNonNullElse(history.first(innerEpoch, sample.epoch()), sample);
       double stayed =
           inner.blank()
-              ? Math.min(inner.threshold(), late.present().expected() + flow.arrivals(late, sample))
+              ? Math.min(
+                  inner.threshold(),
+                  late.present().expected() + flow.arrivals(late, sample).value())
               : inner.expected();
       double gone = outer.expected() - Math.max(0, stayed);
       double departures = Math.max(0, flow.departures(early, late));
@@ -175,31 +211,38 @@ final class VisitorWindow {
           outer.variance() * (1 - 0.2 * between)
               + between / 2 * guides
               + between / 4 * (returned + square(RETURNS_ERROR * returned));
-      return new Approximation(outer.expected() - share * gone, Math.sqrt(variance));
+      return Approximation.normal(outer.expected() - share * gone, Math.sqrt(variance));
     }
 
-    /** Arrivals, by the share of them that had lately been new to the window. */
-    private Approximation afterLadder(PlaceSample early) {
-      if (sample.epoch() == last.epoch()) {
-        return new Approximation(0, 0);
-      }
+    /**
+     * The arrivals that are new to the window. All may be, and only those who had left can return.
+     * As many as came lately are taken to be like those; of the others nothing is known.
+     */
+    private Approximation afterLadder(PlaceSample early, Approximation until) {
+      Approximation arrivals = flow.arrivals(sample, last);
       long end = epochs.slot(sample.epoch() + 1) - RECENT_SLOTS;
       PlaceSample before = end > outerSlot ? ladderBefore(end * epochs.perSlot()) : early;
-      double share = 1;
+      double came = 0;
+      double returning = 0;
       if (before != null) {
         StoredCount had =
             end > outerSlot
                 ? before.visitors(Longs.indexOf(VisitorLadder.starts(end), outerSlot))
                 : early.present();
         double few = 1 + outer.spec().sd();
-        double came = Math.max(0, flow.arrivals(before, sample));
-        share = had.blank() ? 1 : unit((outer.expected() - had.expected() + few) / (came + few));
+        came = Math.max(0, flow.arrivals(before, sample).value());
+        returning =
+            had.blank() ? 0 : 1 - unit((outer.expected() - had.expected() + few) / (came + few));
       }
-      double arrivals = flow.arrivals(sample, last);
-      double again = Math.abs(arrivals) * (1 - share);
-      double variance =
-          square(share) * arrivalsVariance(sample) + again + square(RETURNS_ERROR * again);
-      return new Approximation(share * arrivals, Math.sqrt(variance));
+      double all = Math.max(0, arrivals.value());
+      double again = returning * Math.min(all, came);
+      double away = Math.max(0, until.value() - sample.present().expected());
+      double unknown = Math.min(away, all - Math.min(all, came));
+      Approximation fresh =
+          arrivals
+              .plus(Approximation.normal(-again, Math.sqrt(again + square(RETURNS_ERROR * again))))
+              .holding(arrivals.high());
+      return fresh.holding(fresh.low() - unknown).at(fresh.value() - returning * unknown / 2);
     }
   }
 

@@ -11,8 +11,8 @@ import throng.model.Epochs;
  * An estimate of how many people will be in an area, from its stored epochs alone. Straight lines
  * can't know that people stop, turn or have yet to set out; this does, roughly.
  *
- * <p>It starts from the newest estimate. A change that stands clear of chance is carried on: a
- * crowd that grows keeps its trend, and one that shrinks mostly follows its vectors out. Then each
+ * <p>It starts from the newest estimate. A trend that stands clear of chance is carried on: a crowd
+ * that grows keeps its trend, and one that shrinks mostly follows its vectors out. Then each
  * earlier day has a say, as far as it looked like today. {@code docs/accuracy.md} has the errors,
  * and {@code journal/forecast.md} how the constants were fitted.
  */
@@ -20,16 +20,19 @@ public final class Forecast {
   /** Yesterday, and the same day last week. */
   public static final List<Integer> DAYS_BACK = List.of(1, 7);
 
+  /** A larger loss of reports may have fallen far more on some areas than on others. */
+  public static final double LEAST_REACHED = 0.875;
+
   private static final long TREND_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   /** The far horizon, in lengths of the trend. Past it the trend has no more to say. */
   public static final int FAR = 3;
 
-  private static final Weights GROWING_NEAR = new Weights(1.2, 0.2);
-  private static final Weights GROWING_FAR = new Weights(3.2, 0.45);
+  private static final Weights GROWING_NEAR = new Weights(1.1, 0.2);
+  private static final Weights GROWING_FAR = new Weights(3, 0.45);
   private static final Weights SHRINKING_NEAR = new Weights(0.75, 0.25);
-  private static final Weights SHRINKING_FAR = new Weights(3, 0.9);
+  private static final Weights SHRINKING_FAR = new Weights(3, 0.8);
 
   // Chance moves a count of n by about the root of n, so squares are compared with multiples of n.
   private static final double TREND_CHANCE = 44;
@@ -46,11 +49,18 @@ public final class Forecast {
 
   private static final double EXODUS_EVIDENCE = 10;
 
+  // In ordinary traffic, vectors take out up to this share of those who come, and so many more.
+  private static final double USUAL_IMBALANCE = 0.45;
+  private static final double FEW_LEAVING = 40;
+
+  /** For each who is seen to leave so many may, since some keep no vector and more will set out. */
+  private static final double FOLLOWERS = 3.5;
+
   // What the error grows by: a variance for each person, once people have had time to come and go;
   // a share of the change foreseen; and a share of the crowd, by the root of the trends ahead.
   private static final double CHURN = 1;
-  private static final double CHANGE_ERROR = 1;
-  private static final double DRIFT_ERROR = 0.018;
+  private static final double CHANGE_ERROR = 1.35;
+  private static final double DRIFT_ERROR = 0.012;
 
   /**
    * The change to expect for each person of the recent trend, and of the straight lines' change.
@@ -67,65 +77,106 @@ public final class Forecast {
    * @param likeness from 0 to 1
    * @param level what its later counts are compared with: half of a difference between two days is
    *     taken to last, and half to be chance
+   * @param firstStep from this epoch of today on, it only widens the range
    */
-  private record Day(long epochsAgo, double likeness, double level) {}
+  private record Day(long epochsAgo, double likeness, double level, long firstStep) {}
+
+  /** The changes expected by the two horizons. */
+  private record Changes(double near, double far) {
+    double after(double trends) {
+      double ahead = Math.min(FAR, trends);
+      return ahead <= 1 ? ahead * near : near + (far - near) * (ahead - 1) / (FAR - 1);
+    }
+  }
 
   private final long newest;
   private final long near;
-  private final LongToDoubleFunction stored;
+  private final Course stored;
+  private final StraightLines straight;
+  private final Approximation present;
   private final double now;
-  private final double nowSd;
   private final boolean hasTrend;
-  private final double nearChange;
-  private final double farChange;
+  private final Changes expected;
+
+  /** If what looks like a step was the start of a trend. */
+  private final Changes possible;
+
+  /** What came and went at once may do so again. */
+  private final double swing;
+
+  /** Those whom vectors take out in a trend's length, if hardly anybody comes the other way. */
+  private final double leaving;
+
   private final List<Day> days = new ArrayList<>();
 
   /**
-   * A forecast from the newest epoch.
+   * A forecast from the newest epoch, of those before {@code until}.
    *
-   * @param present the area's estimate in that epoch
-   * @param stored its estimate in an earlier one, or NaN. It is asked about the epoch {@link
-   *     #trendEpochs} before the newest, and about that, the newest and the forecast epochs on each
-   *     of the {@link #DAYS_BACK}.
-   * @param straight how much straight lines change its count by a later epoch
+   * @param present the area's estimate in the newest epoch
+   * @param earlier its estimate in an earlier one, or NaN. It is asked about the last {@link
+   *     #trendEpochs}, and about those and the forecast epochs on each of the {@link #DAYS_BACK}.
+   * @param entering how many have lately come in a trend's length
    */
   public Forecast(
-      Epochs epochs,
-      long newest,
       Approximation present,
-      LongToDoubleFunction stored,
-      LongToDoubleFunction straight) {
-    this.newest = newest;
-    this.stored = stored;
+      LongToDoubleFunction earlier,
+      double entering,
+      StraightLines straight,
+      long until) {
+    Epochs epochs = straight.epochs();
+    this.present = present;
+    this.straight = straight;
+    newest = straight.newest();
     near = trendEpochs(epochs);
     now = present.value();
-    nowSd = present.sd();
-    double before = stored.applyAsDouble(newest - near);
+    stored = new Course(epochs, epoch -> epoch == newest ? now : earlier.applyAsDouble(epoch));
+    double before = stored.at(newest - near);
+    double trend = stored.trend(newest - near, newest);
     hasTrend = !Double.isNaN(before);
-    double trend = hasTrend ? now - before : 0;
-    double flow = straight.applyAsDouble(newest + near);
-    double farFlow = straight.applyAsDouble(newest + FAR * near);
-    double exodus = trend > 0 ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
-    double evidence = square(trend) + EXODUS_EVIDENCE * square(exodus);
-    double belief = share(square(evidence), square(TREND_CHANCE * now + 1));
-    nearChange = belief * (trend > 0 ? GROWING_NEAR : SHRINKING_NEAR).change(trend, flow);
-    farChange = belief * (trend > 0 ? GROWING_FAR : SHRINKING_FAR).change(trend, farFlow);
+    expected = changes(trend);
+    double latest = now - stored.at(Course.part(newest - near, newest, Course.PARTS - 1));
+    possible = Double.isNaN(latest) ? expected : changes(latest * Course.PARTS);
+    double outflow = Math.max(0, -straight.change(newest + near));
+    leaving = outflow * Course.belief(outflow, square(USUAL_IMBALANCE * entering + FEW_LEAVING));
+    double step = hasTrend ? now - before - trend : 0;
+    swing = step * Course.belief(step, TREND_CHANCE * now);
 
     double tolerance = LIKENESS_CHANCE * now + square(LIKENESS_SHARE * now) + 1;
     for (int back : DAYS_BACK) {
       long ago = back * dayEpochs(epochs);
-      double then = stored.applyAsDouble(newest - ago);
-      double thenBefore = stored.applyAsDouble(newest - ago - near);
+      double then = stored.at(newest - ago);
+      double thenBefore = stored.at(newest - ago - near);
       double distance = (square(now - then) + square(before - thenBefore)) / 2;
       if (!Double.isNaN(distance)) {
-        days.add(new Day(ago, share(square(tolerance), square(distance)), (now + then) / 2));
+        days.add(
+            new Day(
+                ago,
+                share(square(tolerance), square(distance)),
+                (now + then) / 2,
+                stored.firstStep(newest - ago, until - ago) + ago));
       }
     }
+  }
+
+  private Changes changes(double trend) {
+    double flow = straight.change(newest + near);
+    double farFlow = straight.change(newest + FAR * near);
+    double exodus = trend > 0 ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
+    double evidence = Math.sqrt(square(trend) + EXODUS_EVIDENCE * square(exodus));
+    double belief = Course.belief(evidence, TREND_CHANCE * now);
+    return new Changes(
+        belief * (trend > 0 ? GROWING_NEAR : SHRINKING_NEAR).change(trend, flow),
+        belief * (trend > 0 ? GROWING_FAR : SHRINKING_FAR).change(trend, farFlow));
   }
 
   /** Whether the epoch that the trend starts from was there. Without it only vectors have a say. */
   public boolean hasTrend() {
     return hasTrend;
+  }
+
+  /** Whether an epoch that reached this share of an area's phones may be compared with others. */
+  public static boolean isWhole(double reached) {
+    return reached >= LEAST_REACHED;
   }
 
   /** The length of the trend. */
@@ -142,39 +193,34 @@ public final class Forecast {
     return days.size();
   }
 
-  /** The people expected in an epoch after the newest. */
-  public double count(long epoch) {
+  /**
+   * The people expected in an epoch after the newest. The range grows with time and with the change
+   * foreseen, and always holds that of the same as now.
+   */
+  public Approximation estimate(long epoch) {
+    double ahead = (double) (epoch - newest) / near;
+    Approximation same =
+        present.blurred(
+            Math.sqrt(Math.min(ahead, 1) * CHURN * now + ahead * square(DRIFT_ERROR * now)));
+    Approximation range =
+        same.holding(Math.min(straight.total(), now + possible.after(ahead))).holding(now - swing);
+    range = range.holding(now - FOLLOWERS * leaving * Math.min(FAR, ahead));
     double sum = 0;
     double weight = 0;
     for (Day day : days) {
-      double change = stored.applyAsDouble(epoch - day.epochsAgo) - day.level;
+      double change = stored.at(epoch - day.epochsAgo) - day.level;
       if (!Double.isNaN(change)) {
-        sum += day.likeness * (now + change * share(square(change), DAY_CHANCE * now + 1));
-        weight += day.likeness;
+        change *= share(square(change), DAY_CHANCE * now + 1);
+        range = range.holding(now + day.likeness * change);
+        if (epoch < day.firstStep) {
+          sum += day.likeness * change;
+          weight += day.likeness;
+        }
       }
     }
-    return Math.max(0, weight >= 1 ? sum / weight : sum + (1 - weight) * byTrend(epoch));
-  }
-
-  /** As {@link #count}, with an error that grows with time and with the change foreseen. */
-  public Approximation estimate(long epoch) {
-    double count = count(epoch);
-    double ahead = (double) (epoch - newest) / near;
-    double variance =
-        square(nowSd)
-            + Math.min(ahead, 1) * CHURN * now
-            + square(CHANGE_ERROR * (count - now))
-            + ahead * square(DRIFT_ERROR * now);
-    return new Approximation(count, Math.sqrt(variance));
-  }
-
-  private double byTrend(long epoch) {
-    double ahead = Math.min(FAR, (double) (epoch - newest) / near);
-    double change =
-        ahead <= 1
-            ? ahead * nearChange
-            : nearChange + (farChange - nearChange) * (ahead - 1) / (FAR - 1);
-    return Math.max(0, now + change);
+    double change = weight >= 1 ? sum / weight : sum + (1 - weight) * expected.after(ahead);
+    change = Math.max(-now, change);
+    return straight.applyTo(Course.changed(range, change, CHANGE_ERROR), epoch);
   }
 
   private static double share(double part, double other) {

@@ -7,6 +7,7 @@ import throng.index.estimate.AreaEstimator;
 import throng.index.estimate.CutRegion;
 import throng.index.estimate.SubtreeWeights;
 import throng.index.estimate.TileEstimator;
+import throng.index.geometry.Figure;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
@@ -160,7 +161,10 @@ public final class HeatMap {
               2
                   * (cell.east() - cell.west() + cell.north() - cell.south())
                   / frame.grid().cellHeight();
-          sums.add(CutRegion.of(frame.grid(), tile, cell, (int) Math.ceil(outline)), weights.get());
+          Figure figure = Figure.of(frame.grid(), cell);
+          sums.add(
+              CutRegion.of(frame.grid(), tile, cell, (int) Math.ceil(outline), figure),
+              weights.get());
           shift[at(column, row)] += sums.shift(0);
           variance[at(column, row)] += sums.variance(0);
         }
@@ -182,7 +186,8 @@ public final class HeatMap {
     withheld[at] = rest.withheldAtMost();
   }
 
-  private Rectangle cell(int column, int row) {
+  /** The part of a cell that is in the service area. */
+  public Rectangle cell(int column, int row) {
     return raster.served(column, row, column + 1, row + 1);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.ReferenceFrame;
@@ -38,11 +39,12 @@ class EntryEstimatorTest {
   private static double entries(int epochs, IntUnaryOperator mixed) {
     EpochTotals totals = new EpochTotals.V2(FRAME.rules(), 0, 100, 1, EpochCoverage.FULL);
     EntryEstimator estimator = new EntryEstimator();
+    Area area = Area.circle(FRAME, 10.1, 45.05, 640, "area");
     Counts counts = new Counts(0, epochs);
     for (int epoch = 0; epoch < epochs; epoch++) {
       counts.addDrift(epoch, RATE * mixed.applyAsInt(epoch));
       counts.addDriftRate(epoch, RATE);
-      estimator.add(FRAME, 40, counts, epoch, totals);
+      estimator.add(area, counts, epoch, totals, 0);
     }
     return estimator.entries().value();
   }

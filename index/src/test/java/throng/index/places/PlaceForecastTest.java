@@ -12,6 +12,9 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import throng.index.counts.Approximation;
+import throng.index.geometry.Figure;
+import throng.index.prediction.StraightLines;
 import throng.model.Epochs;
 import throng.model.PlaceBlock;
 
@@ -45,7 +48,7 @@ class PlaceForecastTest {
 
   @Test
   void yesterdayCountsOnlyIfItWasLikeToday() {
-    LongToDoubleFunction yesterday = at -> at > 10 - DAY ? 1000 : 5000;
+    LongToDoubleFunction yesterday = at -> Math.max(1000, 5000 - 200 * Math.max(0, at + DAY));
 
     assertThat(present(after(2 * DAY, at -> at < -500 ? yesterday.applyAsDouble(at) : 5000), 30))
         .isCloseTo(1000, withinPercentage(10));
@@ -54,19 +57,17 @@ class PlaceForecastTest {
   }
 
   @Test
-  void oneEpochIsEnoughUnlessItIsBlank() {
+  void oneEpochIsEnough() {
     assertThat(present(after(0, at -> 800), 90)).isCloseTo(800, withinPercentage(2));
-    assertThat(after(200, at -> 30).present(NEWEST + 30)).isNull();
   }
 
   @Test
   void visitorsArriveAsTheyLatelyHave() {
-    assertThat(requireNonNull(after(200, at -> 800).visitors(NEWEST, NEWEST + 91)).value())
-        .isCloseTo(800 + 90 * 10, withinPercentage(2));
+    assertThat(after(200, at -> 800).arrivals(90).value()).isCloseTo(90 * 10, withinPercentage(2));
   }
 
   private static double present(PlaceForecast forecast, int ahead) {
-    return requireNonNull(forecast.present(NEWEST + ahead)).value();
+    return forecast.estimate(NEWEST + ahead).value();
   }
 
   /** With ten visits an epoch, and only the epochs that the forecast says it reads. */
@@ -80,8 +81,19 @@ class PlaceForecastTest {
               1, 1, left < 20 ? 0 : left, (int) (epoch % DAY * 10), ImmutableIntArray.of());
       samples.put(epoch, new PlaceSample(epoch, 0, entry, 20, 1, 1));
     }
-    RangeSet<Long> reads = PlaceForecast.reads(EPOCHS, NEWEST, NEWEST + 91);
+    RangeSet<Long> reads = PlaceForecast.reads(EPOCHS, 0, NEWEST, NEWEST + 91);
+    PlaceAnswers stored =
+        new PlaceAnswers(
+            EPOCHS,
+            PlaceHistory.of(new TreeMap<>(Maps.filterKeys(samples, reads::contains))),
+            new PlaceErrors(new Figure(1000, 60_000), 0));
+    PlaceSample newest = requireNonNull(samples.get(NEWEST));
+    Approximation now = stored.present(newest).estimate();
     return new PlaceForecast(
-        EPOCHS, PlaceHistory.of(new TreeMap<>(Maps.filterKeys(samples, reads::contains))), NEWEST);
+        new SettledHistory(stored, epoch -> 1, NEWEST, NEWEST + 91),
+        newest,
+        now,
+        new StraightLines(EPOCHS, NEWEST, now.value(), 1e6, epoch -> 0),
+        NEWEST + 91);
   }
 }

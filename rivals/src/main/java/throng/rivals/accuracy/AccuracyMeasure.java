@@ -10,6 +10,8 @@ enum AccuracyMeasure {
   COUNT_ERROR,
   /** 100 if the estimate's range holds the truth, and otherwise 0. */
   IN_RANGE,
+  /** The range's width, as a percentage of the truth. */
+  WIDTH,
   /** The two sides of a ratio, which is that of their sums. */
   PART,
   WHOLE;
@@ -17,6 +19,7 @@ enum AccuracyMeasure {
   static void addRange(
       Samples<AccuracyMeasure> samples, String group, Estimate estimate, int truth) {
     samples.add(group, IN_RANGE, estimate.low() <= truth && truth <= estimate.high() ? 100 : 0);
+    samples.add(group, WIDTH, 100.0 * (estimate.high() - estimate.low()) / Math.max(1, truth));
   }
 
   static void addRatio(Samples<AccuracyMeasure> samples, String group, double part, double whole) {

@@ -3,6 +3,7 @@ package throng.rivals.accuracy;
 import static throng.rivals.accuracy.AccuracyMeasure.COUNT_ERROR;
 import static throng.rivals.accuracy.AccuracyMeasure.ERROR;
 import static throng.rivals.accuracy.AccuracyMeasure.IN_RANGE;
+import static throng.rivals.accuracy.AccuracyMeasure.WIDTH;
 import static throng.rivals.accuracy.AccuracyMeasure.inRange;
 import static throng.rivals.accuracy.AccuracyMeasure.ratio;
 import static throng.rivals.accuracy.MarkdownTable.percent;
@@ -33,9 +34,11 @@ public final class AccuracyStudy {
           "Answers",
           "Error",
           "In range",
+          "Width",
           "Error of `count`",
           "Error of visits",
           "In range",
+          "Width",
           "Error of their `count`");
   private final MarkdownTable movers =
       new MarkdownTable("Movers and bytes", "City, phones", "Measure", "Result");
@@ -49,6 +52,7 @@ public final class AccuracyStudy {
           "Straight lines",
           "Forecast",
           "In range",
+          "Width",
           "After a like day",
           "After an unlike day");
 
@@ -84,9 +88,11 @@ public final class AccuracyStudy {
             samples.count(present, ERROR),
             spread(samples, present, ERROR),
             percent(inRange(samples, present)),
+            percent(samples.median(present, WIDTH)),
             spread(samples, present, COUNT_ERROR),
             spread(samples, visits, ERROR),
             percent(inRange(samples, visits)),
+            percent(samples.median(visits, WIDTH)),
             spread(samples, visits, COUNT_ERROR));
       }
     }
@@ -113,6 +119,7 @@ public final class AccuracyStudy {
             both(scene, Method.STRAIGHT_LINES, twoPlaces),
             both(scene, Method.FORECAST, twoPlaces),
             both(scene, Method.FORECAST, group -> percent(inRange(samples, group))),
+            both(scene, Method.FORECAST, group -> percent(samples.median(group, WIDTH))),
             both(scene, Method.AFTER_A_LIKE_DAY, twoPlaces),
             both(scene, Method.AFTER_AN_UNLIKE_DAY, twoPlaces));
       }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.city.Landmark;
 import throng.city.Scenario;
@@ -19,6 +20,7 @@ import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
+import throng.index.prediction.Course;
 import throng.index.prediction.Forecast;
 import throng.index.prediction.Prediction;
 
@@ -29,7 +31,7 @@ import throng.index.prediction.Prediction;
 final class FutureTrial {
   static final List<Integer> MINUTES_AHEAD = List.of(5, 15);
 
-  /** It divides five minutes, but does not keep step with the trains. */
+  /** It divides five minutes into the parts of a trend, but does not keep step with the trains. */
   private static final int EPOCHS_APART = 10;
 
   private static final int ZONES_OF_A_WIDTH = 50;
@@ -155,12 +157,15 @@ final class FutureTrial {
       QuestionPlan plan = Pipeline.plan(areas.get(zone), then, then + 1, now);
       Prediction prediction =
           Prediction.of(plan.area(), plan.prediction(), newest.snapshot.index());
-      SpanCounts trend = like.apply(now - TREND).stored.get(zone);
+      List<SpanCounts> trend =
+          IntStream.rangeClosed(0, Course.PARTS)
+              .mapToObj(part -> like.apply(Course.part(now - TREND, now, part)).stored.get(zone))
+              .toList();
       int truth = like.apply(then).truth[zone];
       double unchanged = (double) Math.abs(present - truth);
       AccuracyMeasure.addRatio(samples, scene.group(Method.SAME_AS_NOW, minutes), unchanged, truth);
       Map.of(
-              Method.FORECAST, List.of(trend),
+              Method.FORECAST, trend,
               Method.AFTER_A_LIKE_DAY, withYesterday(trend, like, zone, now, then),
               Method.AFTER_AN_UNLIKE_DAY, withYesterday(trend, unlike, zone, now, then))
           .forEach(
@@ -170,7 +175,8 @@ final class FutureTrial {
                         .add(
                             newest.snapshot,
                             prediction,
-                            Optional.of(new ForecastInputs.Past(history, null)))
+                            Optional.of(
+                                new ForecastInputs.Past(history, null, population.phones())))
                         .answer(Optional.empty())
                         .mean();
                 Estimate estimate = requireNonNull(mean.estimate());
@@ -188,9 +194,9 @@ final class FutureTrial {
   }
 
   private static List<SpanCounts> withYesterday(
-      SpanCounts trend, LongFunction<Moment> days, int zone, long now, long then) {
+      List<SpanCounts> trend, LongFunction<Moment> days, int zone, long now, long then) {
     Stream<SpanCounts> yesterday =
         Stream.of(now - TREND, now, then).map(epoch -> days.apply(epoch - DAY).stored.get(zone));
-    return Stream.concat(yesterday, Stream.of(trend)).toList();
+    return Stream.concat(yesterday, trend.stream()).toList();
   }
 }

@@ -33,7 +33,8 @@ public final class PlaceStudy {
           "Answers",
           "Error",
           "Bias",
-          "Range holds");
+          "Range holds",
+          "Width");
   private final MarkdownTable checks =
       new MarkdownTable(
           "Riders and passers-by, and windows inside others",
@@ -49,8 +50,10 @@ public final class PlaceStudy {
           "Answers",
           "Forecast",
           "Range holds",
+          "Width",
           "After a like day",
-          "Range holds");
+          "Range holds",
+          "Width");
 
   PlaceStudy() {}
 
@@ -95,7 +98,8 @@ public final class PlaceStudy {
                 + " / "
                 + percent(samples.size(group, Score.ERROR, 95)),
             percent(samples.median(group, Score.ERROR)),
-            percent(held(samples, group)));
+            percent(held(samples, group)),
+            percent(samples.median(group, Score.WIDTH)));
       }
     }
     checks.add(
@@ -109,6 +113,7 @@ public final class PlaceStudy {
     ToDoubleFunction<String> ratio =
         group -> samples.sum(group, Score.MISS) / samples.sum(group, Score.MISS_OF_NOW);
     ToDoubleFunction<String> held = group -> held(samples, group);
+    ToDoubleFunction<String> width = group -> samples.median(group, Score.WIDTH);
     for (Scene scene : Scene.values()) {
       int answers = samples.count(scene.group(PlaceTrial.MINUTES_AHEAD.get(0), false), Score.MISS);
       if (answers > 0) {
@@ -118,8 +123,10 @@ public final class PlaceStudy {
             answers,
             ahead(scene, false, "%.2f", ratio),
             ahead(scene, false, "%.0f%%", held),
+            ahead(scene, false, "%.1f%%", width),
             ahead(scene, true, "%.2f", ratio),
-            ahead(scene, true, "%.0f%%", held));
+            ahead(scene, true, "%.0f%%", held),
+            ahead(scene, true, "%.1f%%", width));
       }
     }
   }

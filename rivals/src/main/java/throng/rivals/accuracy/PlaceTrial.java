@@ -14,19 +14,23 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import throng.cloak.Holdback;
 import throng.index.counts.Approximation;
+import throng.index.geometry.Figure;
 import throng.index.places.PlaceAnswer;
 import throng.index.places.PlaceAnswers;
+import throng.index.places.PlaceErrors;
 import throng.index.places.PlaceForecast;
 import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
+import throng.index.places.SettledHistory;
+import throng.index.prediction.StraightLines;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.proxy.places.PlaceCloak;
 import throng.proxy.places.PlaceIndex;
+import throng.proxy.places.PlaceShapes;
 import throng.proxy.places.PlaceTally;
 
 /** Releases a {@link PlaceRecording} under one secret, asks about it, and scores the answers. */
@@ -42,9 +46,6 @@ final class PlaceTrial {
 
   /** It does not keep step with the trains. */
   private static final int EPOCHS_APART = 7;
-
-  /** The normal distribution's 95th percentile. */
-  private static final double REACH = 1.645;
 
   /** What is asked, in the order of the table. */
   enum Row {
@@ -89,6 +90,8 @@ final class PlaceTrial {
     ERROR,
     /** 100 if the range holds the truth, and otherwise 0. */
     HELD,
+    /** The range's, as a percentage of the truth. */
+    WIDTH,
     /** In people, of a forecast. */
     MISS,
     /** In people, of taking the present estimate for the future's. */
@@ -100,6 +103,7 @@ final class PlaceTrial {
   }
 
   private final List<Place> places;
+  private final List<Figure> figures;
   private final PlaceRecording recording;
   private final Holdback holdback;
   private final SplittableRandom random;
@@ -107,6 +111,8 @@ final class PlaceTrial {
 
   PlaceTrial(List<Place> places, PlaceRecording recording, long secret, Samples<Score> samples) {
     this.places = places;
+    figures =
+        new PlaceShapes(places).all().stream().map(shape -> Figure.of(shape.outline())).toList();
     this.recording = recording;
     this.samples = samples;
     holdback = new Holdback(Longs.toByteArray(secret), 1);
@@ -119,10 +125,11 @@ final class PlaceTrial {
     for (Place place : places) {
       TrueStays truth = recording.truth().get(place.id() - 1);
       NavigableMap<Long, PlaceSample> stored = everyone.get(place.id() - 1);
+      PlaceAnswers all = answers(place, stored, 0);
       int[] present = truth.present();
       for (int epoch = LENGTH - DAY; epoch < LENGTH; epoch += EPOCHS_APART) {
         if (present[epoch] >= SMALL_CROWD) {
-          PlaceAnswer answer = PlaceAnswers.present(requireNonNull(stored.get(FIRST + epoch)));
+          PlaceAnswer answer = all.present(requireNonNull(stored.get(FIRST + epoch)));
           Row row = present[epoch] >= CROWD ? Row.PRESENT : Row.PRESENT_FEW;
           score(
               place.id() > StudyPlaces.STADIUM ? Row.PRESENT_STREET : row, answer, present[epoch]);
@@ -130,10 +137,7 @@ final class PlaceTrial {
         }
       }
       windows(
-          place,
-          answers(stored, 0),
-          answers(stayers.get(place.id() - 1), PlaceRecording.MIN_STAY),
-          truth);
+          place, all, answers(place, stayers.get(place.id() - 1), PlaceRecording.MIN_STAY), truth);
     }
     samples.add("everyone", Score.STOP_TO_STATION, stopToStation(everyone));
     samples.add("stayers", Score.STOP_TO_STATION, stopToStation(stayers));
@@ -177,7 +181,7 @@ final class PlaceTrial {
         score(row, stayers.visitors(FIRST + from, FIRST + to), stayed);
       }
       int trim = Math.min(length / 3, random.nextInt(1, HOUR / 6));
-      compare(everyone.visitors(FIRST + from + trim, FIRST + to - trim / 2).estimate(), answer);
+      compare(everyone.visitors(FIRST + from + trim, FIRST + to - trim / 2), answer);
     }
     for (int to = DAY; to <= LENGTH; to += HOUR + EPOCHS_APART) {
       int visitors = truth.visitors(to - DAY, to, 0);
@@ -191,20 +195,24 @@ final class PlaceTrial {
     }
   }
 
-  private void compare(@Nullable Approximation inner, PlaceAnswer around) {
-    Approximation outer = around.estimate();
-    if (inner != null && outer != null) {
-      boolean above = inner.value() - outer.value() > REACH * (inner.sd() + outer.sd());
-      samples.add("", Score.ABOVE_OUTER, above ? 1 : 0);
+  private void compare(PlaceAnswer inner, PlaceAnswer around) {
+    if (!inner.blank() && !around.blank()) {
+      samples.add("", Score.ABOVE_OUTER, inner.estimate().low() > around.estimate().high() ? 1 : 0);
     }
   }
 
+  /** The recording has no cells, so no vector has a say. */
   private void forecast(Place place, NavigableMap<Long, PlaceSample> stored, int[] truth, int at) {
     long now = FIRST + at;
-    Approximation same = PlaceAnswers.present(requireNonNull(stored.get(now))).estimate();
-    if (same == null || truth[at] < CROWD || at + HOUR / 4 >= LENGTH) {
+    PlaceSample sample = requireNonNull(stored.get(now));
+    PlaceAnswer present = answers(place, stored, 0).present(sample);
+    if (present.blank() || truth[at] < CROWD || at + HOUR / 4 >= LENGTH) {
       return;
     }
+    Approximation same = present.estimate();
+    long until = now + HOUR / 4 + 1;
+    StraightLines none =
+        new StraightLines(EPOCHS, now, same.value(), Double.POSITIVE_INFINITY, epoch -> 0);
     boolean match = between(now, "14:30", "15:30") || between(now, "17:15", "17:35");
     Scene scene =
         place.id() == StudyPlaces.STATION
@@ -212,15 +220,16 @@ final class PlaceTrial {
             : place.id() == StudyPlaces.STADIUM && match ? Scene.STADIUM : Scene.ELSEWHERE;
     for (boolean withYesterday : at > DAY + HOUR ? List.of(false, true) : List.of(false)) {
       long oldest = withYesterday ? FIRST : now - DAY / 2;
-      PlaceHistory history = PlaceHistory.of(stored.subMap(oldest, true, now, true));
-      PlaceForecast forecast = new PlaceForecast(EPOCHS, history, now);
+      PlaceAnswers past = answers(place, stored.subMap(oldest, true, now, true), 0);
+      SettledHistory history = new SettledHistory(past, epoch -> 1, now, until);
+      PlaceForecast forecast = new PlaceForecast(history, sample, same, none, until);
       for (int minutes : MINUTES_AHEAD) {
         int ahead = minutes * EPOCHS_A_MINUTE;
-        Approximation expected = requireNonNull(forecast.present(now + ahead));
+        Approximation expected = forecast.estimate(now + ahead);
         String group = scene.group(minutes, withYesterday);
         samples.add(group, Score.MISS, Math.abs(expected.value() - truth[at + ahead]));
         samples.add(group, Score.MISS_OF_NOW, Math.abs(same.value() - truth[at + ahead]));
-        samples.add(group, Score.HELD, held(expected, truth[at + ahead]));
+        addRange(group, expected, truth[at + ahead]);
       }
     }
   }
@@ -231,30 +240,34 @@ final class PlaceTrial {
   }
 
   /** A place with no estimate has its {@code count}. */
-  private static double stopToStation(List<NavigableMap<Long, PlaceSample>> stored) {
+  private double stopToStation(List<NavigableMap<Long, PlaceSample>> stored) {
     double[] visitors =
         Stream.of(StudyPlaces.STREET_STOP, StudyPlaces.STATION)
-            .map(place -> answers(stored.get(place - 1), 0))
+            .map(place -> answers(places.get(place - 1), stored.get(place - 1), 0))
             .map(each -> each.visitors(Population.epoch("17:03"), Population.epoch("17:18")))
-            .mapToDouble(each -> each.estimate() == null ? each.count() : each.estimate().value())
+            .mapToDouble(each -> each.blank() ? each.count() : each.estimate().value())
             .toArray();
     return 100 * visitors[0] / visitors[1];
   }
 
-  private static PlaceAnswers answers(NavigableMap<Long, PlaceSample> stored, int minStay) {
-    return new PlaceAnswers(EPOCHS, PlaceHistory.of(stored), minStay * EPOCHS.lengthMillis());
+  private PlaceAnswers answers(Place place, NavigableMap<Long, PlaceSample> stored, int minStay) {
+    PlaceErrors errors =
+        new PlaceErrors(figures.get(place.id() - 1), minStay * EPOCHS.lengthMillis());
+    return new PlaceAnswers(EPOCHS, PlaceHistory.of(stored), errors);
   }
 
   private void score(Row row, PlaceAnswer answer, int truth) {
     Approximation estimate = answer.estimate();
     samples.add(
-        row.name(), Score.ERROR, estimate == null ? -100 : 100 * (estimate.value() / truth - 1));
-    if (estimate != null) {
-      samples.add(row.name(), Score.HELD, held(estimate, truth));
+        row.name(), Score.ERROR, answer.blank() ? -100 : 100 * (estimate.value() / truth - 1));
+    if (!answer.blank()) {
+      addRange(row.name(), estimate, truth);
     }
   }
 
-  private static double held(Approximation estimate, int truth) {
-    return Math.abs(estimate.value() - truth) <= REACH * estimate.sd() ? 100 : 0;
+  private void addRange(String group, Approximation estimate, int truth) {
+    double low = Math.max(0, estimate.low());
+    samples.add(group, Score.HELD, low <= truth && truth <= estimate.high() ? 100 : 0);
+    samples.add(group, Score.WIDTH, 100 * (estimate.high() - low) / Math.max(1, truth));
   }
 }

@@ -2,8 +2,6 @@ package throng.rivals.accuracy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.RangeSet;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,8 +13,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.cloak.Holdback;
 import throng.index.counts.Approximation;
+import throng.index.geometry.Figure;
 import throng.index.places.PlaceAnswer;
 import throng.index.places.PlaceAnswers;
+import throng.index.places.PlaceErrors;
 import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
 import throng.model.Epochs;
@@ -70,19 +70,17 @@ class PlaceAnswersTest {
       assertThat(answer.count()).isBetween(answer.min(), answer.max());
       assertThat(ask(stored.subMap(from - 60, true, to, false), from, to)).isEqualTo(answer);
       if (!faults) {
-        RangeSet<Long> reads = PlaceAnswers.reads(EPOCHS, from, to);
-        assertThat(ask(new TreeMap<>(Maps.filterKeys(stored, reads::contains)), from, to))
-            .isEqualTo(answer);
         assertThat(answer.parts()).isBetween(1, length <= DAY ? 1 : 1 + length / DAY);
       }
       Approximation estimate = answer.estimate();
-      if (estimate != null && answer.parts() == 1) {
+      assertThat(answer.blank() && answer.min() >= K).isFalse();
+      if (!answer.blank() && answer.parts() == 1) {
         estimates++;
-        held += Math.abs(estimate.value() - truth) <= 1.645 * estimate.sd() ? 1 : 0;
+        held += Math.round(estimate.low()) <= truth && truth <= Math.round(estimate.high()) ? 1 : 0;
       }
     }
     assertThat(estimates).isGreaterThan(20);
-    assertThat(held).isGreaterThan(estimates * 3 / 4);
+    assertThat(held).isGreaterThan(estimates * 85 / 100);
   }
 
   /** Each phone comes at most once in eight hours, so none runs out of its ration. */
@@ -128,6 +126,8 @@ class PlaceAnswersTest {
   }
 
   private static PlaceAnswer ask(NavigableMap<Long, PlaceSample> samples, long from, long to) {
-    return new PlaceAnswers(EPOCHS, PlaceHistory.of(samples), 1).visitors(from, to);
+    return new PlaceAnswers(
+            EPOCHS, PlaceHistory.of(samples), new PlaceErrors(new Figure(4400, 1_210_000), 1))
+        .visitors(from, to);
   }
 }

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.city.City;
+import throng.city.Fix;
+import throng.city.RoughPhones;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.city.Truth;
@@ -31,13 +33,35 @@ class TrialsTest {
     Truth truth = new Truth(simulation, Population.EPOCHS);
     for (int zone = 0; zone < zones.size(); zone++) {
       Truth.Visitors visitors = truth.visitors(zones.get(zone).truth(), START, START + 12);
-      // The two look at different instants of each epoch, and only one at phones that are off.
+      assertThat(present[zone]).isEqualTo(visits(simulation, zones.get(zone), 1));
+      assertThat(entries.visits()[zone]).isEqualTo(visits(simulation, zones.get(zone), 12));
+      // The simulator's own truth looks at other instants, and also at phones that are off.
       assertThat((long) present[zone])
           .isCloseTo(visitors.present()[0], within(3 + visitors.present()[0] / 15));
       assertThat((long) entries.visits()[zone])
           .isCloseTo(visitors.visits(), within(3 + visitors.visits() / 15));
     }
     assertThat(Arrays.stream(present).sum()).isGreaterThan(100);
+  }
+
+  /** Phone by phone: those who are there in the first of some epochs, and each later step in. */
+  private static int visits(Simulation simulation, Zone zone, int epochs) {
+    RoughPhones rough = new RoughPhones(simulation, Population.EPOCHS);
+    Fix fix = new Fix();
+    int visits = 0;
+    for (int phone = 0; phone < simulation.phones(); phone++) {
+      boolean inside = false;
+      for (long epoch = START; epoch < START + epochs; epoch++) {
+        long millis = Population.EPOCHS.referenceMillis(epoch);
+        if (rough.isOn(phone, millis)) {
+          simulation.locate(phone, millis, fix);
+          boolean was = inside;
+          inside = zone.truth().contains(fix.longitude(), fix.latitude());
+          visits += inside && !was ? 1 : 0;
+        }
+      }
+    }
+    return visits;
   }
 
   @Test

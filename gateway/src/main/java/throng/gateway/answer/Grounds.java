@@ -1,0 +1,75 @@
+package throng.gateway.answer;
+
+import org.jspecify.annotations.Nullable;
+import throng.index.counts.Approximation;
+import throng.index.estimate.AreaEstimator;
+import throng.model.EpochTotals;
+
+/**
+ * What some epochs' estimates rest on. Every estimate of an answer or a heat map leaves through
+ * {@link #state}, which alone decides whether there is one, and keeps it within its bounds.
+ *
+ * @param k the lowest of the epochs'
+ * @param admitted the lowest share of phones that were not shed
+ * @param predicted whether any epoch is, so that the bounds are of moved objects and not of people
+ */
+public record Grounds(Basis basis, int k, double admitted, boolean predicted) {
+  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, false);
+
+  /** Several epochs together have the last in this order that any of them has. */
+  public enum Basis {
+    /** Version 1's count, which answers give with no estimate. */
+    COUNT,
+    /** Too few were released to say, so the number is only good as a part of a larger one. */
+    BLANK,
+    RELEASED,
+    /** Nothing can be said, as of a predicted epoch without a forecast. */
+    UNKNOWN
+  }
+
+  /** Of one stored epoch. */
+  static Grounds of(Basis basis, int k, EpochTotals totals) {
+    return new Grounds(basis, k, AreaEstimator.admitted(totals), false);
+  }
+
+  /** Of an epoch that is predicted from this one. */
+  Grounds predicting(Basis itsBasis) {
+    return new Grounds(itsBasis, k, admitted, true);
+  }
+
+  Grounds with(Basis other) {
+    return new Grounds(other, k, admitted, predicted);
+  }
+
+  Grounds or(Basis other) {
+    return basis.compareTo(other) >= 0 ? this : with(other);
+  }
+
+  Grounds or(Grounds other) {
+    return new Grounds(
+            basis,
+            Math.min(k, other.k),
+            Math.min(admitted, other.admitted),
+            predicted || other.predicted)
+        .or(other.basis);
+  }
+
+  /** The field that an answer has beside a {@code min} and {@code max}, if any. */
+  @Nullable Estimate state(Approximation number, double min, double max) {
+    if (basis == Basis.COUNT) {
+      return null;
+    }
+    if (basis == Basis.UNKNOWN
+        || (basis == Basis.BLANK && min < k)
+        || !Double.isFinite(number.high())) {
+      return Estimate.UNKNOWN;
+    }
+    double value = Math.max(0, number.value());
+    if (!predicted) {
+      value = Math.max(min, Math.min(max / admitted, value));
+    }
+    Approximation stated = number.at(value);
+    return new Estimate(
+        Math.round(value), Math.round(Math.max(0, stated.low())), Math.round(stated.high()));
+  }
+}

@@ -1,0 +1,28 @@
+package throng.gateway.answer;
+
+import throng.gateway.answer.Grounds.Basis;
+import throng.gateway.read.PlaceHours;
+import throng.index.area.Area;
+import throng.index.places.PlaceAnswers;
+import throng.index.places.PlaceErrors;
+import throng.index.places.PlaceSample;
+import throng.index.places.PresenceSum;
+import throng.protocol.EpochSummary;
+
+/** A named place's estimate for one epoch, from its own count. */
+final class PlaceEstimator {
+  private PlaceEstimator() {}
+
+  static PlaceAnswers answers(Area outline, PlaceHours hours) {
+    return new PlaceAnswers(
+        outline.frame().epochs(),
+        hours,
+        new PlaceErrors(outline.figure(), hours.place().minStayMillis()));
+  }
+
+  static EpochEstimate estimate(PlaceAnswers place, PlaceSample sample, EpochSummary summary) {
+    PresenceSum own = PresenceSum.of(sample, place.errors());
+    Basis basis = own.isBlank() ? Basis.BLANK : Basis.RELEASED;
+    return new EpochEstimate(own.estimate(), Grounds.of(basis, sample.k(), summary.totals()), own);
+  }
+}

@@ -1,0 +1,174 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
+import static throng.gateway.StationCrowds.assertHolds;
+import static throng.gateway.StationCrowds.assertNear;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.Bounds;
+import throng.model.Box;
+import throng.model.CloakedObjects;
+import throng.model.ClockSource;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.Parameters;
+import throng.model.Rest;
+
+/** Areas whose objects leave something unsaid. Cells are about 100 m, and tiles 16 cells. */
+class AreaEstimateTest {
+  private static final int LEFT_OVER = 90;
+
+  private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  private final Parameters parameters = cluster.world.parameters();
+  private final Grid grid = parameters.grid(parameters.initialRules());
+  private final int tile = grid.nearestTile(grid.x(10.1), grid.y(45.07));
+  private final Map<Long, Integer> weights = new TreeMap<>();
+
+  AreaEstimateTest() {
+    cluster.publisher.follow(parameters.initialRules());
+  }
+
+  /** The walkers' region is 400 m wide, and 900 to 1,300 m west of the middle of the area. */
+  @ParameterizedTest
+  @ValueSource(ints = {600, 0})
+  void aCrowdThatWalksInIsForecast(int standing) {
+    long middle = grid.region(tile, 0, 0);
+    Box from = grid.box(middle);
+    long west = grid.nearestCell(from.west() - 10 * grid.cellWidth(tile), from.south());
+    if (standing > 0) {
+      weights.put(CloakedObjects.key(middle, Motions.STILL), standing);
+    }
+    int east = parameters.motions().classify(140, 9000);
+    weights.put(CloakedObjects.key(grid.regionOfCell(west, 1), east), 8000);
+    publish(-31, 1);
+
+    String area = standing > 0 ? circle(middle, 500) : circle(grid.region(tile, 2, 0), 210);
+    JsonNode answer =
+        cluster.count("{'area':%s,'from':'now','to':'+15m','step':'1m'}".formatted(area)).json();
+
+    assertThat(answer.at("/peak/count").asDouble()).isGreaterThan(5000);
+    assertNear(answer.get("peak"), answer.at("/peak/count").asInt(), 0.05);
+    for (JsonNode point : answer.get("series")) {
+      if (point.get("count").asInt() > 200) {
+        assertHolds(point, point.get("count").asInt() + (standing > 0 ? 2 * LEFT_OVER / 3 : 0));
+        assertThat(point.at("/estimate/low").asInt()).isLessThanOrEqualTo(standing + LEFT_OVER);
+      }
+    }
+  }
+
+  @Test
+  void aFeedThatStartsIsNoTrend() {
+    long cell = grid.region(tile, 0, 0);
+    weights.put(CloakedObjects.key(grid.region(0, 0, 255), Motions.STILL), 100_000);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 2000);
+    publish(-40, -15);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 4000);
+    publish(-15, 1);
+
+    JsonNode answer =
+        cluster.count("{'area':%s,'from':'now','to':'+15m'}".formatted(circle(cell, 500))).json();
+
+    assertNear(answer.get("peak"), 4000 + LEFT_OVER, 0.02);
+  }
+
+  @Test
+  void groundThatReleasedNothingMayHoldACrowdThatIsHeldBack() {
+    weights.put(CloakedObjects.key(grid.region(tile, 0, 0), Motions.STILL), 320);
+    publish(0, 1);
+
+    assertHolds(ask(circle(grid.region(tile, 0, 200), 75), 0, 1).get("people"), 80);
+  }
+
+  @Test
+  void manyStopsInOneQuestionAreAsTheyAreOneByOne() {
+    List<String> stops = new ArrayList<>();
+    for (int row = 1; row < 8; row++) {
+      for (int column = 1; column < 8; column++) {
+        long cell = grid.regionAt(0, 16 * column + 3, 16 * row + 5);
+        weights.put(CloakedObjects.key(cell, Motions.STILL), 160);
+        Box box = grid.box(cell);
+        int side = grid.cellHeight();
+        stops.add(
+            GatewayCluster.polygon(
+                new Bounds(
+                    grid.longitude(box.west() - side),
+                    grid.latitude(box.south() - side),
+                    grid.longitude(box.east() + side),
+                    grid.latitude(box.north() + side))));
+      }
+    }
+    publish(0, 1);
+
+    int oneByOne =
+        stops.stream().mapToInt(stop -> ask(stop, 0, 1).at("/people/estimate/value").asInt()).sum();
+    JsonNode together =
+        ask("{'type':'GeometryCollection','geometries':%s}".formatted(stops), 0, 1).get("people");
+
+    assertNear(together, oneByOne, 0.01);
+    assertHolds(together, stops.size() * (160 + LEFT_OVER));
+  }
+
+  /** A stream of walkers at 1.4 m/s renews a 300 m circle three times in 20 minutes. */
+  @Test
+  void peopleWithoutVectorsMayBeWalkingThrough() {
+    long cell = grid.region(tile, 0, 51);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 3000);
+    publish(0, 120);
+
+    JsonNode people = ask(circle(cell, 300), 0, 120).get("people");
+
+    assertNear(people, 3000 + LEFT_OVER, 0.02);
+    assertHolds(people, 12_000);
+  }
+
+  @Test
+  void theRangeAllowsForLostReports() {
+    long cell = grid.region(tile, 0, 51);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 3000);
+    cluster.publisher.wholeShards = FakePublisher.SHARDS / 2;
+    publish(0, 2);
+
+    JsonNode answer = ask(circle(cell, 300), 0, 2);
+
+    for (String field : List.of("people", "peak", "mean")) {
+      assertHolds(answer.get(field), 6000);
+    }
+  }
+
+  private JsonNode ask(String area, long first, long end) {
+    return cluster
+        .count(
+            "{'area':%s,'from':'%s','to':'%s'}"
+                .formatted(area, time(START + first), time(START + end)))
+        .json();
+  }
+
+  private String circle(long region, int radius) {
+    Box box = grid.box(region);
+    return "{'type':'Circle','center':[%s,%s],'radius':%d}"
+        .formatted(
+            grid.longitude((box.west() + box.east()) / 2.0),
+            grid.latitude((box.south() + box.north()) / 2.0),
+            radius);
+  }
+
+  private void publish(long first, long end) {
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    weights.forEach(objects::add);
+    long tiles =
+        weights.keySet().stream().map(key -> grid.tile(key >> Motions.BITS)).distinct().count();
+    Rest rest = new Rest(grid.extent(), (int) (LEFT_OVER * tiles));
+    for (long epoch = first; epoch < end; epoch++) {
+      cluster.publisher.publish(START + epoch, objects.build(), () -> rest);
+    }
+  }
+}

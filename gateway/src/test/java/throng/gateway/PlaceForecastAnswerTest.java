@@ -1,0 +1,112 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.StationCrowds.ALWAYS;
+import static throng.gateway.StationCrowds.assertHolds;
+import static throng.gateway.StationCrowds.assertNear;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is no trend at a named place. The city is large, so its total hides no mistake. */
+class PlaceForecastAnswerTest {
+  private static final int DAY = 8640;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 8})
+  void aTrainThatUnloadsInSoManyEpochs(int unloading) {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
+    for (int door = 0; door < unloading; door++) {
+      station.stay("door " + door, 1200 / unloading, 100 + door, 118 + door);
+    }
+    station.publish(0, 100);
+    for (int epoch = 100; epoch < 135; epoch++) {
+      station.publish(epoch, epoch + 1);
+
+      JsonNode answer = station.nextQuarter();
+
+      assertThat(answer.at("/peak/estimate/value").asInt()).as("at %d", epoch).isLessThan(1800);
+      assertThat(answer.at("/people/estimate/value").asInt())
+          .as("at %d", epoch)
+          .isLessThan(2 * 1500);
+      assertThat(answer.at("/series/14/estimate/value").asInt()).isGreaterThan(240);
+      assertThat(answer.at("/series/14/estimate/low").asInt()).isLessThan(330);
+    }
+    assertHolds(station.nextQuarter().get("peak"), 1400);
+  }
+
+  @Test
+  void anOutageOrItsEnd() {
+    StationCrowds station =
+        new StationCrowds(1, 0).stay("heard", 2000, 0, ALWAYS).stay("lost", 2000, 0, 60);
+    station.stay("lost", 2000, 96, ALWAYS).publish(0, 60);
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS / 2;
+    station.publish(60, 64);
+
+    assertHolds(station.nextQuarter().at("/series/14"), 4000);
+
+    station.publish(64, 96);
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS;
+    station.publish(96, 99);
+
+    assertNear(station.nextQuarter().at("/series/14"), 4000, 0.02);
+    assertNear(station.nextQuarter().get("people"), 4000, 0.02);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, FakePublisher.SHARDS})
+  void aFeedThatDiedOrWasClosedYesterday(int wholeShards) {
+    StationCrowds station =
+        new StationCrowds(1, 0).stay("all", 3000, 0, 72).stay("all", 3000, DAY, ALWAYS);
+    station.publish(0, 72);
+    station.cluster.publisher.wholeShards = wholeShards;
+    station.publish(72, 160);
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS;
+    station.publish(DAY, DAY + 60);
+
+    JsonNode answer = station.nextQuarter();
+
+    assertThat(answer.at("/forecast/earlier_days").asInt()).isOne();
+    assertNear(answer.at("/series/14"), 3000, 0.02);
+  }
+
+  @Test
+  void theEndOfTheFirstMinStay() {
+    StationCrowds station = new StationCrowds(1, 300_000).stay("all", 2000, 30, ALWAYS);
+    station.since = 0;
+    station.publish(0, 33);
+    for (int epoch = 33; epoch < 80; epoch += 4) {
+      station.publish(epoch, epoch + 4);
+
+      assertNear(station.nextQuarter().get("peak"), 2000, 0.03);
+      assertNear(station.nextQuarter().get("people"), 2000, 0.05);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void theHoldbacksNoiseAfterAGap(long seed) {
+    StationCrowds station = new StationCrowds(seed, 0).stay("all", 600, 0, ALWAYS);
+    station.publish(0, 12);
+    station.publish(48, 50);
+
+    assertNear(station.nextQuarter().get("people"), 600, 0.1);
+  }
+
+  @Test
+  void aRealTrendStopsAtAllThePhonesThereAre() {
+    StationCrowds station = new StationCrowds(1, 0);
+    for (int epoch = 0; epoch < 60; epoch++) {
+      station.stay("at " + epoch, 50, epoch, ALWAYS);
+    }
+    station.phones = 4000;
+    station.publish(0, 60);
+
+    JsonNode answer = station.nextQuarter();
+
+    assertNear(answer.at("/series/1"), 3500, 0.05);
+    assertThat(answer.at("/peak/estimate/value").asInt()).isEqualTo(4000);
+  }
+}

@@ -1,0 +1,140 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import throng.model.CloakedObjects;
+import throng.model.ClockSource;
+import throng.model.Grid;
+import throng.model.HoldbackSpec;
+import throng.model.Motions;
+import throng.model.Place;
+import throng.model.PlaceBlock;
+import throng.model.PlaceHoldback;
+import throng.model.Rest;
+import throng.model.VisitorLadder;
+
+/**
+ * Publishes what the proxies would count of crowds that come to the station and go, less a seeded
+ * holdback. Epochs count from {@code START}.
+ */
+final class StationCrowds {
+  static final int ALWAYS = 1_000_000;
+  static final int SLOT = 30;
+
+  private record Stay(String crowd, int phones, long first, long end) {}
+
+  final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  private final List<Stay> stays = new ArrayList<>();
+  private final SplittableRandom random;
+
+  /** The phones in the whole service area. */
+  int phones = 1_000_000;
+
+  /** The first epoch that the proxies remember. */
+  long since = -ALWAYS;
+
+  /** Whether the gate lets the visits be released. */
+  boolean gateOpen = true;
+
+  int place = 1;
+
+  StationCrowds(long seed, long minStayMillis) {
+    random = new SplittableRandom(seed);
+    String shape = GatewayCluster.wkt(GatewayCluster.STATION);
+    cluster.publisher.change(
+        List.of(new Place(1, "Quay Station", shape, Place.ALWAYS, Place.FOREVER, minStayMillis)),
+        cluster.world.catalog().keys());
+    cluster.publisher.follow(cluster.world.parameters().initialRules());
+    cluster.publisher.placeBlocks = epoch -> List.of(block(epoch - START));
+  }
+
+  /** Stays of one crowd are of the same phones. */
+  StationCrowds stay(String crowd, int itsPhones, long first, long end) {
+    stays.add(new Stay(crowd, itsPhones, first, end));
+    return this;
+  }
+
+  /** All phones are stored in a far corner, so no vector has a say. */
+  void publish(long first, long end) {
+    Grid grid = cluster.world.parameters().grid(cluster.world.parameters().initialRules());
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    objects.add(CloakedObjects.key(grid.regionAt(0, 1, 1), Motions.STILL), phones - 100);
+    for (long epoch = first; epoch < end; epoch++) {
+      cluster.publisher.publish(START + epoch, objects.build(), () -> new Rest(grid.extent(), 100));
+    }
+  }
+
+  JsonNode ask(long first, long end) {
+    return cluster
+        .count(
+            "{'place':'Quay Station','from':'%s','to':'%s'}"
+                .formatted(time(START + first), time(START + end)))
+        .json();
+  }
+
+  JsonNode nextQuarter() {
+    return cluster.count("{'place':'Quay Station','from':'now','to':'+15m','step':'1m'}").json();
+  }
+
+  /** That some numbers' range holds the truth, and their value is within a share of it. */
+  static void assertNear(JsonNode numbers, int truth, double share) {
+    assertHolds(numbers, truth);
+    assertThat(numbers.at("/estimate/value").asDouble())
+        .as("%s", numbers)
+        .isBetween(truth * (1 - share), truth * (1 + share));
+  }
+
+  static void assertHolds(JsonNode numbers, int truth) {
+    assertThat(numbers.get("estimate").isObject()).as("%s", numbers).isTrue();
+    assertThat(truth)
+        .as("%s", numbers)
+        .isBetween(numbers.at("/estimate/low").asInt(), numbers.at("/estimate/high").asInt());
+  }
+
+  private PlaceBlock block(long epoch) {
+    long end = START + epoch + 1;
+    long[] starts = end % SLOT == 0 ? VisitorLadder.starts(end / SLOT) : new long[0];
+    long midnight = epoch - Math.floorMod(START + epoch, 8640);
+    int visits = stays.stream().filter(during(midnight, epoch)).mapToInt(Stay::phones).sum();
+    PlaceBlock.Entry entry =
+        new PlaceBlock.Entry(
+            place,
+            1,
+            less(visitors(epoch, epoch), PlaceHoldback.PRESENT),
+            gateOpen ? less(visits, PlaceHoldback.VISITS) : 0,
+            ImmutableIntArray.copyOf(
+                Arrays.stream(starts)
+                    .mapToInt(slot -> visitors(slot * SLOT - START, epoch))
+                    .map(count -> less(count, PlaceHoldback.VISITORS))));
+    return new PlaceBlock(
+        START + epoch, PlaceBlock.partitionOf(place), START + since, List.of(entry));
+  }
+
+  private int visitors(long first, long last) {
+    return stays.stream()
+        .filter(during(first, last))
+        .map(stay -> new Stay(stay.crowd, stay.phones, 0, 0))
+        .distinct()
+        .mapToInt(Stay::phones)
+        .sum();
+  }
+
+  private Predicate<Stay> during(long first, long last) {
+    return stay -> stay.first <= last && stay.end > Math.max(since, first);
+  }
+
+  private int less(int count, PlaceHoldback kind) {
+    HoldbackSpec spec = kind.spec(1);
+    int left = count - spec.at(random.nextGaussian());
+    return left < 20 ? 0 : left;
+  }
+}

@@ -1,0 +1,25 @@
+# est-1: the forecast ignored a crowd that was walking in
+
+**Found by** the `partner` tester, a model. The leaving crowd was a known issue.
+
+**How it showed.** 8,000 people walked towards a circle that held 600. The forecast's peak was 547 (483 to 611) beside a `peak.min` of 7,640, and
+`crowd_alert.py` said CALM. The demo's emptying stadium read 4,685 for a true 2,680.
+
+**Cause.** `Forecast` took only a past trend or an outflow as evidence. What it did not believe added nothing to the range either, since every error was
+a share of the change that it did foresee, and every range was symmetric. An area in blank tiles had no forecast at all.
+
+**Fix.** An `Approximation` now reaches a different way on each side. Every forecast, a named place's and a heat map's too, passes through `StraightLines`: its range
+holds what the vectors bring, and that those who come may stay, and its value rises by them once they are well over half of those present. The range
+always holds the same as now. Where vectors take people out and hardly anybody comes the other way, it also holds 3.5 times as many leaving. Blank areas are
+forecast like others, and stay null unless a crowd may come. `crowd_alert.py` says UNKNOWN if there is no forecast. All estimates leave through `Grounds.state`.
+
+**Tests.** `AreaEstimateTest.aCrowdThatWalksInIsForecast`; `ForecastTest.theFirstToLeaveMayBeFollowedByMany` and `aCrowdThatStraightLinesTakeThroughMayStay`.
+The tester's case now reads 8,320 (512 to 8,600) for 8,600, and CROWD.
+
+**Attempts that failed.** Holding the straight lines alone left a leaving crowd out of range as often as before (58% held, 15 minutes ahead, at 400,000 phones):
+under half of the walkers keep a vector, and most have yet to set out. Widening by any outflow widens every busy area. Weighing it against recent entries tells the two apart.
+
+**What is left.** In the first minutes after a final whistle nothing stored shows it, and the range misses. For a leaving crowd only the range is mended; the value is still late.
+
+**Cost.** Wider ranges; [accuracy.md](../docs/accuracy.md) has them. Three weights went back to what `ForecastTest` first allowed, and a trend must now last, so the value follows a moving
+crowd a little less closely.

@@ -1,0 +1,17 @@
+# est-6: narrow ranges for what was not seen
+
+**Found by** the `partner` tester, a model.
+
+**How it showed.** 45 held-back people read 0 (0 to 2). 48 stops in one question read 7,138 (6,967 to 7,310) for 12,226. With a feed that has no velocities, 11,733 visitors read 2,918 (2,734 to 3,101).
+
+**Cause.** Each variance was a share of what was seen, so seeing nothing gave certainty. And a long outline was taken for a broad area, whose held-back people need not be shared out to single cells.
+
+**Fix.** A `Figure` tells how many compact pieces a shape comes to. The outline of one piece sets the depth, pieces err alike, and each may hide a crowd that is held back, as far as `max` allows.
+Where next to no entries are seen, the range holds everybody present being on the move. Lost coverage widens `high` in the same spirit.
+
+**Tests.** `AreaEstimateTest.groundThatReleasedNothingMayHoldACrowdThatIsHeldBack`, `manyStopsInOneQuestionAreAsTheyAreOneByOne`, `peopleWithoutVectorsMayBeWalkingThrough` and `theRangeAllowsForLostReports`.
+The stops now read 10,698 (8,846 to 12,550), and the walkers 2,975 (2,664 to 12,855).
+
+**What is left.** Storage can't tell standing from no velocity, so the value stays low, and CAMARA's device count has no range. Where one feed has velocities and another has none, the range does not allow for it.
+
+**Cost.** A crowd that really stands has the same wide range of visitors. An area of many pieces is followed to single cells, which takes storage longer.
