@@ -10,7 +10,12 @@ import throng.net.node.NodeContext;
 import throng.protocol.PublishProtocol;
 import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
-/** Time that follows the slowest connected feed. Nothing is ever overdue. */
+/**
+ * Time that follows the slowest connected feed. Nothing is ever overdue.
+ *
+ * <p>Time never goes back, but a proxy's reading may. Otherwise proxies that each lost touch with a
+ * feed for a while, one after another, would make a majority that passes it.
+ */
 final class FeedClock implements ClusterClock {
   /** A replay has no deadline, and keeps proxies so busy that they may seem silent. */
   private static final long HOLDER_TIMEOUT_MILLIS = 30_000;
@@ -18,6 +23,7 @@ final class FeedClock implements ClusterClock {
   private final Epochs epochs;
   private final FeedLeases feeds;
   private final VoterReadings readings;
+  private long time = NO_TIME;
 
   FeedClock(NodeContext context) {
     epochs = context.settings().parameters().epochs();
@@ -27,7 +33,8 @@ final class FeedClock implements ClusterClock {
 
   @Override
   public long nowMillis() {
-    return readings.majority();
+    time = Math.max(time, readings.majority());
+    return time;
   }
 
   @Override
@@ -99,13 +106,13 @@ final class FeedClock implements ClusterClock {
 
   @Override
   public long ownMillis() {
-    return feeds.epoch() == Epochs.NONE ? NO_TIME : epochs.startMillis(feeds.epoch());
+    return feeds.epoch() == Epochs.NONE ? time : Math.max(time, epochs.startMillis(feeds.epoch()));
   }
 
   @Override
   public void heard(Heartbeat heartbeat, boolean fresh) {
-    readings.put(
-        heartbeat.proxy(), Math.max(readings.of(heartbeat.proxy()), heartbeat.clockMillis()));
+    readings.forget(heartbeat.proxy());
+    readings.put(heartbeat.proxy(), heartbeat.clockMillis());
   }
 
   @Override

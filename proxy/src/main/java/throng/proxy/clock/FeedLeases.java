@@ -7,10 +7,12 @@ import throng.client.wire.FeedProtocol.Progress;
 import throng.model.Epochs;
 import throng.net.CallException;
 import throng.net.loop.Loop;
+import throng.net.loop.StallDetector;
 
 /**
  * One proxy's reading under the feed clock. It is the epoch of the slowest connected feed; when no
- * feed is connected, the furthest that any got. It never goes back.
+ * feed is connected, the furthest that any ended at. It goes back when a slower feed is heard
+ * again.
  */
 public final class FeedLeases {
   public static final int MAX_FEEDS = 10_000;
@@ -19,13 +21,15 @@ public final class FeedLeases {
   private static final long MAX_EPOCH = Epochs.MAX + 1;
 
   /**
-   * After a start, time stands still this long, so that the first feed back can't pass the rest.
+   * After a start or a stall, time stands still this long, so that the first feed back can't pass
+   * the rest.
    */
   public static final long REJOIN_MILLIS = 2500;
 
   private final Loop loop;
-  private final long startedAt;
+  private final StallDetector stalls;
   private final Map<Long, Lease> feeds = new HashMap<>();
+  private long startedAt;
   private long furthestEnd = Epochs.NONE;
   private long epoch = Epochs.NONE;
 
@@ -33,6 +37,7 @@ public final class FeedLeases {
 
   FeedLeases(Loop loop) {
     this.loop = loop;
+    stalls = new StallDetector(loop, FeedProtocol.LEASE_MILLIS / 2);
     startedAt = loop.elapsedMillis();
   }
 
@@ -40,7 +45,7 @@ public final class FeedLeases {
     return epoch;
   }
 
-  /** Notes a feed's progress, and returns whether time moved. */
+  /** Notes a feed's progress, and returns whether the reading changed. */
   boolean heard(Progress progress) {
     if (progress.epoch() < Epochs.NONE
         || (progress.epoch() != Epochs.NONE && Math.abs(progress.epoch()) > MAX_EPOCH)) {
@@ -56,21 +61,23 @@ public final class FeedLeases {
     return update();
   }
 
-  /** Forgets silent feeds, and returns whether time moved. */
+  /** Forgets silent feeds, and returns whether the reading changed. */
   boolean update() {
+    if (stalls.check() > 0) {
+      startedAt = loop.elapsedMillis();
+    }
     if (loop.elapsedMillis() - startedAt < REJOIN_MILLIS) {
       return false;
     }
     long expiry = loop.elapsedMillis() - FeedProtocol.LEASE_MILLIS;
     feeds.values().removeIf(lease -> lease.renewedAt < expiry);
-    long reached =
+    long before = epoch;
+    epoch =
         feeds.values().stream()
             .filter(lease -> !lease.done)
             .mapToLong(Lease::epoch)
             .min()
             .orElse(furthestEnd);
-    long before = epoch;
-    epoch = Math.max(epoch, reached);
-    return epoch > before;
+    return epoch != before;
   }
 }

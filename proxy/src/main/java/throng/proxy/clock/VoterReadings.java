@@ -37,6 +37,10 @@ final class VoterReadings {
     }
   }
 
+  void forget(String proxy) {
+    offsets.remove(proxy);
+  }
+
   /** A proxy's reading, or {@link ClusterClock#NO_TIME}. */
   long of(String proxy) {
     if (proxy.equals(self)) {
