@@ -4,7 +4,8 @@
 
 **Cause.** 0,0 was a position outside the service area, and so said that the phone had left. A negative accuracy was read as unknown.
 
-**Fix.** `Feed.hasFix` is the one rule, for CSV, JSON and the library. Such a report is sent without a position, as a poor fix is: it is `inaccurate`, and the last good position is carried.
+**Fix.** `PositionUse` is the one rule, for CSV, JSON and the library. Such a report is `inaccurate` and is not sent, so the last good position is carried. The first fix sent it without a position,
+as a poor fix is. That put a phone from anywhere into the service area's total, which is [feed-13](bug-feed-13-far-poor-fixes.md).
 
 **Test.** `ReportValuesTest.aReportThatSaysNoFixLeavesTheGoodOneInPlace`.
 

@@ -5,6 +5,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -17,10 +18,10 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
-import throng.model.Bounds;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Parameters;
+import throng.model.Role;
 import throng.model.Rules;
 import throng.net.Settings;
 import throng.net.loop.Loop;
@@ -123,7 +124,7 @@ public final class Feed implements AutoCloseable {
    * @throws IOException if the folder can't be read, or the proxies don't answer within 20 s
    */
   public static Feed connect(Path folder, VerdictListener listener) throws IOException {
-    ClientEndpoint endpoint = ClientEndpoint.open(folder);
+    ClientEndpoint endpoint = open(folder);
     try {
       Feed feed =
           new Feed(
@@ -140,6 +141,21 @@ public final class Feed implements AutoCloseable {
       endpoint.close();
       throw e;
     }
+  }
+
+  private static ClientEndpoint open(Path folder) throws IOException {
+    ClientEndpoint endpoint;
+    try {
+      endpoint = ClientEndpoint.open(folder);
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    Role role = endpoint.credentials().role();
+    if (role != Role.FEED && role != Role.PROXY) {
+      endpoint.close();
+      throw new IOException(folder + " has the role " + role + ", and is not a feed's folder");
+    }
+    return endpoint;
   }
 
   /** Completes, on the feed's loop, once the proxies answer. {@link #connect} waits for it. */
@@ -164,8 +180,12 @@ public final class Feed implements AutoCloseable {
 
   /** Whether a position is in the service area. */
   public boolean serves(double lat, double lon) {
-    Bounds area = rules().bounds();
-    return lon >= area.west() && lon <= area.east() && lat >= area.south() && lat <= area.north();
+    return serves(lat, lon, Epochs.NONE);
+  }
+
+  /** Whether it will be in an epoch, by which the area may have been widened. */
+  public boolean serves(double lat, double lon, long epoch) {
+    return PositionUse.holds(session.proxies.boundsAt(epoch), lat, lon);
   }
 
   /** Sets the worst accuracy to take, in metres. It starts as twice the minimum area's side. */
@@ -179,12 +199,9 @@ public final class Feed implements AutoCloseable {
     return Double.isNaN(accuracy) || (accuracy >= 0 && accuracy <= maxError);
   }
 
-  /**
-   * Whether a report has a position that can be used. Devices say "no fix" with exactly 0,0 or with
-   * a negative accuracy.
-   */
-  public boolean hasFix(double lat, double lon, double accuracy) {
-    return (lat != 0 || lon != 0) && accurateEnough(accuracy);
+  /** What becomes of the position of a report of an epoch. */
+  public PositionUse useOf(double lat, double lon, double accuracy, long epoch) {
+    return PositionUse.of(session.proxies.boundsAt(epoch), maxError, lat, lon, accuracy);
   }
 
   /**
@@ -250,9 +267,19 @@ public final class Feed implements AutoCloseable {
     sendAt(tag, phone, middle, lat, lon, speed, heading, accuracy);
   }
 
-  /** As {@link #sendAt}, for a phone that has no usable fix. Its verdict is {@code inaccurate}. */
+  /**
+   * As {@link #sendAt}, for a phone that has no usable fix but is known to be in the service area,
+   * in whose total it counts. Its verdict is {@code inaccurate}.
+   */
   public void sendWithoutPosition(long tag, long phone, long timeMillis) {
-    sendAt(tag, phone, timeMillis, 0, 0, Double.NaN, Double.NaN, Double.POSITIVE_INFINITY);
+    awaitRoom();
+    checkListener();
+    long epoch = epochs.at(timeMillis);
+    if (phone == NO_PHONE || !Epochs.isTime(epoch)) {
+      refuse(tag, epoch, Verdict.INVALID);
+    } else {
+      addWithoutPosition(tag, phone, epoch, timeMillis);
+    }
   }
 
   /** Whether {@link #send} would not wait. */
@@ -284,7 +311,7 @@ public final class Feed implements AutoCloseable {
 
   /** Ends the feed. The future completes, on its loop, when every report has its verdict. */
   public CompletableFuture<Void> finish() {
-    session.accumulator.end();
+    session.accumulator.end(rules().k());
     return session.finished();
   }
 
@@ -350,8 +377,16 @@ public final class Feed implements AutoCloseable {
       refuse(tag, epoch, Verdict.INVALID);
       return;
     }
-    boolean placed = hasFix(lat, lon, accuracy);
-    boolean moving = placed && Report.knownMotion(speed, heading);
+    PositionUse use = useOf(lat, lon, accuracy, epoch);
+    if (use == PositionUse.NONE) {
+      refuse(tag, epoch, Verdict.INACCURATE);
+      return;
+    }
+    if (use == PositionUse.WITHHELD) {
+      addWithoutPosition(tag, phone, epoch, timeMillis);
+      return;
+    }
+    boolean moving = Report.knownMotion(speed, heading);
     Verdict refusal =
         session.future(epoch)
             ? Verdict.FUTURE
@@ -360,14 +395,21 @@ public final class Feed implements AutoCloseable {
                 phone,
                 epoch,
                 timeMillis,
-                placed ? units(lat) : Rows.NO_POSITION,
-                placed ? units(lon) : 0,
+                units(lat),
+                units(lon),
                 moving ? (int) (speed * 100 + 0.5) : 0,
                 moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0);
     if (refusal != null) {
       // A report that could not have counted at any time is no loss, and its verdict says so.
-      refuse(
-          tag, epoch, !placed ? Verdict.INACCURATE : serves(lat, lon) ? refusal : Verdict.OUTSIDE);
+      refuse(tag, epoch, serves(lat, lon, epoch) ? refusal : Verdict.OUTSIDE);
+    }
+  }
+
+  private void addWithoutPosition(long tag, long phone, long epoch, long timeMillis) {
+    if (session.future(epoch)
+        || session.accumulator.add(tag, phone, epoch, timeMillis, Rows.NO_POSITION, 0, 0, 0)
+            != null) {
+      refuse(tag, epoch, Verdict.INACCURATE);
     }
   }
 

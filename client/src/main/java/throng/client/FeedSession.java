@@ -184,17 +184,16 @@ final class FeedSession {
       boolean heldUp = stalls.check() > 0 || !accumulator.hasRoom();
       sentCounts.advance(clockEpoch(), heldUp && !taken.ended());
     }
-    sender.send(parcels, closed);
+    long now = clockEpoch();
+    sender.send(parcels, closed, feedClock ? Long.MAX_VALUE : now == Epochs.NONE ? now : now + 1);
     fetcher.collect(closed);
     review();
   }
 
   private void review() {
     sentCounts.forgetBefore(proxies.published());
-    if (feedClock
-        && taken.ended()
-        && accumulator.abandoned()
-        && sender.oldestUnreceipted() == Long.MAX_VALUE) {
+    if (feedClock && taken.ended() && sender.oldestUnreceipted() == Long.MAX_VALUE) {
+
       // These epochs stay open, so no verdict will come.
       tracker.all().stream()
           .filter(account -> account.epoch >= taken.position())

@@ -18,10 +18,12 @@ import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.FeedProtocol.Watch;
 import throng.client.wire.Shards;
+import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
+import throng.model.RuleChange;
 import throng.model.Rules;
 import throng.net.CallException;
 import throng.net.Settings;
@@ -59,6 +61,7 @@ final class ProxyMetadata {
   private boolean closed;
   private Map<Long, Integer> admitted = Map.of();
   private volatile Rules rules;
+  private volatile List<RuleChange> changes = List.of();
 
   /** The cluster's time; under the wall clock, less {@link Loop#elapsedMillis}. */
   private volatile long time = View.NO_TIME;
@@ -134,6 +137,16 @@ final class ProxyMetadata {
   /** The rules in force. Any thread may ask. */
   Rules rules() {
     return rules;
+  }
+
+  /** The service area of an epoch, or of the open one if that is later. Any thread may ask. */
+  Bounds boundsAt(long epoch) {
+    List<RuleChange> later = changes;
+    Bounds bounds = rules.bounds();
+    for (RuleChange change : later) {
+      bounds = change.from() <= epoch ? change.bounds() : bounds;
+    }
+    return bounds;
   }
 
   /** By epoch, the share of phones that is taken, where that is not all. */
@@ -263,6 +276,7 @@ final class ProxyMetadata {
     }
     if (view.rules() != null && view.published() >= published) {
       rules = view.rules();
+      changes = view.changes() == null ? List.of() : view.changes();
     }
     if (view.admitted() != null) {
       admit(view.admitted());

@@ -35,6 +35,8 @@ final class ReportAccumulator {
 
   private static final int MAX_LARGE_EPOCHS_BEHIND = 2;
 
+  private static final int MINORITY = 10;
+
   private final Loop loop;
   private final Epochs epochs;
   private final boolean feedClock;
@@ -54,6 +56,8 @@ final class ReportAccumulator {
   private long unanswered;
   private long position = Epochs.NONE;
   private long newest = Epochs.NONE;
+  private long rowsAtNewest;
+  private long rowsBeforeNewest;
   private boolean ended;
   private boolean abandoned;
 
@@ -131,6 +135,8 @@ final class ReportAccumulator {
         heading,
         (int) (timeMillis - epochs.startMillis(epoch)));
     moved += epoch == own ? 0 : 1;
+    rowsAtNewest += epoch == newest ? 1 : 0;
+    rowsBeforeNewest += epoch == newest - 1 ? 1 : 0;
     added();
     return null;
   }
@@ -192,7 +198,11 @@ final class ReportAccumulator {
   private void enter(PendingParcel parcel) {
     parcels.add(parcel);
     unansweredParcels.merge(parcel.epoch, 1, Integer::sum);
-    newest = Math.max(newest, parcel.epoch);
+    if (parcel.epoch > newest) {
+      rowsBeforeNewest = parcel.epoch == newest + 1 ? rowsAtNewest : 0;
+      rowsAtNewest = 0;
+      newest = parcel.epoch;
+    }
   }
 
   private void added() {
@@ -213,10 +223,18 @@ final class ReportAccumulator {
     }
   }
 
-  synchronized void end() {
+  /**
+   * Closes the newest epoch, unless the caller has not advanced to it and its rows may be of a few
+   * fast clocks.
+   */
+  synchronized void end(int k) {
     if (!ended) {
       ended = true;
-      advanceTo(newest + (newest == Epochs.NONE ? 0 : 1));
+      boolean few =
+          newest > position
+              && rowsAtNewest < rowsBeforeNewest
+              && (rowsAtNewest < k || rowsAtNewest * MINORITY < rowsBeforeNewest);
+      advanceTo(newest + (newest == Epochs.NONE || few ? 0 : 1));
       loop.execute(flush);
     }
   }

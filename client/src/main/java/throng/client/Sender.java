@@ -34,6 +34,7 @@ final class Sender {
   private final List<Flight> flights = new ArrayList<>();
   private Deque<PendingParcel> queue = new ArrayDeque<>();
   private long closedThrough = Epochs.NONE;
+  private long latestEpoch = Epochs.NONE;
 
   /** A batch that is being filled, or is on its way. */
   private static final class Flight {
@@ -66,9 +67,15 @@ final class Sender {
     this.onReceipt = onReceipt;
   }
 
-  /** Takes new parcels, and sends whatever waits. */
-  void send(List<PendingParcel> parcels, long closed) {
+  /**
+   * Takes new parcels, and sends whatever waits.
+   *
+   * @param latest the last epoch that is not too far ahead; {@link Epochs#NONE} while the cluster
+   *     has no time. Nothing is sent then, or a parcel from next year might be held until then.
+   */
+  void send(List<PendingParcel> parcels, long closed, long latest) {
     closedThrough = closed;
+    latestEpoch = latest;
     for (PendingParcel parcel : parcels) {
       tracker.open(parcel);
       parcel.seekingSince = loop.elapsedMillis();
@@ -131,6 +138,12 @@ final class Sender {
       parcel.queued = false;
       long waited = now - Math.max(parcel.seekingSince, proxies.publishedAt());
       if (parcel.epoch <= closedThrough || waited > TIMEOUT_MILLIS) {
+        stopSeeking(parcel);
+      } else if (latestEpoch == Epochs.NONE) {
+        enqueue(parcel);
+      } else if (parcel.epoch > latestEpoch) {
+        parcel.ifMissing = Verdict.FUTURE;
+        sentCounts.withdraw(parcel);
         stopSeeking(parcel);
       } else if (parcel.unreceipted && !board(parcel, filling)) {
         enqueue(parcel);

@@ -39,6 +39,14 @@ final class SentCounts {
     }
   }
 
+  /** Takes back a parcel that turned out to be of no epoch that the feed could send. */
+  void withdraw(PendingParcel parcel) {
+    if (parcel.due) {
+      parcel.due = false;
+      count(parcel.epoch).entered -= parcel.size();
+    }
+  }
+
   /**
    * Follows the wall clock. An epoch in which the feed was held up, and that fell short of the one
    * before, is taken to have had as many rows as that one.

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -72,6 +75,36 @@ class FeedEndingsTest {
   }
 
   @Test
+  void oneFastClockDoesNotMakeAFeedCloseTheNextRecordingsFirstEpoch() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.FEED);
+    Feed first = cluster.feed("first");
+    List<Sent> before = replay(cluster, first, EPOCH, 20);
+    cluster.send(first, new Report("fast", (EPOCH + 1) * EPOCH_MILLIS, 45.0005, 10.0005, 0, 0));
+    cluster.finish(first);
+    Feed next = cluster.feed("next");
+    List<Sent> after = replay(cluster, next, EPOCH + 1, 20);
+    cluster.finish(next);
+
+    assertThat(before).allMatch(each -> each.verdict == Verdict.COUNTED);
+    assertThat(after).allMatch(each -> each.verdict == Verdict.COUNTED && each.epoch == EPOCH + 1);
+  }
+
+  @Test
+  @ExpectedToFail("feed-18: every row of a parcel that is refused gets the parcel's reason")
+  void aReportFromOutsideKeepsThatReasonWhenAFaultKeepsItOut() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    cluster.world.isolate(List.of("a"));
+    cluster.world.runFor(6000);
+    Sent outside = cluster.send(feed, new Report("far", cluster.world.nowMillis(), 41, 12, 0, 0));
+    cluster.world.runFor(30_000);
+    cluster.world.heal();
+    cluster.finish(feed);
+
+    assertThat(outside.verdict).isEqualTo(Verdict.OUTSIDE);
+  }
+
+  @Test
   void theFeedClockIsKnownAfterEveryProxyHasRestarted() {
     ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.FEED);
     Feed first = cluster.feed("first");
@@ -105,6 +138,52 @@ class FeedEndingsTest {
     assertThatIllegalStateException()
         .isThrownBy(feed::close)
         .withMessageContaining("the listener's own");
+  }
+
+  @Test
+  void aReportFromTomorrowThatIsSentBeforeTheClusterHasItsTimeIsRefused() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.WALL);
+    cluster.storage.forEach(SimMachine::crash);
+    cluster.proxies.forEach(SimMachine::crash);
+    cluster.proxies.forEach(SimMachine::start);
+    Feed feed = cluster.feed("a");
+    cluster.world.await(feed.connected());
+    assertThat(feed.clockEpoch()).isEqualTo(Epochs.NONE);
+    long now = cluster.world.nowMillis();
+    Sent fast = cluster.send(feed, new Report("fast", now + 86_400_000, 45.0005, 10.0005, 0, 0));
+    List<Sent> crowd = cluster.sendCrowd(feed, 20, now);
+    cluster.world.runFor(3000);
+    cluster.storage.forEach(SimMachine::start);
+    cluster.finish(feed);
+
+    assertThat(fast.verdict).isEqualTo(Verdict.FUTURE);
+    assertThat(crowd).allMatch(each -> each.verdict == Verdict.COUNTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"paused in turn", "cut off in turn", "paused together"})
+  void proxiesThatLoseTouchWithASlowFeedForAWhileDoNotPassIt(String fault) {
+    ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.FEED);
+    Feed slow = cluster.feed("slow");
+    replay(cluster, slow, EPOCH, 20);
+    Feed fast = cluster.feed("fast");
+    fast.advanceTo(EPOCH + 5);
+    cluster.world.runFor(5000);
+    for (SimMachine<?> proxy : cluster.proxies) {
+      switch (fault) {
+        case "paused in turn" -> proxy.pause();
+        case "cut off in turn" -> cluster.world.cut("slow", proxy.name());
+        default -> cluster.proxies.forEach(SimMachine::pause);
+      }
+      cluster.world.runFor(12_000);
+      cluster.world.heal();
+      cluster.proxies.stream().filter(SimMachine::isPaused).forEach(SimMachine::resume);
+      cluster.world.runFor(8000);
+    }
+    replay(cluster, slow, EPOCH + 1, 20);
+    cluster.finish(slow, fast);
+
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
   }
 
   private static List<Sent> replay(ProxyCluster cluster, Feed feed, long epoch, int phones) {

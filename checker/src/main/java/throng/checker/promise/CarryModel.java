@@ -58,16 +58,13 @@ public final class CarryModel {
       int phone,
       long time,
       @Nullable Verdict verdict,
+      boolean poor,
       boolean taken,
       boolean unknown) {
     /** The newest first. Of equals, a duplicate is the last. */
     static final Comparator<Row> ORDER =
         Comparator.comparingLong((Row row) -> -row.time)
             .thenComparing(row -> row.verdict == Verdict.DUPLICATE);
-
-    boolean poor() {
-      return sheet.poor(phone);
-    }
 
     long epoch() {
       return sheet.epoch(phone);
@@ -162,10 +159,14 @@ public final class CarryModel {
       for (ReportSheet sheet : sheets) {
         if (sheet.sent(phone)) {
           long time = sheet.timeMillis(phone);
-          if (time >= oldest && time < epochs.endMillis(epoch)) {
+          // A poor fix from outside says nothing, unless the feed found it surely outside.
+          boolean inside = serves(sheet.longitudeE7(phone), sheet.latitudeE7(phone), 0);
+          boolean dropped = !inside && sheet.verdict(phone) == Verdict.INACCURATE;
+          if (time >= oldest && time < epochs.endMillis(epoch) && !dropped) {
+            boolean poor = inside && sheet.poor(phone);
             boolean unknown = isUnknown(sheet, phone);
             boolean taken = !unknown && taken(sheet, phone) && sheet.epoch(phone) > lastShed;
-            rows.add(new Row(sheet, phone, time, sheet.verdict(phone), taken, unknown));
+            rows.add(new Row(sheet, phone, time, sheet.verdict(phone), poor, taken, unknown));
           }
         }
       }

@@ -10,11 +10,13 @@ import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 import throng.client.Verdict;
 import throng.model.Block;
+import throng.model.Bounds;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
+import throng.model.Wgs84;
 import throng.protocol.BlockReader.StoredEpoch;
 
 /** Holds each epoch's phones and verdicts against what storage holds: P1, P3, P5 and P7. */
@@ -134,6 +136,15 @@ public final class ReportCheck {
             .sum();
   }
 
+  private double metresOutside(ReportSheet sheet, int phone) {
+    Bounds area = parameters.bounds();
+    double lat = sheet.latitude(phone);
+    double lon = sheet.longitude(phone);
+    return Math.max(
+        Math.max(area.south() - lat, lat - area.north()) * Wgs84.metresPerDegreeOfLatitude(lat),
+        Math.max(area.west() - lon, lon - area.east()) * Wgs84.metresPerDegreeOfLongitude(lat));
+  }
+
   private void checkVerdict(ReportSheet sheet, int phone) {
     Verdict verdict = sheet.verdict(phone);
     if (verdict == null) {
@@ -144,13 +155,14 @@ public final class ReportCheck {
     long epoch = sheet.epoch(phone);
     boolean timely =
         time >= CarryModel.oldestMillis(parameters, epoch) && time < epochs.endMillis(epoch);
-    boolean good = !sheet.poor(phone);
+    // Far enough out, even a poor fix says where a phone is not.
+    boolean good = !sheet.poor(phone) || metresOutside(sheet, phone) > sheet.accuracy(phone);
     boolean right =
         switch (verdict) {
           case COUNTED, SPARSE -> good && timely && cell >= 0;
           case DUPLICATE -> good && timely;
           case INACCURATE -> !good;
-          case OUTSIDE -> cell < 0;
+          case OUTSIDE -> good && cell < 0;
           case LATE ->
               time < CarryModel.oldestMillis(parameters, epochs.at(sheet.answeredMillis(phone)));
           case UNKNOWN, OVERLOADED, UNAVAILABLE -> true;

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import throng.cli.feed.ReportCsv.Fields;
 import throng.cli.feed.RowParser.Parsed;
 import throng.client.Feed;
+import throng.client.PositionUse;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.ReportField;
@@ -241,13 +242,16 @@ final class Feeder {
       long number = announce(report.phone());
       long time = report.timeMillis();
       long epoch = epochs.at(time);
+      PositionUse use = feed.useOf(report.lat(), report.lon(), report.accuracy(), epoch);
       if (time < fromMillis || time >= toMillis) {
         losses.noteUnwanted();
         refuse(number, epoch, time < fromMillis ? Verdict.LATE : Verdict.FUTURE);
-      } else if (!feed.hasFix(report.lat(), report.lon(), report.accuracy())) {
+      } else if (use == PositionUse.NONE) {
+        refuse(number, epoch, Verdict.INACCURATE);
+      } else if (use == PositionUse.WITHHELD) {
         next.accept(new Row(number, phone, time, false, Double.NaN, Double.NaN, 0, 0));
       } else {
-        boolean placed = feed.serves(report.lat(), report.lon());
+        boolean placed = feed.serves(report.lat(), report.lon(), epoch);
         Row row =
             new Row(
                 number,

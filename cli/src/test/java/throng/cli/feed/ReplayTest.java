@@ -311,6 +311,21 @@ class ReplayTest {
   }
 
   @Test
+  void anEarlyRowFromOutsideIsRefusedWithoutTheOthersOfItsEpoch() {
+    for (int skew = 1; skew < 40; skew++) {
+      Cluster cluster = new Cluster(Epochs.NONE, 2000);
+      cluster.addUnplaced(-1, NOW + skew, Double.NaN);
+      for (long epoch = NOW; epoch < NOW + 40; epoch++) {
+        cluster.add(recording(epoch, 1, 190));
+        for (int phone = 0; phone < 10; phone++) {
+          cluster.addUnplaced(-2 - phone, epoch, 10);
+        }
+      }
+      assertThat(cluster.replay(List.of()).refused.keySet()).isSubsetOf(1L);
+    }
+  }
+
+  @Test
   void anInputThatBreaksOffSendsNothingThatWaits() {
     Cluster cluster = new Cluster(Epochs.NONE, ROOMY).add(recording(NOW, 10, 100));
     cluster.replay.abandon();

@@ -1,5 +1,6 @@
 package throng.client.wire;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -7,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Node;
 import throng.model.Role;
+import throng.model.RuleChange;
 import throng.model.Rules;
 import throng.net.rpc.Codec;
 import throng.net.rpc.Empty;
@@ -44,6 +46,7 @@ public final class FeedProtocol {
    * @param published verdicts are ready for this epoch and all before
    * @param catalog the version of the catalog that {@code proxies} is from
    * @param rules those of the current epoch
+   * @param changes those that are set for later epochs, in order
    * @param admitted for each open epoch that {@linkplain Shedding sheds}, the share that it takes.
    *     An epoch's share only ever falls, so the least that any proxy has given holds.
    */
@@ -54,12 +57,13 @@ public final class FeedProtocol {
       long catalog,
       List<Node> proxies,
       @Nullable Rules rules,
+      @Nullable List<RuleChange> changes,
       @Nullable Map<Long, Integer> admitted) {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     /** A view that leaves the rules as a feed has them. */
     public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
-      this(boot, nowMillis, published, catalog, proxies, null, null);
+      this(boot, nowMillis, published, catalog, proxies, null, null, null);
     }
   }
 
@@ -76,7 +80,11 @@ public final class FeedProtocol {
    * @param done it will send nothing more, so nothing need wait for it
    * @param due for the epochs that it has passed, from the newest published; null if it won't say
    */
-  public record Progress(long feed, long epoch, boolean done, @Nullable List<Due> due) {
+  public record Progress(
+      @JsonDeserialize(using = FeedId.class) long feed,
+      long epoch,
+      boolean done,
+      @Nullable List<Due> due) {
     public static final int MAX_DUE = 128;
 
     public boolean passed(long other) {
@@ -101,7 +109,12 @@ public final class FeedProtocol {
       cbor(102, "progress", Progress.class, Empty.class);
 
   /** Asks for a feed's verdicts in some shards of a published epoch. */
-  public record Ask(long feed, long epoch, List<Integer> shards) {}
+  public record Ask(
+      @JsonDeserialize(using = FeedId.class) long feed, long epoch, List<Integer> shards) {
+    public Ask {
+      shards = List.copyOf(shards);
+    }
+  }
 
   /**
    * What became of a feed's parcels in one shard.
@@ -128,7 +141,8 @@ public final class FeedProtocol {
    * @param refused those whose verdict was {@code late}
    * @param feed lets the proxies tell that its source lags; null if it won't say
    */
-  public record Lateness(long moved, long refused, @Nullable Long feed) {}
+  public record Lateness(
+      long moved, long refused, @JsonDeserialize(using = FeedId.class) @Nullable Long feed) {}
 
   public static final RpcMethod<Lateness, Empty> LATENESS =
       cbor(105, "lateness", Lateness.class, Empty.class);

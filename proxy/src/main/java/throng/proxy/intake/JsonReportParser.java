@@ -137,15 +137,18 @@ final class JsonReportParser {
 
     private String phone() {
       JsonNode phone = get(ReportField.PHONE);
-      if (!phone.isTextual() && !phone.isIntegralNumber()) {
+      boolean whole = phone.isDouble() && phone.canConvertToExactIntegral();
+      if (!phone.isTextual() && !phone.isIntegralNumber() && !whole) {
         throw new IllegalArgumentException("phone must be text");
       }
-      PhoneNames.problem(phone.asText())
+      // As a CSV has it, so that one too long to be exact is refused alike.
+      String name = whole ? phone.bigIntegerValue() + ".0" : phone.asText();
+      PhoneNames.problem(name)
           .ifPresent(
               problem -> {
                 throw new IllegalArgumentException("phone " + problem);
               });
-      return phone.asText();
+      return name;
     }
 
     private long time() {

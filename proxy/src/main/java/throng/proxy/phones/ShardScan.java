@@ -25,6 +25,9 @@ import throng.proxy.places.Visits;
  * each phone the newest report wins. The phone is then in a cell, or nowhere, or has fallen silent.
  */
 final class ShardScan {
+  /** The position of a phone that has left. No service area holds it, however it is widened. */
+  private static final long LEFT = pack(Rows.NO_POSITION, 0);
+
   /** In place of a position's time: it has had no position for an hour. */
   private static final int NO_FIX = Integer.MIN_VALUE;
 
@@ -140,8 +143,8 @@ final class ShardScan {
       motion = pack(source, (int) motion);
       if (fixTime >= window.oldest()) {
         sources.addPhone(source);
-        locate(rank, position, (int) motion, fixTime, winner);
-        next.add(rank, position, motion, pack(fixTime, heardTime));
+        boolean inside = locate(rank, position, (int) motion, fixTime, winner);
+        next.add(rank, inside ? position : LEFT, motion, pack(fixTime, heardTime));
       } else if (heardTime >= window.oldest() && (fixTime != SILENT || at > first)) {
         phones++;
         sources.addPhone(source);
@@ -154,15 +157,18 @@ final class ShardScan {
     }
   }
 
-  /** Counts a phone where its report puts it. {@code row} is that report's, if it is a new one. */
-  private void locate(long rank, long reported, int velocity, int fixTime, int row) {
+  /**
+   * Counts a phone where its report puts it, and returns whether that is in the service area.
+   * {@code row} is that report's, if it is a new one.
+   */
+  private boolean locate(long rank, long reported, int velocity, int fixTime, int row) {
     long position = reported;
     long cell = grid.cellAt((int) position, high(position));
     if (cell < 0) {
       if (row != NO_ROW) {
         outcomes.refuse(row, Verdict.OUTSIDE);
       }
-      return;
+      return false;
     }
     int speed = velocity >>> Short.SIZE;
     int heading = (char) velocity;
@@ -184,6 +190,7 @@ final class ShardScan {
       keys.add(CellTally.key(cell, motion));
     }
     visits.see(rank, (int) position, high(position), motion != Motions.STILL, row != NO_ROW);
+    return true;
   }
 
   /**

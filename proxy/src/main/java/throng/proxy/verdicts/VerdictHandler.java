@@ -12,6 +12,7 @@ import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.FeedProtocol.Watch;
 import throng.client.wire.Shards;
+import throng.model.Catalog;
 import throng.model.Node;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
@@ -67,20 +68,21 @@ public final class VerdictHandler {
         .await(
             now -> watch.immediately() || now.published() > watch.published(),
             FeedProtocol.WATCH_MILLIS)
-        .thenApply(
-            now ->
-                new View(
-                    peers.boot(),
-                    clock.nowMillis(),
-                    now.published(),
-                    ledgerClient.catalog().version(),
-                    peers.all(),
-                    ledgerClient
-                        .catalog()
-                        .rulesAt(
-                            context.settings().parameters(),
-                            Math.max(clock.current(), now.published())),
-                    shedder.sharesForFeeds()));
+        .thenApply(now -> view(now.published()));
+  }
+
+  private View view(long published) {
+    Catalog catalog = ledgerClient.catalog();
+    long epoch = Math.max(clock.current(), published);
+    return new View(
+        peers.boot(),
+        clock.nowMillis(),
+        published,
+        catalog.version(),
+        peers.all(),
+        catalog.rulesAt(context.settings().parameters(), epoch),
+        catalog.changes().stream().filter(change -> change.from() > epoch).toList(),
+        shedder.sharesForFeeds());
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

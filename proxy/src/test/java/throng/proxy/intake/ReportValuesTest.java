@@ -3,7 +3,9 @@ package throng.proxy.intake;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +73,58 @@ class ReportValuesTest {
 
     assertThat(none.verdict).isEqualTo(Verdict.INACCURATE);
     assertThat(good).allMatch(each -> each.verdict == Verdict.COUNTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "45.005, 10.01, 300, INACCURATE, 30",
+    "45.011, 10.01, 300, INACCURATE, 0",
+    "45.005, 10.023, 300, INACCURATE, 0",
+    "45.005, 10.025, 300, OUTSIDE, 0",
+    "41.9, 12.5, 300, OUTSIDE, 0",
+    "41.9, 12.5, 500000, INACCURATE, 0",
+    "0, 0, 5, INACCURATE, 0",
+    "45.005, 10.01, -1, INACCURATE, 0"
+  })
+  void aPoorFixAddsToTheTotalOnlyFromInsideTheServiceArea(
+      double lat, double lon, double accuracy, Verdict verdict, int added) {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    long now = cluster.world.nowMillis();
+    long epoch = cluster.sendCrowd(feed, 20, now).get(0).epoch;
+    for (int phone = 0; phone < 30; phone++) {
+      cluster.send(feed, new Report("rough" + phone, now, lat, lon, 0, 0, accuracy));
+    }
+    cluster.finish(feed);
+
+    assertThat(cluster.totals()).isEqualTo(Map.of(Verdict.COUNTED, 20L, verdict, 30L));
+    assertThat(cluster.archive.manifests())
+        .filteredOn(manifest -> manifest.epoch() == epoch)
+        .map(cluster.archive::weight)
+        .containsExactly(20 + added);
+  }
+
+  @Test
+  void aReportWithoutAPositionHasNoneWhateverTheMaximumError() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    List<Verdict> verdicts = new ArrayList<>();
+    Feed feed = cluster.feed("a", (tag, epoch, verdict, sent, answered) -> verdicts.add(verdict));
+    feed.setMaxError(Double.POSITIVE_INFINITY);
+    feed.sendWithoutPosition(1, feed.phone("p"), cluster.world.nowMillis());
+    cluster.finish(feed);
+
+    assertThat(verdicts).containsExactly(Verdict.INACCURATE);
+  }
+
+  @Test
+  void jsonTakesAWholeNumberWithAPointAsAPhoneIfItIsExact() {
+    String rest = ", 'time': 1799169303, " + PLACE + "}";
+    List<JsonReportParser.Row> rows =
+        read("{'reports': [{'phone': 15550100.0%1$s, {'phone': 12345678901234568.0%1$s]}"
+                .formatted(rest))
+            .rows();
+    assertThat(rows.get(0).report().phone()).isEqualTo("15550100.0");
+    assertThat(rows.get(1).problem()).contains("too long to be exact");
   }
 
   @Test
