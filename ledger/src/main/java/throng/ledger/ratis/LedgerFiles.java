@@ -6,16 +6,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.server.storage.StorageImplUtils;
@@ -43,8 +41,12 @@ final class LedgerFiles {
   /** As much as Ratis claims at a time. */
   private static final int PROBE_BYTES = 4 << 20;
 
+  /** A read error that outlasts so many starts, a second apart, is taken for a bad sector. */
+  private static final int READ_ATTEMPTS = 60;
+
   private final Path root;
   private final Path group;
+  private int readFailures;
 
   LedgerFiles(Path root) throws IOException {
     this.root = DurableFiles.createFolders(root.toAbsolutePath());
@@ -120,14 +122,34 @@ final class LedgerFiles {
     }
     try {
       check();
-    } catch (FileSystemException e) {
+      readFailures = 0;
+    } catch (FileSystemException | FileNotFoundException e) {
       throw e; // No permission, or no file handles: the files themselves may be fine.
     } catch (IOException | FormatException | IllegalStateException | IllegalArgumentException e) {
       if (e instanceof FormatException format && !format.isCorrupt()) {
         throw format;
       }
+      Optional<String> unreadable = unreadable();
+      if (unreadable.isPresent() && ++readFailures < READ_ATTEMPTS) {
+        throw new IOException(unreadable.get());
+      }
+      readFailures = 0;
       setAside(FaultLatch.describe("its files are damaged", e));
     }
+  }
+
+  /** Why the disk does not give one of the files, whatever is in it. */
+  private Optional<String> unreadable() {
+    for (Path file : MoreFiles.fileTraverser().breadthFirst(group)) {
+      try {
+        if (Files.isRegularFile(file)) {
+          LogSegments.readThrough(file);
+        }
+      } catch (IOException e) {
+        return Optional.of("can't read %s (%s)".formatted(file, e.getMessage()));
+      }
+    }
+    return Optional.empty();
   }
 
   void setAside(String reason) throws IOException {
@@ -148,54 +170,14 @@ final class LedgerFiles {
             RaftStorage.StartupOption.RECOVER,
             CorruptionPolicy.EXCEPTION)) {
       storage.initialize();
-      checkLog(storage, snapshot.map(found -> found.position).orElse(LogPosition.NONE).index());
+      LogSegments.check(
+          storage, snapshot.map(found -> found.position).orElse(LogPosition.NONE).index());
       deleteTree(storage.getStorageDir().getTmpDir().toPath());
       // Ratis keeps the members in a file with no checksum. The snapshot and the log have them too.
       Path members = log().resolve("raft-meta.conf");
       Files.deleteIfExists(members);
       if (snapshot.isPresent()) {
         Files.write(members, snapshot.get().configuration);
-      }
-    }
-  }
-
-  /**
-   * Checks that the segments run on from the snapshot without a gap, and deletes those that it
-   * covers: Ratis would take their end for the end of the log.
-   *
-   * <p>Only the open segment may end in a bad entry, where Ratis cuts it. A power cut can leave
-   * that on all members at once, so it must not cost a member the rest of its log.
-   */
-  private static void checkLog(RaftStorage storage, long snapshotIndex) throws IOException {
-    long next = snapshotIndex + 1;
-    for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
-      String name = segment.getPath().getFileName().toString();
-      boolean open = name.startsWith("log_inprogress_");
-      AtomicLong last = new AtomicLong(-1);
-      int count =
-          LogSegment.readSegmentFile(
-              segment.getPath().toFile(),
-              segment.getStartEnd(),
-              RatisSettings.BATCH,
-              open ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
-              null,
-              entry -> last.set(entry.getIndex()));
-      long first = last.get() - count + 1;
-      boolean whole =
-          open
-              ? count == 0 || name.equals("log_inprogress_" + first)
-              : name.equals("log_" + first + "-" + last.get());
-      if (!whole) {
-        throw new IOException(name + " does not hold the entries that its name says");
-      }
-      if (last.get() <= snapshotIndex) {
-        Files.delete(segment.getPath());
-      } else if (first > next || (first < next && next > snapshotIndex + 1)) {
-        throw new IOException(name + " does not follow entry " + (next - 1));
-      } else {
-        next = last.get() + 1;
-        // Ratis takes all that it reads to be on the disk, even after the process was killed.
-        DurableFiles.sync(segment.getPath());
       }
     }
   }

@@ -1,6 +1,7 @@
 package throng.ledger.ratis;
 
 import com.google.common.net.HostAndPort;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,11 +55,19 @@ public final class RatisSettings {
   private RatisSettings() {}
 
   static RaftProperties properties(Path storage, HostAndPort listen) {
-    RaftProperties p = new RaftProperties();
+    RaftProperties p =
+        new RaftProperties() {
+          /** Ratis would keep the path as text, and split it at each comma. */
+          @Override
+          public List<File> getFiles(String name, List<File> otherwise) {
+            return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                ? List.of(storage.toFile())
+                : super.getFiles(name, otherwise);
+          }
+        };
     RaftConfigKeys.Rpc.setType(p, new GatedTransportType());
     GrpcConfigKeys.Server.setHost(p, listen.getHost());
     GrpcConfigKeys.Server.setPort(p, listen.getPort());
-    RaftServerConfigKeys.setStorageDir(p, List.of(storage.toFile()));
 
     // A new leader then needs no TLS handshake: it uses the connections that won it the votes.
     GrpcConfigKeys.Server.setHeartbeatChannel(p, false);
@@ -77,8 +86,6 @@ public final class RatisSettings {
     Write.setByteLimit(p, SizeInBytes.valueOf(AppendForwarder.MAX_PENDING_BYTES));
     // Composed appends reach the log on another thread, outside the gate's lock.
     Log.setAppendEntriesComposeEnabled(p, false);
-    // Cuts the open segment at a torn write. Folder has checked the closed ones strictly.
-    Log.setCorruptionPolicy(p, Log.CorruptionPolicy.WARN_AND_RETURN);
 
     Log.setSegmentSizeMax(p, SEGMENT);
     Log.setSegmentCacheNumMax(p, 2);

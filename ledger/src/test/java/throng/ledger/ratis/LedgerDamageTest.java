@@ -124,4 +124,35 @@ class LedgerDamageTest {
       cluster.awaitAgreement();
     }
   }
+
+  @Test
+  void aLogThatNoMemberCanReadForAWhileIsKept(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      cluster.all().forEach(Proxy::stop);
+      Path away = Files.createDirectory(home.resolve("away"));
+      Path back = home.resolve("back");
+      for (Proxy proxy : cluster.all()) {
+        // Not even root can open a link that leads nowhere.
+        Path segment = proxy.files(OPEN_SEGMENT).get(0);
+        Files.move(segment, away.resolve(proxy.name()));
+        Files.createSymbolicLink(segment, back.resolve(proxy.name()));
+      }
+      cluster.start(cluster.all());
+      for (Proxy proxy : cluster.all()) {
+        eventually(() -> assertThat(proxy.problems()).contains("has stopped", "log_inprogress_"));
+      }
+
+      Files.move(away, back);
+      cluster.commit("after");
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
+  void theFoldersPathMayHaveAComma(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home.resolve("halvern,test"), 3, 0)) {
+      assertThat(cluster.leader().files(OPEN_SEGMENT)).isNotEmpty();
+      assertThat(home.resolve("halvern")).doesNotExist();
+    }
+  }
 }
