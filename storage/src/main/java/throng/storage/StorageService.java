@@ -294,6 +294,9 @@ public final class StorageService implements Service {
       if (!warmedUp) {
         store.blockStore().anySegment().ifPresent(this::warmUp);
       }
+    } else if (store.disk().problem().isPresent()) {
+      // It can't catch up without room.
+      maintenance.freeRoom();
     }
     long newest = store.chain().newest();
     if (newest != Epochs.NONE) {

@@ -129,10 +129,13 @@ public final class DiskWriter {
     return Optional.ofNullable(failure);
   }
 
-  /** Reads part of a file, on any thread. */
+  /** Reads part of a file, on any thread. The length may be a damaged one, from the file itself. */
   public static byte[] read(Path file, long offset, int length) throws IOException {
-    byte[] bytes = new byte[length];
     try (FileChannel channel = FileChannel.open(file, READ)) {
+      if (length > channel.size() - offset) {
+        throw new EOFException(file + " is cut short");
+      }
+      byte[] bytes = new byte[length];
       for (int done = 0; done < length; ) {
         int count = channel.read(piece(bytes, done), offset + done);
         if (count < 0) {
@@ -140,8 +143,8 @@ public final class DiskWriter {
         }
         done += count;
       }
+      return bytes;
     }
-    return bytes;
   }
 
   private CompletableFuture<Long> submit(Kind kind, Path file, byte[] bytes) {

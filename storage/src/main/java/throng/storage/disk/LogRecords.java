@@ -5,11 +5,13 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import throng.model.Format;
 import throng.model.FormatException;
@@ -57,10 +59,28 @@ public final class LogRecords {
         DiskWriter.read(log, location.offset + Integer.BYTES, location.length - Integer.BYTES));
   }
 
-  /** Visits the content of every whole record, and returns the log's length. */
+  /**
+   * Visits the content of every whole record, and returns the log's length. A sector that can't be
+   * read costs only its own records, and its error is thrown once the others have been visited.
+   */
   public static long scan(Path log, BiConsumer<byte[], Location> visitor) throws IOException {
+    return scan(log, visitor, () -> false);
+  }
+
+  /** The same, but a bad sector is no error if the caller then has all that it looks for. */
+  public static long scan(Path log, BiConsumer<byte[], Location> visitor, BooleanSupplier hasAll)
+      throws IOException {
+    try (SeekableByteChannel channel = Files.newByteChannel(log)) {
+      return scan(channel, visitor, hasAll);
+    }
+  }
+
+  static long scan(
+      SeekableByteChannel log, BiConsumer<byte[], Location> visitor, BooleanSupplier hasAll)
+      throws IOException {
+    SectorStream sectors = new SectorStream(log);
     try (CountingInputStream in =
-        new CountingInputStream(new BufferedInputStream(Files.newInputStream(log), 1 << 16))) {
+        new CountingInputStream(new BufferedInputStream(sectors, 1 << 16))) {
       while (true) {
         long offset = in.getCount();
         in.mark(MAX_BYTES + HEAD);
@@ -72,6 +92,9 @@ public final class LogRecords {
         } else {
           in.reset();
           if (in.read() < 0) {
+            if (!hasAll.getAsBoolean()) {
+              sectors.requireWhole();
+            }
             return offset;
           }
         }

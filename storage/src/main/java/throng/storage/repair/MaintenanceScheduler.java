@@ -232,6 +232,13 @@ public final class MaintenanceScheduler {
     }
   }
 
+  /** Deletes what has expired, unless a span is being worked on: that does it when it is done. */
+  public void freeRoom() {
+    if (!running) {
+      expire();
+    }
+  }
+
   private void expire() {
     long firstKept = store.chain().firstKeptSpan();
     if (firstKept > expiredBefore) {

@@ -313,7 +313,8 @@ public final class BlockStore {
                   if (damagedBefore) {
                     unlisted.put(Digest.of(content), at);
                   }
-                }),
+                },
+                () -> !found.isEmpty() && found.containsAll(expected.values())),
         failure -> {
           if (!log.equals(logs.get(span))) {
             return;

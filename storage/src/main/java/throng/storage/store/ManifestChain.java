@@ -47,6 +47,9 @@ public final class ManifestChain {
   private @Nullable ChainedManifest head;
   private int history;
 
+  /** The highest expiry mark of the signed manifests that fit, be they written or not. */
+  private long offeredMark = Epochs.NONE;
+
   /**
    * Manifests that are missing.
    *
@@ -153,7 +156,9 @@ public final class ManifestChain {
   /** Spans before this one have wholly expired. */
   public long firstKeptSpan() {
     return spans.span(
-        head == null ? Epochs.NONE : Math.min(head.epoch(), head.manifest().expiredBefore()));
+        head == null
+            ? Epochs.NONE
+            : Math.min(head.epoch(), Math.max(offeredMark, head.manifest().expiredBefore())));
   }
 
   public boolean knows(long from, long to) {
@@ -206,6 +211,10 @@ public final class ManifestChain {
     if (!isWanted(chained)) {
       return CompletableFuture.completedFuture(null);
     }
+    if (chained.isSigned()) {
+      // A full disk takes no manifest until something has expired.
+      offeredMark = Math.max(offeredMark, chained.manifest().expiredBefore());
+    }
     int began = history;
     return files
         .write(chained)
@@ -257,6 +266,7 @@ public final class ManifestChain {
             ? epochs.span(first.run().decides())
             : epochs;
     history++;
+    offeredMark = Epochs.NONE;
     if (epochs.contains(newest())) {
       head = null;
     }

@@ -388,7 +388,9 @@ public final class ManifestFiles {
     return new Scrubber.Check(
         () ->
             LogRecords.scan(
-                log, (content, at) -> found.add(ChainedManifest.fromRecord(content).id())),
+                log,
+                (content, at) -> found.add(ChainedManifest.fromRecord(content).id()),
+                () -> expected.stream().allMatch(each -> found.contains(each.id()))),
         failure -> {
           List<ChainedManifest> lost =
               expected.stream().filter(at -> !found.contains(at.id()) && has(at.id())).toList();
