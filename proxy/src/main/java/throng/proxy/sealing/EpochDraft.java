@@ -28,8 +28,13 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  */
 record EpochDraft(
     long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
-  /** With each decision the expiry mark moves at most an epoch and this, so it can't jump. */
+  /**
+   * With each decision the expiry mark moves at most an epoch and this, so no clock can make it
+   * jump.
+   */
   private static final long CATCH_UP_MILLIS = 60_000;
+
+  private static final long HOUR_MILLIS = 3_600_000;
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
   Rules rules() {
@@ -88,12 +93,24 @@ record EpochDraft(
 
   private long expiryMark() {
     Epochs epochs = parameters.epochs();
-    long due = epochs.at(epochs.endMillis(epoch) - catalog.retentionAt(parameters, epoch));
+    long due = epochs.at(epochs.endMillis(epoch) - retentionMillis(epoch));
     Manifest last = before.last();
     if (last == null) {
       return due;
     }
     long step = 1 + Math.max(1, CATCH_UP_MILLIS / epochs.lengthMillis());
-    return Math.max(last.expiredBefore(), Math.min(due, last.expiredBefore() + step));
+    long shortened =
+        Math.max(0, retentionMillis(last.epoch()) - retentionMillis(epoch)) / epochs.lengthMillis();
+    return Math.max(last.expiredBefore(), Math.min(due, last.expiredBefore() + step + shortened));
+  }
+
+  /**
+   * A shorter retention counts from an hour after it comes into force. Even if it was decided late,
+   * one decision then sees it fall, and moves the mark by as much.
+   */
+  private long retentionMillis(long at) {
+    long hourBefore = at - HOUR_MILLIS / parameters.epochMillis();
+    return Math.max(
+        catalog.retentionAt(parameters, hourBefore), catalog.retentionAt(parameters, at));
   }
 }

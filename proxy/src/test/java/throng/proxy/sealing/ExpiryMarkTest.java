@@ -1,0 +1,73 @@
+package throng.proxy.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import throng.client.wire.Shedding;
+import throng.model.Bounds;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.EpochTotals;
+import throng.model.Headcount;
+import throng.model.Manifest;
+import throng.model.Parameters;
+import throng.model.RuleChange;
+import throng.proxy.decisions.LedgerState;
+
+/** A cluster that keeps 92 days, in epochs of ten seconds. */
+class ExpiryMarkTest {
+  private static final long HOUR = 360;
+  private static final long DAY = 24 * HOUR;
+  private static final long START = 500_000 * HOUR;
+
+  private final Parameters parameters =
+      Parameters.defaults(new Bounds(10, 45, 10.02, 45.01), ClockSource.WALL);
+  private List<RuleChange> changes = List.of();
+  private LedgerState state = LedgerState.NOTHING;
+
+  @Test
+  void aShorterRetentionIsInFullEffectAnHourAfterItComesIntoForce() {
+    keep(2 * HOUR, START + HOUR);
+
+    assertThat(seal(START, START + 2 * HOUR + 1)).isEqualTo(START + 1);
+  }
+
+  @Test
+  void soIsOneThatIsDecidedJustAfterItsHourHasBegun() {
+    seal(START, START + HOUR + 2);
+    keep(2 * HOUR, START + HOUR);
+
+    assertThat(seal(START + HOUR + 2, START + 2 * HOUR + 1)).isEqualTo(START + 1);
+  }
+
+  @Test
+  void aClockThatIsAheadAsTheRetentionFallsGainsOnlyAMinuteAnEpoch() {
+    keep(30 * DAY, START + HOUR);
+    seal(START, START + 1);
+
+    assertThat(seal(START + 40 * DAY, START + 40 * DAY + 10))
+        .isEqualTo(START + 1 - 30 * DAY + 10 * 7);
+  }
+
+  private void keep(long epochs, long from) {
+    RuleChange first = RuleChange.initial(parameters);
+    changes =
+        List.of(
+            new RuleChange(from, first.bounds(), first.k(), first.carryMillis(), epochs * 10_000));
+  }
+
+  /** Gives the last mark. */
+  private long seal(long first, long end) {
+    Catalog catalog =
+        new Catalog(1, List.of(), List.of(), List.of(), List.of(), List.of(), changes);
+    for (long epoch = first; epoch < end; epoch++) {
+      EpochDraft draft = new EpochDraft(epoch, Shedding.ALL, parameters, catalog, state);
+      Manifest manifest =
+          draft.manifest(Map.of(), EpochTotals.V2.ofGap(draft.rules()), Headcount.NONE);
+      state = new LedgerState(null, manifest, List.of(), List.of(), false);
+    }
+    return state.last().expiredBefore();
+  }
+}
