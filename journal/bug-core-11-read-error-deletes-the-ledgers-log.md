@@ -13,6 +13,8 @@ A closed segment that could not be opened was set aside as damaged, because Rati
 A file that can't be opened stops the member, with its name in `status`, until it can. A file that opens but gives read errors is tried for a minute, and only
 then set aside as a bad sector; it is not deleted.
 
+**An attempt that failed.** Strict reading alone: Ratis also deletes an open segment as it lists them, if `File.length` gives 0, as it does on any error. So every file is read first.
+
 **Test.** `LedgerDamageTest.aLogThatNoMemberCanReadForAWhileIsKept`. The minute of read errors has no test.
 
-**Cost.** The open segment is read once more at a start. A member with a bad sector rejoins a minute later than it did.
+**Cost.** The log is read twice more at a start. A member with a bad sector rejoins a minute later than it did.

@@ -36,6 +36,10 @@ final class LogSegments {
    * covers: Ratis would take their end for the end of the log.
    */
   static void check(RaftStorage storage, long snapshotIndex) throws IOException {
+    // Merely listing them, Ratis deletes an open segment whose length it can't learn.
+    for (Path file : MoreFiles.listFiles(storage.getStorageDir().getCurrentDir().toPath())) {
+      readThrough(file);
+    }
     long next = snapshotIndex + 1;
     for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
       String name = segment.getPath().getFileName().toString();
