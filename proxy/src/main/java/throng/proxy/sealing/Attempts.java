@@ -24,6 +24,7 @@ final class Attempts {
   long waitingSince = Long.MAX_VALUE;
   int failures;
   List<Task> tasks = List.of();
+  Relay relay = Relay.NONE;
 
   private final PeerClient peers;
 

@@ -175,7 +175,8 @@ public final class Sealer {
     EpochDraft draft = draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories));
     HolderSurvey survey = new HolderSurvey(draft.epoch(), peers.all(), peers.shards(), inventories);
     TallyPlan plan =
-        new TallyPlan(draft, peers.shards(), inventories, current.shunned(), current.tasks);
+        new TallyPlan(draft, peers.shards(), inventories, current.shunned(), current.tasks)
+            .through(current.relay);
     Set<String> silent = survey.silent();
     boolean needed =
         needs(current, survey, silent) || (plan.hasReports() && plan.needsTableOf(silent));
@@ -232,9 +233,7 @@ public final class Sealer {
                       && united.join().stream().anyMatch(link -> talliers.contains(link.source()));
               if (alone
                   || (needs(current, survey, unheard) && worthWaiting(current, draft, unheard))) {
-                current.patient |= current.hasSuspect() || badLinks.isEmpty();
-                current.suspect(badLinks);
-                return CompletableFuture.completedFuture(false);
+                return getAround(current, draft, plan, badLinks).thenApply(done -> false);
               }
               TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
               MissingPhones missing =
@@ -244,6 +243,39 @@ public final class Sealer {
               return current
                   .relyingOn(talliers, builder.build(cloakers(current, tallied)))
                   .thenCompose(release -> decide(draft.before(), release));
+            });
+  }
+
+  /**
+   * Prepares the next attempt. Where only the links between other proxies fail, this one relays
+   * their parcels, since passing over either end would leave some tables with one holder.
+   */
+  private CompletableFuture<Void> getAround(
+      Attempts current, EpochDraft draft, TallyPlan plan, Set<BadLink> badLinks) {
+    Set<String> ends = new HashSet<>();
+    badLinks.forEach(link -> ends.addAll(List.of(link.holder(), link.source())));
+    Runnable blame =
+        () -> {
+          current.patient |= current.hasSuspect() || badLinks.isEmpty();
+          current.suspect(badLinks);
+        };
+    if (ends.isEmpty()
+        || ends.contains(self)
+        || !current.shunned().isEmpty()
+        || current.relay.epoch() == draft.epoch()) {
+      blame.run();
+      return CompletableFuture.completedFuture(null);
+    }
+    Task task = plan.relay(self, badLinks);
+    return peers
+        .call(self, ProxyProtocol.UNITE, request(current, draft, task))
+        .thenAccept(
+            united -> {
+              if (united.unreached().isEmpty()) {
+                current.relay = Relay.of(draft.epoch(), self, task.duties());
+              } else {
+                blame.run();
+              }
             });
   }
 

@@ -1,5 +1,6 @@
 package throng.proxy.sealing;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
@@ -13,10 +14,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
+import throng.proxy.sealing.Attempts.BadLink;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Inventory;
@@ -34,6 +37,9 @@ final class TallyPlan {
 
   private final Shards shards;
   private final LedgerState state;
+  private final long epoch;
+  private final Set<String> answered;
+  private ImmutableSetMultimap<Integer, String> relayed = ImmutableSetMultimap.of();
   private final Map<Integer, Task> earlierTasks = new HashMap<>();
 
   /** For each shard, the proxies that answered, best first. */
@@ -55,6 +61,8 @@ final class TallyPlan {
     earlier.forEach(task -> task.duties().forEach(duty -> earlierTasks.put(duty.shard(), task)));
     this.shards = shards;
     state = draft.before();
+    epoch = draft.epoch();
+    answered = Set.copyOf(inventories.keySet());
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       long table = state.shard(shard).table();
       List<Candidate> ranked = new ArrayList<>();
@@ -119,6 +127,37 @@ final class TallyPlan {
     return candidates.get(shard).stream().limit(2).map(Candidate::proxy).toList();
   }
 
+  /** Has the holders fetch from a relay what it has, if it is of this epoch and has answered. */
+  TallyPlan through(Relay relay) {
+    if (relay.epoch() == epoch && answered.contains(relay.proxy())) {
+      relayed = relay.sources();
+    }
+    return this;
+  }
+
+  /** What a proxy must fetch to relay each shard whose holders need one of these links. */
+  Task relay(String proxy, Set<BadLink> links) {
+    return new Task(
+        proxy,
+        Stream.concat(tallies().stream(), unions().stream())
+            .flatMap(task -> task.duties.stream().filter(duty -> needsOneOf(links, task, duty)))
+            .map(Duty::shard)
+            .distinct()
+            .map(shard -> new Duty(shard, Decision.NONE, othersWithRows(shard, proxy)))
+            .toList());
+  }
+
+  private static boolean needsOneOf(Set<BadLink> links, Task task, Duty duty) {
+    return duty.sources().stream().anyMatch(from -> links.contains(new BadLink(task.proxy, from)));
+  }
+
+  private List<String> othersWithRows(int shard, String proxy) {
+    return candidates.get(shard).stream()
+        .filter(each -> each.rows > 0 && !each.proxy.equals(proxy))
+        .map(Candidate::proxy)
+        .toList();
+  }
+
   List<Task> tallies() {
     return tasks(0, duty -> true);
   }
@@ -145,8 +184,10 @@ final class TallyPlan {
       if (rank < ranked.size()) {
         Candidate chosen = ranked.get(rank);
         largest = Math.max(largest, Math.max(chosen.rows, state.shard(shard).phones()));
+        Set<String> atRelay = relayed.get(shard);
         List<String> sources =
             ranked.stream()
+                .filter(each -> !atRelay.contains(each.proxy))
                 .filter(each -> each.rows > 0 && each.digest != chosen.digest)
                 .map(Candidate::proxy)
                 .toList();
