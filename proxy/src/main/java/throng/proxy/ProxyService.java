@@ -261,7 +261,7 @@ public final class ProxyService implements Service {
     if (clock.nowMillis() != ClusterClock.NO_TIME) {
       shedder.tick(clock.nowMillis());
     }
-    holder.forgetThrough(Sealer.expired(clock, KEEP_MILLIS));
+    holder.expireThrough(Sealer.expired(clock, KEEP_MILLIS));
     if (clock.untilNextClose() < TICK_MILLIS) {
       loop.schedule(clock.untilNextClose(), this::onTime);
     }

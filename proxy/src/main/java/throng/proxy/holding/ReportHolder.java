@@ -204,12 +204,25 @@ public final class ReportHolder {
     forgetThrough(decision.epoch());
   }
 
-  /** Drops the reports of epochs that will never be sealed, and verdicts that are too old. */
-  public void forgetThrough(long epoch) {
+  /**
+   * Drops the reports of epochs that no sealer will ask for again. The oldest stays until the
+   * ledger has passed it, since its release may be in the log and yet commit.
+   */
+  public void expireThrough(long epoch) {
+    forget(held.isEmpty() ? Epochs.NONE : Math.min(held.firstKey(), epoch), epoch);
+  }
+
+  private void forgetThrough(long epoch) {
+    forget(Epochs.NONE, epoch);
+  }
+
+  /** Drops the reports of the epochs after one and up to another, and verdicts that are too old. */
+  private void forget(long after, long epoch) {
     frozenThrough = Math.max(frozenThrough, epoch);
     forgottenThrough = Math.max(forgottenThrough, epoch);
-    held.headMap(epoch, true).values().forEach(Tallier::close);
-    held.headMap(epoch, true).clear();
+    Map<Long, Tallier> gone = held.subMap(after, false, epoch, true);
+    gone.values().forEach(Tallier::close);
+    gone.clear();
     rulings.forgetOld();
     shedder.forgetThrough(epoch);
   }
