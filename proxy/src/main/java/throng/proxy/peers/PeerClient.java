@@ -80,6 +80,9 @@ public final class PeerClient {
     /** Its own {@link #roundTripMillis()}. */
     long toldRoundTripMillis;
 
+    /** How many proxies it can't reach. */
+    int toldDown;
+
     /** Whether it finds this proxy slow. */
     boolean toldSlow;
 
@@ -225,6 +228,25 @@ public final class PeerClient {
   public boolean passedOver() {
     List<Peer> judges = inContact().map(this::peer).toList();
     return Quorum.reached(judges.stream().filter(peer -> peer.toldSlow).count(), judges.size());
+  }
+
+  /**
+   * Whether the proxies that this one can't reach may have both copies of a report, while another
+   * that could lead reaches more.
+   */
+  public boolean outreached() {
+    Set<String> down = down();
+    return shards.sites().span(down)
+        && inContact()
+            .filter(node -> up(node) && node.voter() && !node.draining())
+            .anyMatch(node -> peer(node).toldDown < down.size());
+  }
+
+  private Set<String> down() {
+    return others().stream()
+        .filter(node -> !up(node))
+        .map(Node::name)
+        .collect(ImmutableSet.toImmutableSet());
   }
 
   /** The proxies that are up in other sites, and so may hold a second copy. */
@@ -376,6 +398,7 @@ public final class PeerClient {
         .ifPresent(
             peer -> {
               peer.toldAt = loop.elapsedMillis();
+              peer.toldDown = heartbeat.down();
               peer.toldRoundTripMillis = heartbeat.roundTripMillis();
               peer.toldSlow =
                   heartbeat.slow() != null && heartbeat.slow().contains(context.self().name());
@@ -399,6 +422,7 @@ public final class PeerClient {
         heldMillis.getAsLong(),
         roundTripMillis(),
         slow(Slowness::remembered),
+        down().size(),
         shedder.shares());
   }
 

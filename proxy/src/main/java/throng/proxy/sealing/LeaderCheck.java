@@ -10,13 +10,19 @@ import throng.proxy.publishing.LedgerReconciler;
 /**
  * Says whether this proxy may seal. Voters with old disks may have elected it, so a new leader asks
  * storage again. If storage does not answer, it stands aside for a proxy that may reach it. So does
- * one whose links are slow.
+ * one whose links are slow, and one that misses holders which another reaches.
  */
 public final class LeaderCheck {
   private static final long WAIT_MILLIS = 1500;
 
   /** The wait while storage may still be starting. */
   private static final long FIRST_WAIT_MILLIS = 30_000;
+
+  /** Proxies find one that has died at slightly different moments. */
+  private static final long OUTREACHED_MILLIS = 700;
+
+  /** If nobody takes the lead by then, a short epoch is better than none. */
+  private static final long HANDOVER_MILLIS = 10_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderCheck.class);
 
@@ -27,6 +33,9 @@ public final class LeaderCheck {
   private final LedgerReconciler reconciler;
   private boolean leading;
   private long electedAt;
+
+  /** When it last reached the holders as well as any other proxy that could lead. */
+  private long reachedAt;
 
   public LeaderCheck(
       Loop loop, PeerClient peers, LedgerClient ledgerClient, LedgerReconciler reconciler) {
@@ -54,6 +63,11 @@ public final class LeaderCheck {
 
   /** To be called several times a second. */
   public void tick() {
+    if (!leading || !peers.outreached()) {
+      reachedAt = loop.elapsedMillis();
+    } else if (loop.elapsedMillis() - reachedAt > OUTREACHED_MILLIS) {
+      ledgerClient.ledger().standAside();
+    }
     long own = peers.peakRoundTripMillis();
     long best = peers.bestRoundTripMillis();
     if (slowness.shouldHandOver(loop.elapsedMillis(), leading, own, best, peers.passedOver())) {
@@ -65,6 +79,7 @@ public final class LeaderCheck {
   boolean maySeal() {
     return leading
         && ledgerClient.ledger().leading()
+        && (!peers.outreached() || loop.elapsedMillis() - reachedAt > HANDOVER_MILLIS)
         && reconciler.heardMajoritySinceElection()
         && reconciler.caughtUp()
         && !reconciler.awaitsOperator();

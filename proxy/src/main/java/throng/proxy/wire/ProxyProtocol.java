@@ -38,6 +38,7 @@ public final class ProxyProtocol {
    * @param roundTripMillis within which half of the others answer it
    * @param slow the proxies that it has found slow for more than a moment; an older release does
    *     not say
+   * @param down how many of the others it can't reach
    * @param admitted the share of phones that each epoch takes, where that is not all
    */
   public record Heartbeat(
@@ -48,6 +49,7 @@ public final class ProxyProtocol {
       long heldMillis,
       long roundTripMillis,
       @Nullable Set<String> slow,
+      int down,
       Map<Long, Integer> admitted) {}
 
   public static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
