@@ -69,6 +69,7 @@ public final class FakePublisher {
   /** These go into each manifest from when they are set. */
   public int wholeShards = SHARDS;
 
+  int admitted = EpochCoverage.WHOLE;
   public List<EpochCoverage.District> districts = List.of();
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
@@ -229,8 +230,7 @@ public final class FakePublisher {
           epoch, head(), List.copyOf(blocks.values()), totals, expiredBefore);
     }
     EpochCoverage coverage =
-        new EpochCoverage(
-            EpochCoverage.WHOLE, EpochCoverage.WHOLE * wholeShards / SHARDS, districts);
+        new EpochCoverage(admitted, EpochCoverage.WHOLE * wholeShards / SHARDS, districts);
     int weight = rest == null ? 0 : rest.weight();
     return Manifest.of(
         epoch,

@@ -11,8 +11,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
+import throng.model.EpochCoverage;
 import throng.model.Place;
 
 /** A named place's different visitors, where its numbers leave something unsaid. */
@@ -76,6 +78,18 @@ class PlaceVisitorsTest {
     station.publish(60, 120);
 
     assertNear(station.ask(0, 120).get("people"), 1000, 0.08);
+  }
+
+  /** A quarter of the phones are taken from epoch 20 on. */
+  @ParameterizedTest
+  @CsvSource({"5, 3000", "22, 750"})
+  void visitorsAreScaledByTheShareThatWasTakenWhenTheyCame(int comes, int counted) {
+    StationCrowds station = new StationCrowds(1, 0).stay("early", 500, -9, -8);
+    station.stay("crowd", counted, comes, comes + 4).publish(0, 20);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE / 4;
+    station.publish(20, 28);
+
+    assertNear(station.ask(0, 28).get("people"), 3000, 0.1);
   }
 
   @Test

@@ -71,7 +71,7 @@ final class ShardScan {
     window = ScanWindow.of(context.terms(), context.epochs().lengthMillis());
     failing = context.terms().failing();
     Visits before = base == null ? Visits.NONE : base.visits();
-    visits = before.step(context.epoch(), context.geography().places(), carryMillis);
+    visits = before.step(context.epoch(), context.geography().places(), carryMillis, window::sheds);
     next = new PhoneTable.Builder(pool, outcomes.size() + (base == null ? 0 : base.size()));
   }
 

@@ -53,7 +53,18 @@ final class VisitCounter {
 
   /** Ends a visit, whose last epoch was that of the step before. */
   void leave(long phone, int place) {
-    long full = VisitorRecord.fullSlot(log.find(phone, place));
+    end(phone, place, 0);
+  }
+
+  /**
+   * Ends a visit because its phone is shed. Its entry is given back, for when it is taken again.
+   */
+  void interrupt(long phone, int place) {
+    end(phone, place, REFILL_SLOTS);
+  }
+
+  private void end(long phone, int place, int refund) {
+    long full = VisitorRecord.fullSlot(log.find(phone, place)) - refund;
     change(phone, VisitorRecord.of(place, false, previousSlot, full));
     added.row(place)[PlaceTally.PRESENT]--;
   }

@@ -3,6 +3,7 @@ package throng.proxy.places;
 import com.google.common.base.Preconditions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.function.LongPredicate;
 import throng.model.Epochs;
 import throng.model.Input;
 import throng.model.Output;
@@ -44,8 +45,13 @@ public final class Visits {
 
   /** Starts on a later epoch. Those between are gaps. */
   public Step step(long next, PlaceIndex index, long carryMillis) {
+    return step(next, index, carryMillis, phone -> false);
+  }
+
+  /** Starts on one that sheds some phones. They are not present, since answers make up for them. */
+  public Step step(long next, PlaceIndex index, long carryMillis, LongPredicate shed) {
     Preconditions.checkArgument(next > epoch, "epoch %s is not after %s", next, epoch);
-    return new Step(this, next, index, carryMillis);
+    return new Step(this, next, index, carryMillis, shed);
   }
 
   /** The epoch's counts. In a slot's last epoch this reads every record. */
@@ -108,7 +114,7 @@ public final class Visits {
     private final Visits before;
     private final long epoch;
     private final PlaceIndex index;
-    private final long silentSeconds;
+    private final LongPredicate shed;
     private final VisitCounter counter;
     private final WatchedPhone current;
     private final LongArrayList watched;
@@ -119,11 +125,12 @@ public final class Visits {
 
     private int nextRow;
 
-    private Step(Visits before, long epoch, PlaceIndex index, long carryMillis) {
+    private Step(
+        Visits before, long epoch, PlaceIndex index, long carryMillis, LongPredicate shed) {
+      this.shed = shed;
       this.before = before;
       this.epoch = epoch;
       this.index = index;
-      silentSeconds = SILENT_CARRIES * carryMillis / 1000;
       Epochs epochs = index.epochs();
       long previous = before.epoch == Epochs.NONE ? epoch : before.epoch;
       long slot = epochs.slot(epoch);
@@ -134,7 +141,8 @@ public final class Visits {
               counter,
               slot,
               slot != epochs.slot(previous),
-              (epoch - previous) * epochs.lengthMillis() / 1000);
+              (epoch - previous) * epochs.lengthMillis() / 1000,
+              SILENT_CARRIES * carryMillis / 1000);
       watched = new LongArrayList(before.watched.length + before.watched.length / 16);
       reach(0);
     }
@@ -185,7 +193,7 @@ public final class Visits {
     private void missUpTo(long phone) {
       for (; nextPhone < phone; advance()) {
         current.load(before.watched, nextRow);
-        if (current.miss(silentSeconds)) {
+        if (current.miss(shed.test(nextPhone))) {
           current.save(watched);
         }
       }

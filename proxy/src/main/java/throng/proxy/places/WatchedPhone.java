@@ -52,11 +52,28 @@ final class WatchedPhone {
   private static final int COUNTED = (1 << STAY_BITS) - 1;
   private static final int RATIONED = COUNTED - 1;
 
+  /** The longest stay that is not yet one of them. */
+  private static final int LONG_ENOUGH = RATIONED - 1;
+
+  /** What an epoch tells of the phone. */
+  private enum Sign {
+    /** A new report or a vector puts it there now. */
+    SHOWN,
+    /** Nothing new. Silence proves no stay. */
+    NONE,
+    /** Overload keeps it out of this epoch's counts. */
+    SHED
+  }
+
   private final PlaceIndex index;
   private final VisitCounter counter;
   private final long slot;
   private final boolean newSlot;
   private final int elapsedSeconds;
+  private final long mostSilentSeconds;
+
+  /** The part of the elapsed time that had no epoch. */
+  private final long gapSeconds;
 
   private long phone;
   private int away;
@@ -69,8 +86,18 @@ final class WatchedPhone {
   /** Whether it drove to its anchor in this step. */
   private boolean driven;
 
+  /** Whether it was silent for longer than a stay outlasts, which a gap can make it. */
+  private boolean unseen;
+
   WatchedPhone(
-      PlaceIndex index, VisitCounter counter, long slot, boolean newSlot, long elapsedSeconds) {
+      PlaceIndex index,
+      VisitCounter counter,
+      long slot,
+      boolean newSlot,
+      long elapsedSeconds,
+      long mostSilentSeconds) {
+    this.mostSilentSeconds = mostSilentSeconds;
+    gapSeconds = elapsedSeconds - index.epochs().lengthMillis() / 1000;
     this.index = index;
     this.counter = counter;
     this.slot = slot;
@@ -98,6 +125,7 @@ final class WatchedPhone {
     places = third & ((1L << SILENCE_SHIFT) - 1);
     stays = length > 3 ? rows[at + 3] : allCounted();
     driven = false;
+    unseen = false;
   }
 
   void save(LongArrayList rows) {
@@ -127,10 +155,11 @@ final class WatchedPhone {
     silentSeconds = 0;
     places = 0;
     stays = 0;
-    moveTo(index.at(longitude, latitude, slot), true);
+    moveTo(index.at(longitude, latitude, slot), Sign.SHOWN);
   }
 
   void see(int longitudeE7, int latitudeE7, boolean moving, boolean fresh) {
+    unseen = silentSeconds + gapSeconds > mostSilentSeconds;
     silentSeconds = 0;
     if (fresh) {
       boolean left = moving || furtherThan(AWAY_METRES, longitudeE7, latitudeE7);
@@ -146,17 +175,19 @@ final class WatchedPhone {
       longitude = longitudeE7;
       latitude = latitudeE7;
     }
-    moveTo(moved || newSlot ? index.at(longitude, latitude, slot) : places, fresh || moving);
+    moveTo(
+        moved || newSlot ? index.at(longitude, latitude, slot) : places,
+        fresh || moving ? Sign.SHOWN : Sign.NONE);
   }
 
   /** Whether a phone with no position is still watched: it is for a while, if it was at rest. */
-  boolean miss(long limitSeconds) {
+  boolean miss(boolean shed) {
     silentSeconds += elapsedSeconds;
-    if (onTheMove() || silentSeconds > limitSeconds) {
-      moveTo(0, false);
+    if (onTheMove() || silentSeconds > mostSilentSeconds) {
+      moveTo(0, Sign.NONE);
       return false;
     }
-    moveTo(newSlot ? index.at(longitude, latitude, slot) : places, false);
+    moveTo(newSlot ? index.at(longitude, latitude, slot) : places, shed ? Sign.SHED : Sign.NONE);
     return true;
   }
 
@@ -170,13 +201,9 @@ final class WatchedPhone {
     return (1L << ((bits + PlaceLocator.ID_BITS - 1) / PlaceLocator.ID_BITS * STAY_BITS)) - 1;
   }
 
-  /**
-   * Ends, continues and begins stays, in the order of their places.
-   *
-   * @param shown whether a new report or a vector puts the phone there now. Silence proves no stay.
-   */
-  private void moveTo(long now, boolean shown) {
-    if (now == places && stays == allCounted()) {
+  /** Ends, continues and begins stays, in the order of their places. */
+  private void moveTo(long now, Sign sign) {
+    if (now == places && stays == allCounted() && sign != Sign.SHED) {
       return;
     }
     long before = places;
@@ -193,7 +220,7 @@ final class WatchedPhone {
         beforeStays >>>= STAY_BITS;
       }
       if (first(after) == place) {
-        stays |= (long) continued(place, stay, shown) << (STAY_BITS * kept++);
+        stays |= (long) continued(place, stay, sign) << (STAY_BITS * kept++);
         after >>>= PlaceLocator.ID_BITS;
       } else if (stay == COUNTED) {
         counter.leave(phone, place);
@@ -202,13 +229,20 @@ final class WatchedPhone {
   }
 
   /** A stay after this step, from what it was; -1 if it is new. */
-  private int continued(int place, int stay, boolean shown) {
+  private int continued(int place, int stay, Sign sign) {
+    if (sign == Sign.SHED && stay == COUNTED) {
+      counter.interrupt(phone, place);
+      return LONG_ENOUGH;
+    }
+    if (sign == Sign.SHED && stay == RATIONED) {
+      return stay;
+    }
     if (stay >= RATIONED) {
       return stay == COUNTED || (newSlot && counter.enter(phone, place, false)) ? COUNTED : stay;
     }
-    int seconds = stay < 0 ? 0 : Math.min(RATIONED - 1, stay + elapsedSeconds);
+    int seconds = stay < 0 || unseen ? 0 : Math.min(LONG_ENOUGH, stay + elapsedSeconds);
     long needed = index.minStayMillis(place);
-    if (needed > 0 && (!shown || seconds * 1000L < needed)) {
+    if (sign == Sign.SHED || (needed > 0 && (sign != Sign.SHOWN || seconds * 1000L < needed))) {
       return seconds;
     }
     return counter.enter(phone, place, driven) ? COUNTED : RATIONED;

@@ -11,7 +11,9 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.VisitorLadder;
@@ -85,6 +87,47 @@ class VisitsTest {
     assertThat(silence().present(1)).isOne();
     assertThat(report(-45, false).present(1)).isOne();
     assertThat(report(12, false).visits(1)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1", "13, 0", "1440, 0"})
+  void aGapIsPartOfAStayOnlyIfSilenceWouldBe(int gap, int present) {
+    index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 120_000)));
+    report(100, false);
+    epoch += gap;
+
+    assertThat(report(100, false).present(1)).isEqualTo(present);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void aShedPhoneIsNotPresentAndIsAgainOnceItIsTaken(long minStayMillis) {
+    index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, minStayMillis)));
+    for (int i = 0; i < 7; i++) {
+      report(100, false);
+    }
+    for (int overload = 0; overload < 20; overload++) {
+      for (int i = 0; i < 3; i++) {
+        visits = visits.step(++epoch, index, CARRY, phone -> true).finish();
+        assertThat(visits.tally().present(1)).isZero();
+      }
+      assertThat(report(100, false).present(1)).as("after overload %d", overload).isOne();
+    }
+    assertThat(visits.tally().visitorsToday(1)).isOne();
+  }
+
+  /** It drives along a road 6 m outside, 120 m an epoch, and one fix errs by 10 m. */
+  @Test
+  @ExpectedToFail(
+      "est-7: one stray fix of passing traffic is a visit, so a roadside place reads high")
+  void aCarOnTheRoadOutsideIsNoVisitor() {
+    for (int i = 0; i < 5; i++) {
+      Visits.Step step = visits.step(++epoch, index, CARRY);
+      step.see(42, units(i == 2 ? 4 : -6), units(120 * (i - 2)), true, true);
+      visits = step.finish();
+    }
+
+    assertThat(visits.tally().visits(1)).isZero();
   }
 
   @Test

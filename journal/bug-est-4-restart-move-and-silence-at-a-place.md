@@ -1,0 +1,18 @@
+# est-4: a restart doubled a place's visitors, a move dropped them, and a gap counted as a stay
+
+**Found by** the `reports` tester, a model.
+
+**How it showed.** 100 phones that stayed through `down` and `up` read 200 (192 to 208). A place that was given other ground under its name read 100 for 160.
+One fix on each side of a four-hour gap counted as a stay of `min_stay`.
+
+**Cause.** A window's parts were added whole, though those present at a cut are in both. The opposite held between shapes: a later piece's first phones were always taken off,
+even on other ground. And `WatchedPhone` added a whole gap to a stay, since only an epoch without a report met the limit on silence.
+
+**Fix.** `PlaceAnswers.join` counts those on both sides of a cut once, looking a `min_stay` past a restart. After a restart the range reaches down to the larger part, since nobody knows who returned.
+`PeopleSum` takes a new shape's first phones off as far as the shapes overlap, and the range holds both extremes. A stay that is not yet a visit starts afresh after a gap longer than silence may be.
+
+**Tests.** `PlaceVisitorsTest.thoseWhoStayThroughARestartAreOneVisitor` and `aPlaceThatWasMovedHasTheVisitorsOfBothGrounds`; `VisitsTest.aGapIsPartOfAStayOnlyIfSilenceWouldBe`.
+
+**Options that lost.** Ending counted visits at a long gap too would empty every place with a `min_stay` after each one, though its phones had already proved their stay.
+
+**Cost.** Only estimates of stored windows change. Their `count` still adds the parts as [counts.md](../docs/counts.md#answers) defines, so it is high after a restart and low after a move.
