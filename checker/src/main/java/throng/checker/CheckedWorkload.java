@@ -61,7 +61,7 @@ import throng.protocol.BlockReader.StoredEpoch;
  */
 final class CheckedWorkload implements Closeable, LoadControl {
   /** Epochs that are sent before anything is demanded, while the JVMs warm up. */
-  private static final int WARM_UP_EPOCHS = 2;
+  private static final int WARM_UP_EPOCHS = CoverageCheck.WARM_UP_EPOCHS;
 
   private static final long TIME_TO_START_MILLIS = 120_000;
   private static final long POLL_MILLIS = 100;

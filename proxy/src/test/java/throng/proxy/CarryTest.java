@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -34,6 +35,19 @@ class CarryTest {
     assertThat(weights(cluster)).containsExactly(500, 500, 500, 500, 100, 100);
     assertThat(released(cluster)).allMatch(manifest -> manifest.coverage() == 1);
     StorageAudit.check(cluster);
+  }
+
+  @Test
+  @ExpectedToFail("core-19: an epoch without a report is a gap, though earlier reports still stand")
+  void aFeedThatSendsEveryTwentySecondsLeavesNoGap() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.mute("a");
+    for (int batch = 0; batch < 3; batch++) {
+      cluster.sendCrowd(feed, 100, cluster.world.nowMillis());
+      cluster.world.runFor(20_000);
+    }
+
+    assertThat(weights(cluster)).containsExactly(100, 100, 100, 100, 100);
   }
 
   @Test

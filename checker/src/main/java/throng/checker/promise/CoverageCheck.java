@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Location;
 import throng.checker.evidence.EpochPhones;
@@ -24,6 +26,9 @@ import throng.model.Parameters;
  * (P3), and that nearly every phone that is on is counted.
  */
 public final class CoverageCheck {
+  /** No service is promised in the first epochs of a run. */
+  public static final int WARM_UP_EPOCHS = 2;
+
   private static final double DOUBT = 0.02;
 
   /** In a smaller area, the holdback may hide more than the doubt. */
@@ -72,7 +77,7 @@ public final class CoverageCheck {
    * Checks the coverage that the scan finds for some areas, since their answers are held to that.
    */
   public void check(Map<String, ScanArea> areas) {
-    new UnknownCoverageCheck(history, times, findings).check(phones.keySet());
+    new UnknownCoverageCheck(history, times, findings).check(phones.keySet(), lostWhileWarmingUp());
     areas.entrySet().parallelStream()
         .forEach(
             area -> {
@@ -88,6 +93,15 @@ public final class CoverageCheck {
                 findings.add(Promise.P3, "coverage is %s, in %s", wrong, area.getKey());
               }
             });
+  }
+
+  /** A cold cluster may lose reports, and their phones are then all new to it. */
+  private Set<Long> lostWhileWarmingUp() {
+    return phones.entrySet().stream()
+        .limit(WARM_UP_EPOCHS)
+        .filter(epoch -> epoch.getValue().count(Presence.KEPT_OUT) > 0)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   private Optional<String> flaw(ScanArea area, long epoch, double coverage) {

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.TimeInterval;
 import throng.checker.scan.StoredObjects;
@@ -34,8 +35,8 @@ final class UnknownCoverageCheck {
     epochs = history.parameters().epochs();
   }
 
-  /** Takes a run's epochs in order. */
-  void check(Iterable<Long> run) {
+  /** Takes a run's epochs in order, and those of them that were overloaded without shedding. */
+  void check(Iterable<Long> run, Set<Long> overloaded) {
     long allowed =
         EPOCHS_AFTER_CARRY
             + LongMath.divide(
@@ -45,7 +46,8 @@ final class UnknownCoverageCheck {
     double lastKnownPhones = 0;
     List<Long> wrong = new ArrayList<>();
     for (long epoch : run) {
-      lastCause = meets(times.beyondBudget(), epoch) ? epoch : lastCause;
+      lastCause =
+          meets(times.beyondBudget(), epoch) || overloaded.contains(epoch) ? epoch : lastCause;
       ledgerLostIn = meets(times.ledgerLost(), epoch) ? epoch : ledgerLostIn;
       EpochSummary manifest = history.manifest(epoch);
       if (manifest == null

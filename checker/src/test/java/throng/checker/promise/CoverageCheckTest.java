@@ -104,7 +104,7 @@ class CoverageCheckTest {
     run.publish(epoch, weight, EpochCoverage.unknown(EpochCoverage.WHOLE));
     Findings findings = new Findings();
     new UnknownCoverageCheck(history(), run.times, findings)
-        .check(LongStream.rangeClosed(0, epoch).boxed().toList());
+        .check(LongStream.rangeClosed(0, epoch).boxed().toList(), Set.of());
     return findings.broken().keySet();
   }
 

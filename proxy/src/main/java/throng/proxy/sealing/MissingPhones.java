@@ -159,7 +159,8 @@ final class MissingPhones {
       Source source = each.before();
       if (!source.forgotten()) {
         ofNewSources += each.phones();
-      } else if (each.troubled() && Math.min(source.heard(), source.forgottenIn()) > oldest) {
+      } else if (each.losesReports()
+          || (each.troubled() && Math.min(source.heard(), source.forgottenIn()) > oldest)) {
         had += source.phones();
         lacking += Math.max(0, source.phones() - atLeastK(each.phones()));
       }

@@ -79,6 +79,11 @@ final class SourceHealth {
     return lossy || interrupted;
   }
 
+  /** Whether it says that it sent more than was tallied. */
+  boolean losesReports() {
+    return lost > 0 && count.rows() > 0;
+  }
+
   /** What is wrong, for the operator. */
   String trouble() {
     if (lost > 0) {

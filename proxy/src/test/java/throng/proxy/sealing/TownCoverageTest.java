@@ -18,7 +18,6 @@ import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.model.ClockSource;
 import throng.model.EpochCoverage;
-import throng.model.Manifest;
 import throng.model.Role;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Network;
@@ -26,19 +25,8 @@ import throng.proxy.ProxyCluster;
 import throng.proxy.clock.FeedLeases;
 import throng.testkit.SimMachine;
 
-/** Two towns of one district, each with its own feed, under the default carry. The east's fails. */
-class TownCoverageTest {
-  private static final int PHONES = 800;
-  private static final double DOUBT = 0.02;
-  private static final long HOUR_MILLIS = 3_600_000;
-
-  private ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
-  private Town west;
-  private Town east;
-
-  /** The number of manifests before the fault. */
-  private int before;
-
+/** Holds each town's coverage to its own truth, through faults of its feed and of the proxies. */
+class TownCoverageTest extends TwoTowns {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSourceThatReturnsLateInAnEpochLacksThePhonesThatHaveYetToReport(boolean library) {
@@ -132,6 +120,19 @@ class TownCoverageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "cover-3: a feed that dies as the whole ledger is lost is forgotten after an hour")
+  void aFeedThatDiesWithTheWholeLedgerLeavesItsTownMissing() {
+    start(cluster.feed("east"));
+    killEast();
+    restart(3, true);
+    west.phones = PHONES / 10;
+    run(HOUR_MILLIS + 120_000);
+
+    assertThat(east.coverage(newest())).isNotCloseTo(1, within(DOUBT));
+  }
+
+  @Test
   void phonesThatSwitchedOffWhileTheirFeedWasRestartedAreMissedOnlyForACarry() {
     start(cluster.feed("east"));
     killEast();
@@ -221,6 +222,47 @@ class TownCoverageTest {
 
     assertThat(afterFault()).allMatch(each -> !(each.coverage() < 1));
     assertThat(afterFault().subList(3, 6)).allMatch(each -> each.coverage() == 1);
+  }
+
+  @Test
+  void anOverloadDoesNotMakeADeadFeedsPhonesFewer() {
+    cluster = ProxyCluster.inRacks(1, "   ", 1000);
+    start(cluster.feed("east"));
+    killEast();
+    run(50_000);
+    west.phones = 8 * PHONES;
+    run(40_000);
+    west.phones = PHONES;
+    run(50_000);
+    before = released().size();
+    run(60_000);
+    east.feed = cluster.feed("again");
+    run(80_000);
+
+    afterFault().stream()
+        .filter(each -> !Double.isNaN(each.coverage()))
+        .forEach(this::assertOverall);
+    assertThat(newest().coverage()).isOne();
+  }
+
+  /** The two go on giving receipts for their shards, which the others never get. */
+  @Test
+  void shardsThatStayCutOffAreNotTakenToHaveComeBack() {
+    cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    start(cluster.feed("east"));
+    for (SimMachine<?> minor : cluster.proxies.subList(0, 2)) {
+      cluster.ledger.cutOff().add(minor.name());
+      for (SimMachine<?> major : cluster.proxies.subList(2, 5)) {
+        cluster.world.cut(minor.name(), major.name());
+        cluster.world.cut(major.name(), minor.name());
+      }
+    }
+    run(150_000);
+
+    afterFault().stream()
+        .filter(each -> !Double.isNaN(each.coverage()))
+        .forEach(this::assertOverall);
+    assertThat(afterFault()).hasSizeGreaterThan(10);
   }
 
   @ParameterizedTest
@@ -342,69 +384,5 @@ class TownCoverageTest {
             .toList();
 
     assertThat(seen).singleElement().matches(epochs -> epochs.size() == 2);
-  }
-
-  /** Without a feed of its own, the east is smaller, and shares the west's. */
-  private void start(Feed eastern) {
-    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
-    east =
-        eastern == null
-            ? new Town(cluster, Town.EAST, PHONES / 2, west.feed)
-            : new Town(cluster, Town.EAST, PHONES, eastern);
-    run(50_000 - cluster.world.nowMillis() % 10_000);
-    before = released().size();
-  }
-
-  private void run(long millis) {
-    Town.run(millis, west, east);
-  }
-
-  private void killEast() {
-    cluster.world.machine("east").crash();
-    east.feed = null;
-  }
-
-  private void restart(int proxies, boolean disksLost) {
-    List<? extends SimMachine<?>> some = cluster.proxies.subList(0, proxies);
-    some.forEach(SimMachine::crash);
-    if (disksLost) {
-      cluster.ledger.wipe();
-    }
-    run(5000);
-    some.forEach(SimMachine::start);
-  }
-
-  /** The west loses nobody, so the rest of an epoch's weight is the east's. */
-  private void assertTrue(Manifest manifest) {
-    double counted = cluster.archive.weight(manifest) - PHONES;
-    assertThat(east.coverage(manifest))
-        .as("epoch %d of the fault", afterFault().indexOf(manifest))
-        .isCloseTo(counted / PHONES, within(DOUBT));
-    assertThat(west.coverage(manifest)).isGreaterThan(1 - DOUBT);
-  }
-
-  private void assertOverall(Manifest manifest) {
-    assertThat(manifest.coverage())
-        .isCloseTo(cluster.archive.weight(manifest) / (2.0 * PHONES), within(DOUBT));
-  }
-
-  private void assertTrueThroughout() {
-    afterFault().forEach(this::assertTrue);
-  }
-
-  private void assertTrueOrUnknown() {
-    afterFault().stream().filter(each -> !Double.isNaN(each.coverage())).forEach(this::assertTrue);
-  }
-
-  private List<Manifest> afterFault() {
-    return released().subList(before, released().size());
-  }
-
-  private List<Manifest> released() {
-    return cluster.archive.manifests().stream().filter(each -> !each.gap()).toList();
-  }
-
-  private Manifest newest() {
-    return released().get(released().size() - 1);
   }
 }
