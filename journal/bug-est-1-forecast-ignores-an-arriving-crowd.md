@@ -14,7 +14,7 @@ always holds the same as now. Where vectors take people out and hardly anybody c
 forecast like others, and stay null unless a crowd may come. `crowd_alert.py` says UNKNOWN if there is no forecast. All estimates leave through `Grounds.state`.
 
 **Tests.** `AreaEstimateTest.aCrowdThatWalksInIsForecast`; `ForecastTest.theFirstToLeaveMayBeFollowedByMany` and `aCrowdThatStraightLinesTakeThroughMayStay`.
-The tester's case now reads 8,320 (512 to 8,600) for 8,600, and CROWD.
+The tester's case now reads 8,320 (512 to 8,600) for 8,600, and CROWD. The demo reads 4,623 (2,249 to 4,893) for 2,680.
 
 **Attempts that failed.** Holding the straight lines alone left a leaving crowd out of range as often as before (58% held, 15 minutes ahead, at 400,000 phones):
 under half of the walkers keep a vector, and most have yet to set out. Widening by any outflow widens every busy area. Weighing it against recent entries tells the two apart.
