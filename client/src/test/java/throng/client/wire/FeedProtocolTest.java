@@ -24,7 +24,8 @@ class FeedProtocolTest {
 
   @Test
   void aQuestionWithoutShardsIsMalformed() {
-    assertThatExceptionOfType(FormatException.class).isThrownBy(() -> ask("a2" + FEED_AND_EPOCH));
+    String feedOne = "a1" + "6466656564" + "01";
+    assertThatExceptionOfType(FormatException.class).isThrownBy(() -> ask(feedOne));
   }
 
   private static Ask ask(String hex) {
