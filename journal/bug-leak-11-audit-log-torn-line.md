@@ -11,7 +11,8 @@
 left is removed. The cut also falls at a backslash or a zero byte, and ignores letter case. No valid question needs a backslash. Parsing the body would
 put JSON on the event loop, and fail on the malformed bodies that are logged too.
 
-**Cost.** One more file opening for each 500 lines. A CAMARA question in UTF-16 is logged without its body.
+**Cost.** One more file opening for each 500 lines. A CAMARA question in UTF-16 is logged without its body. While small batches still fit in the file's last page,
+`status` shows the problem only on and off; the metric counts every lost line.
 
 **Tests.** `AuditLogTest.aTornLineSpoilsNoLaterOne` and `onlyTheLinesThatWereNotWrittenAreCounted`;
 `OperationTest.theAuditLogHasNoSecretHoweverItsFieldIsWritten`. All failed before. No unit test fills a real disk.

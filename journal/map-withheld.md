@@ -13,3 +13,5 @@ areas' rule would also hide a group that is predicted to drive into a blank tile
 
 **Also seen in screenshots.** The upper bound on `visits` for the stadium over 26 minutes was 643,884, for a count of 3,508. It is
 true and of no use to a reader, so the page gives only the lower bound for that method.
+
+**Since estimates.** Both rules now apply only to data of release 0.3.0. Elsewhere the API decides: see [est-9](bug-est-9-the-map-misnames-its-numbers.md).

@@ -96,7 +96,7 @@ abstract class MapPageChecks {
     browser.find("#slider").sendKeys(Keys.END);
     browser.awaitText("#map-note", "Predicted from " + clock(now - 1));
     browser.awaitText(
-        "#moment", "At " + clock(now - 1 + 15 * EPOCHS_A_MINUTE), "40 expected to pass");
+        "#moment", "At " + clock(now - 1 + 15 * EPOCHS_A_MINUTE), "40 expected to be present");
 
     browser.find("#go-live").click();
     browser.awaitText("#moment", "At " + clock(now - 1), "40 present");
@@ -201,6 +201,103 @@ abstract class MapPageChecks {
     } finally {
       browser.resize(Browser.WIDTH, Browser.HEIGHT);
     }
+  }
+
+  @Test
+  void aCountWithNoEstimateIsNeverShownAsANumber() throws Exception {
+    alterFigures(
+        "name === 'withheld_at_most' && !value?.map ? 0 : value?.estimate && 'min' in value"
+            + " && !value.min.map ? {...value, estimate: null, count: 12, min: 0} : value");
+
+    assertThat(browser.awaitText("#moment", "Withheld")).doesNotContain("12 present");
+    assertThat(browser.awaitText("#future", "Withheld")).doesNotContain("expected", "peak");
+    browser.click("#chart .u-over", 100, 0);
+    browser.awaitText("#chart-readout", ": withheld");
+  }
+
+  @Test
+  void aWithheldPeakIsNotZero() throws Exception {
+    alterFigures("value?.over ? {...value, estimate: null, count: 0, min: 0} : value");
+
+    browser.awaitText("#past", "different people", "Peak withheld");
+  }
+
+  @Test
+  void eachHeadingNamesItsWindowToTheSecond() throws Exception {
+    assertThat(browser.awaitText("#past", " to " + clock(now), "Peak 40"))
+        .doesNotContain("Peak 40 at");
+    browser.awaitText("#future h3", clock(now) + " to " + clock(now + 15 * EPOCHS_A_MINUTE));
+    browser.click("#chart .u-over", 100, 0);
+    browser.awaitText("#chart-readout", "At ");
+
+    alterFigures("name === 'series' ? value.filter((_, i) => i % 2 === 0) : value");
+    browser.click("#chart .u-over", 90, 0);
+    browser.awaitText("#chart-readout", "Mean of ");
+  }
+
+  @Test
+  void theFutureStartsAtTheGatewaysNowThoughThePageIsBehind() throws Exception {
+    browser.run(
+        """
+          const real = fetch;
+          const info = real('v1/info', {headers: {Authorization: 'Bearer ' + arguments[0]}});
+          fetch = async (path, request) =>
+            path === 'v1/info' ? (await info).clone() : real(path, request);
+          return info.then(() => true);""",
+        key);
+    feed(1);
+    chooseThePlaceAgain();
+
+    browser.awaitText("#future", clock(now) + " to ", "expected to pass");
+  }
+
+  @Test
+  void dataThatIsAboutToBeStaleIsNotCalledLive() throws Exception {
+    browser.awaitText("footer", "Live");
+    alterAnswers(
+        "request.body.includes('max_staleness') ? Response.json({field: 'max_staleness', detail:"
+            + " 'too old'}, {status: 503}) : response");
+    feed(1);
+
+    browser.find("body:not(.fresh)");
+    assertThat(browser.find("#mode").isDisplayed()).isFalse();
+  }
+
+  @Test
+  void oneAreasRefusalIsNotShownUnderAnothersName() throws Exception {
+    // Refusals come when the test says so, and later answers never.
+    alterAnswers(
+        "await new Promise(give => response.ok ? window.held || give(response)"
+            + " : (window.held ??= []).push(() => give(response)))");
+    drawAroundThePlace(new int[][] {{-40, -40}, {40, 40}, {40, -40}, {-40, 30}, {-40, -40}});
+    Installed.await("it is refused", () -> browser.run("return window.held") != null);
+    browser.choose("#places", PLACE);
+
+    browser.run("held.forEach(give => give()); return new Promise(end => setTimeout(end, 300))");
+
+    assertThat(browser.find("#counts").getText()).contains(PLACE).doesNotContain("touches itself");
+  }
+
+  @Test
+  void aKeyWithAPastedQuoteOrInvisibleSpaceIsAskedForAgain() throws Exception {
+    for (String stray : List.of("%E2%80%9D", "%E2%80%8B")) {
+      browser.open(url + "/#key=" + key + stray);
+
+      browser.awaitText("#key-problem", "curly quote");
+    }
+  }
+
+  /** Passes each member of the next answers, as {@code name} and {@code value}, through this. */
+  private void alterFigures(String newValue) {
+    alterAnswers(
+        "Response.json(JSON.parse(await response.text(), (name, value) => %s))"
+            .formatted(newValue));
+    chooseThePlaceAgain();
+  }
+
+  private void chooseThePlaceAgain() {
+    browser.find("#clear-area").click();
+    browser.choose("#places", PLACE);
   }
 
   /** Stands in for faults that this cluster can't have, from the page's next questions on. */

@@ -1,6 +1,7 @@
 package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import throng.net.rpc.Network;
 import throng.net.rpc.Router;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Current;
+import throng.proxy.catalog.CatalogValidator;
 import throng.testkit.SimMachine;
 
 class CatalogTest {
@@ -91,6 +93,38 @@ class CatalogTest {
     assertRefused("can't be redrawn");
     assertRefused(
         "can't be redrawn", new Place(1, "Square", square.shape(), Place.ALWAYS, freeSlot - 1));
+  }
+
+  @Test
+  void aRoomWithADistantFieldAndAThreadAreRefused() {
+    String room =
+        "((10.005 45.005, 10.0051 45.005, 10.0051 45.0051, 10.005 45.0051, 10.005 45.005))";
+    String field = place("", 10.01, 0.002, 0).shape().substring("POLYGON ".length());
+    String thread =
+        "POLYGON ((10 45, 10.02 45, 10.02 45.01, 10.01995 45.01, 10.01995 45.00004, 10 45.00004,"
+            + " 10 45))";
+
+    assertRefused(
+        "a separate part",
+        ProxyCluster.SQUARE,
+        shaped("MULTIPOLYGON (%s, %s)".formatted(field, room)));
+    assertRefused("wide on average", ProxyCluster.SQUARE, shaped(thread));
+  }
+
+  @Test
+  void aPlaceThatAnEarlierReleaseTookDoesNotStopOtherChanges() {
+    Place old =
+        shaped(
+            "MULTIPOLYGON (((10.01 45, 10.012 45, 10.012 45.002, 10.01 45.002, 10.01 45)),"
+                + " ((10 45, 10.0001 45, 10.0001 45.0001, 10 45)))");
+    Catalog catalog =
+        new Catalog(2, cluster.world.catalog().nodes(), List.of(old), List.of(), List.of());
+
+    assertThatNoException().isThrownBy(() -> CatalogValidator.check(cluster.parameters, catalog));
+  }
+
+  private Place shaped(String shape) {
+    return new Place(2, "Odd", shape, freeSlot, Place.FOREVER);
   }
 
   @Test

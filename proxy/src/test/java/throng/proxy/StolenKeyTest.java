@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.client.wire.Batch;
@@ -64,6 +65,15 @@ class StolenKeyTest {
     steal(STOLEN, FAR_AHEAD, STOLEN, other);
     steal(other, FAR_AHEAD, STOLEN, other);
     assertCounts(naming(STOLEN, other, honest.get(0), honest.get(1), honest.get(2)));
+  }
+
+  @Test
+  @ExpectedToFail("leak-10: two thieves who are most of the proxies in old settings win the feed")
+  void twoThievesWhoAreNotOutnumberedGetNoReport() {
+    Node other = proxy("also-stolen", 998);
+    steal(STOLEN, FAR_AHEAD, STOLEN, other);
+    steal(other, FAR_AHEAD, STOLEN, other);
+    assertCountsOnceTheHonestAreBack(naming(STOLEN, other, honest.get(0)));
   }
 
   @Test

@@ -111,6 +111,7 @@ public final class ClusterFolder {
     Catalog catalog =
         new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of());
     CatalogValidator.check(definition.parameters(), catalog);
+    CatalogValidator.checkNew(definition.parameters(), places);
     return catalog;
   }
 

@@ -12,8 +12,11 @@ import java.io.IOException;
  */
 @JsonSerialize(using = Estimate.Writer.class)
 public record Estimate(long value, long low, long high) {
-  /** Too few were released, or too little is known, to say. Partners get it as null. */
+  /** Too little is known to say. Partners get it as null. */
   public static final Estimate UNKNOWN = new Estimate(-1, -1, -1);
+
+  /** Too few were released to say. Partners get it as null too, but CAMARA tells the two apart. */
+  public static final Estimate TOO_FEW = new Estimate(-2, -2, -2);
 
   public boolean known() {
     return value >= 0;

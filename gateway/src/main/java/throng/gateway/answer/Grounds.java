@@ -59,9 +59,10 @@ public record Grounds(Basis basis, int k, double admitted, boolean predicted) {
     if (basis == Basis.COUNT) {
       return null;
     }
-    if (basis == Basis.UNKNOWN
-        || (basis == Basis.BLANK && min < k)
-        || !Double.isFinite(number.high())) {
+    if (basis == Basis.BLANK && min < k) {
+      return Estimate.TOO_FEW;
+    }
+    if (basis == Basis.UNKNOWN || !Double.isFinite(number.high())) {
       return Estimate.UNKNOWN;
     }
     double value = Math.max(0, number.value());

@@ -1,7 +1,6 @@
 package throng.gateway.camara;
 
-import static java.util.Objects.requireNonNull;
-
+import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.Estimate;
 
@@ -12,11 +11,11 @@ final class CoverageThreshold {
 
   private CoverageThreshold() {}
 
-  /** Whether a count's numbers can stand without those two: next to no loss, and no gap. */
-  static boolean suffices(Answer answer, int k) {
-    if (Estimate.UNKNOWN.equals(answer.mean().estimate())
-        && requireNonNull(answer.mean().count()).doubleValue() >= k) {
-      // It is not for lack of people, so the forecast's history was not to be had.
+  /**
+   * Whether one of an answer's figures can stand without those two: next to no loss, and no gap.
+   */
+  static boolean suffices(Answer answer, @Nullable Estimate figure) {
+    if (Estimate.UNKNOWN.equals(figure)) {
       return false;
     }
     Double coverage = answer.coverage();

@@ -47,10 +47,10 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
     /** The estimate and its range. Version 1 has none: its withheld go into the maximum. */
     static Value of(String geohash, Area served, Answer answer, int k) {
       BigDecimal mean = answer.mean().count();
-      if (mean == null || !CoverageThreshold.suffices(answer, k)) {
+      Estimate estimate = answer.mean().estimate();
+      if (mean == null || !CoverageThreshold.suffices(answer, estimate)) {
         return without(geohash, DataType.NO_DATA);
       }
-      Estimate estimate = answer.mean().estimate();
       double people = estimate == null ? mean.doubleValue() : estimate.value();
       if (people < k) {
         return without(geohash, DataType.LOW_DENSITY);

@@ -79,10 +79,10 @@ record DeviceCountRoute(
 
   private static Devices devices(Answer answer, int k) {
     BigDecimal people = answer.people().count();
-    if (people == null || !CoverageThreshold.suffices(answer, k)) {
+    Estimate estimate = answer.people().estimate();
+    if (people == null || !CoverageThreshold.suffices(answer, estimate)) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
-    Estimate estimate = answer.people().estimate();
     double devices = estimate == null ? people.doubleValue() : estimate.value();
     if (devices < k) {
       return new Devices(Status.DENSITY_BELOW_PRIVACY_THRESHOLD, null);

@@ -32,6 +32,7 @@ public final class MapPage {
           "chart.js",
           "counts.js",
           "format.js",
+          "freshness.js",
           "heat.js",
           "icon.svg",
           "layers.css",

@@ -1,6 +1,16 @@
 // People present over time, with their range. What is not known is shaded, and has no line.
 
-import { best, byId, clock, isUnknown, isWithheld, range, shortClock, whole } from "./format.js";
+import {
+  best,
+  byId,
+  clock,
+  during,
+  inPlaceOf,
+  range,
+  shortClock,
+  WITHHELD,
+  whole,
+} from "./format.js";
 import uPlot from "./lib/uplot.js";
 
 const HEIGHT = 230;
@@ -10,20 +20,21 @@ const HINT = "Click to move the map to that time.";
 const color = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 /** An answer's series, with each point's start and end in milliseconds. */
-function pointsOf(answer) {
+function pointsOf(answer, k) {
   return (answer?.series ?? []).map((point, i, series) => ({
     ...point,
     from: Date.parse(point.time),
     to: Date.parse(series[i + 1]?.time ?? answer.to),
-    unknown: isUnknown(point.count, point.coverage),
-    withheld: isWithheld(point, point.withheld_at_most),
+    words: inPlaceOf(point, point, k),
   }));
 }
 
-function describe(point) {
-  if (point.count === null || point.unknown) return `${clock(point.time)}: no data`;
-  if (point.withheld) return `${clock(point.time)}: withheld`;
-  return `${clock(point.time)}: ${whole(best(point))} (${range(point)})${caveat(point)}`;
+/** A point of several epochs is their mean. */
+function describe(point, epochMillis) {
+  const when =
+    point.to - point.from > epochMillis ? `Mean of ${during(point)}` : `At ${clock(point.from)}`;
+  if (point.words) return `${when}: ${point.words.toLowerCase()}`;
+  return `${when}: ${whole(best(point))} (${range(point)})${caveat(point)}`;
 }
 
 function caveat({ data_share, coverage }) {
@@ -65,11 +76,13 @@ function options(hooks) {
 
 export class Chart {
   #timeline;
+  #k;
   #plot;
   #points = [];
   #gaps = [];
 
-  constructor(timeline) {
+  constructor(timeline, k) {
+    this.#k = k;
     this.#timeline = timeline;
     const box = byId("chart");
     const hooks = {
@@ -88,16 +101,15 @@ export class Chart {
 
   /** Shows the answers for the past and the future. Either may be null. */
   show(past, future) {
-    const counted = pointsOf(past);
+    const counted = pointsOf(past, this.#k);
     // The two are fetched apart, so for a moment the past may be an epoch ahead.
     const end = counted.at(-1)?.to ?? 0;
-    this.#points = [...counted, ...pointsOf(future).filter((point) => point.from >= end)];
+    this.#points = [...counted, ...pointsOf(future, this.#k).filter((point) => point.from >= end)];
     this.#gaps = [past, future]
       .flatMap((answer) => answer?.gaps ?? [])
       .map((gap) => ({ from: Date.parse(gap.from), to: Date.parse(gap.to) }))
-      .concat(this.#points.filter((point) => point.unknown));
-    const column = (value) =>
-      this.#points.map((point) => (point.withheld || point.unknown ? null : value(point)));
+      .concat(this.#points.filter((point) => point.words && point.words !== WITHHELD));
+    const column = (value) => this.#points.map((point) => (point.words ? null : value(point)));
     this.#plot.setData([
       this.#points.map((point) => point.from),
       column((point) => point.estimate?.high ?? point.max),
@@ -115,12 +127,14 @@ export class Chart {
   }
 
   #read() {
-    byId("chart-readout").textContent = this.#pointed ? describe(this.#pointed) : HINT;
+    byId("chart-readout").textContent = this.#pointed
+      ? describe(this.#pointed, this.#timeline.epoch)
+      : HINT;
   }
 
   #shade() {
     for (const gap of this.#gaps) this.#fill(gap, "gap");
-    for (const point of this.#points) if (point.withheld) this.#fill(point, "withheld");
+    for (const point of this.#points) if (point.words === WITHHELD) this.#fill(point, "withheld");
   }
 
   #mark() {

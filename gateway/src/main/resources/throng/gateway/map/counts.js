@@ -5,14 +5,14 @@ import {
   best,
   byId,
   clock,
-  date,
+  during,
   element,
+  inPlaceOf,
   isUnknown,
-  isWithheld,
   partialCoverage,
   range,
-  shortClock,
   UNKNOWN_COVERAGE,
+  WITHHELD,
   whole,
 } from "./format.js";
 import { Refresher } from "./refresher.js";
@@ -23,11 +23,19 @@ const UNITS = {
   distinct: "different people",
   visits: "visits",
   predicted: "expected to pass",
+  expected: "expected to be present",
 };
 
-function headline({ people, coverage, withheld_at_most }) {
-  if (coverage === null) return [element("strong", "No data", "missing")];
-  if (isWithheld(people, withheld_at_most)) return [element("strong", "Withheld", "missing")];
+/** In one predicted epoch, the figure to show is of those present, not of those who pass. */
+const asPresent = (answer) =>
+  answer.people.method === "predicted"
+    ? { ...answer, people: { ...answer.mean, method: "expected" } }
+    : answer;
+
+function headline(answer, k) {
+  const { people } = answer;
+  const words = inPlaceOf(people, answer, k);
+  if (words) return [element("strong", words, "missing")];
   return [element("strong", whole(best(people))), element("span", ` ${UNITS[people.method]}`)];
 }
 
@@ -41,30 +49,32 @@ const WHY_WITHHELD =
   "By default a region appears only with about 100 phones in it. " +
   "For a trial with fewer, create the cluster with --holdback 0.";
 
-function details(answer) {
+/** The API's time is that of the highest count, which need not be the highest estimate's. */
+function peakOf(answer, k) {
+  const { peak, closed } = answer;
+  const words = inPlaceOf(peak, answer, k);
+  if (words) return words === WITHHELD && "Peak withheld";
+  return `Peak ${whole(best(peak))}${closed && !peak.estimate ? ` at ${clock(peak.time)}` : ""}`;
+}
+
+function details(answer, k) {
   const { people, peak, forecast, series, withheld_at_most, gaps, coverage, clipped } = answer;
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
   if (isUnknown(people.count, coverage)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
-  const shown = !isWithheld(people, withheld_at_most);
+  const words = inPlaceOf(people, answer, k);
   return [
-    shown && certainty(people),
-    shown &&
-      series &&
-      `Peak ${whole(best(peak))}${answer.closed ? ` at ${shortClock(peak.time)}` : ""}`,
-    shown &&
+    !words && certainty(people),
+    !words && series && peakOf(answer, k),
+    !words &&
+      peak.estimate !== null &&
       forecast?.peak_time &&
-      `Forecast peak ${whole(forecast.peak)} at ${shortClock(forecast.peak_time)}`,
+      `Forecast peak ${whole(forecast.peak)} at ${clock(forecast.peak_time)}`,
     withheld_at_most > 0 && `Up to ${whole(withheld_at_most)} may be withheld for privacy.`,
-    !shown && WHY_WITHHELD,
+    words === WITHHELD && WHY_WITHHELD,
     gaps.length > 0 && "Part of this time has no data.",
     coverage < 1 && partialCoverage(coverage),
     clipped && "The part outside the service area is not counted.",
   ].filter(Boolean);
-}
-
-function during({ from, to }) {
-  const day = date(from) === date(to) ? "" : `${date(from)}, `;
-  return `${day}${shortClock(from)} to ${shortClock(to)}`;
 }
 
 /** One question about the area, and the box that shows its answer or why there is none. */
@@ -74,15 +84,17 @@ class Figure extends Refresher {
   #area = null;
   answer = null;
 
-  constructor(id, { ask, title, onChange }) {
+  constructor(id, k, { ask, title, onChange }) {
     super(
       async () => {
         const area = this.#area;
         if (!area) return;
-        const answer = await ask(area.where);
+        const answer = await ask(area.where).catch((problem) => {
+          if (area === this.#area) throw problem;
+        });
         if (area !== this.#area) return;
-        const lines = details(answer).map((line) => element("p", line, "quiet"));
-        this.#show(answer, element("h3", title(answer)), ...headline(answer), ...lines);
+        const lines = details(answer, k).map((line) => element("p", line, "quiet"));
+        this.#show(answer, element("h3", title(answer)), ...headline(answer, k), ...lines);
       },
       (problem) => {
         const kind = problem.field?.startsWith("area") ? "problem with-area" : "problem";
@@ -107,22 +119,22 @@ class Figure extends Refresher {
 }
 
 export class Counts {
-  constructor(api, timeline) {
-    const chart = new Chart(timeline);
+  constructor(api, timeline, k) {
+    const chart = new Chart(timeline, k);
     const onChange = () => chart.show(this.past.answer, this.future.answer);
-    this.moment = new Figure("moment", {
-      ask: (where) => api.count({ ...where, from: timeline.when }),
+    this.moment = new Figure("moment", k, {
+      ask: (where) => api.count({ ...where, from: timeline.when }).then(asPresent),
       title: ({ from }) => `At ${clock(from)}`,
       onChange,
     });
-    this.past = new Figure("past", {
+    this.past = new Figure("past", k, {
       ask: (where) => api.count({ ...where, ...timeline.past }),
       title: during,
       onChange,
     });
-    this.future = new Figure("future", {
+    this.future = new Figure("future", k, {
       ask: (where) => api.count({ ...where, ...timeline.future }),
-      title: () => "Next 15 minutes",
+      title: (answer) => `Next 15 minutes, ${during(answer)}`,
       onChange,
     });
     this.figures = [this.moment, this.past, this.future];

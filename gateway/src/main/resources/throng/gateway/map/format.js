@@ -35,9 +35,24 @@ export const range = (figure) =>
     ? `${whole(figure.estimate.low)} to ${whole(figure.estimate.high)}`
     : bounds(figure);
 
-/** Whether a count would mislead: nobody is surely there, and more may be held back than shown. */
-export const isWithheld = ({ estimate, count, min }, withheldAtMost) =>
-  !estimate && min === 0 && count < withheldAtMost;
+export const WITHHELD = "Withheld";
+
+/**
+ * What to say in place of a figure whose count would mislead, or null. `about` is the answer or
+ * point that it belongs to. Epochs of the first format have no estimate at all, and are withheld
+ * if nobody is surely there and more may be held back than shown.
+ */
+export function inPlaceOf({ estimate, count, min }, about, k) {
+  if (count === null || about.coverage === null) return "No data";
+  if (estimate === null) return min < k && about.coverage > 0 ? WITHHELD : "No estimate";
+  return !estimate && min === 0 && count < about.withheld_at_most ? WITHHELD : null;
+}
+
+/** A window to the second, with its dates if they differ. */
+export function during({ from, to }) {
+  const name = (time) => (date(from) === date(to) ? clock(time) : `${date(time)}, ${clock(time)}`);
+  return `${name(from)} to ${name(to)}`;
+}
 
 /** Whether there are counts, but nobody can tell how many phones they lack. */
 export const isUnknown = (count, coverage) => count !== null && coverage === null;

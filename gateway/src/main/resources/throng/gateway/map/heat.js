@@ -34,8 +34,9 @@ function cellAt({ longitudes, latitudes, cells }, row, column) {
   const withheld = cells.withheld_at_most[row][column];
   const density = count / squareKilometres(box);
   const band = BANDS.findLastIndex((start) => density >= start);
-  // The rest object spreads a trace over blank tiles, which says nothing about who is there.
-  const blank = !estimate && withheld > 0 && band === 0;
+  // The first format has no estimates. There the rest object spreads a trace over blank tiles,
+  // which says nothing about who is there.
+  const blank = cells.estimate ? !estimate : withheld > 0 && band === 0;
   return {
     box,
     count,
@@ -72,7 +73,7 @@ export class HeatLayer {
     const bands = BANDS.map(() => []);
     const withheld = [];
     for (const cell of this.#cells()) {
-      if (cell.withheld > 0) withheld.push([ring(cell.box)]);
+      if (cell.withheld > 0 || cell.blank) withheld.push([ring(cell.box)]);
       if (cell.count > 0 && !cell.blank) bands[cell.band].push([ring(cell.box)]);
     }
     for (const [band, layer] of this.#bands.entries()) layer.setLatLngs(bands[band]);

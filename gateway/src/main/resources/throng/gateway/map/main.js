@@ -4,6 +4,7 @@ import { Api } from "./api.js";
 import { Areas } from "./areas.js";
 import { Counts } from "./counts.js";
 import { byId } from "./format.js";
+import { Freshness } from "./freshness.js";
 import { signIn, signOut } from "./signin.js";
 import { Timeline } from "./timeline.js";
 import { MapView } from "./view.js";
@@ -17,7 +18,8 @@ const MAX_QUIET_MILLIS = 15_000;
 function build(api, first) {
   const timeline = new Timeline(first);
   const view = new MapView(api, timeline, first);
-  const counts = new Counts(api, timeline);
+  const counts = new Counts(api, timeline, first.k);
+  const freshness = new Freshness(api);
   const areas = new Areas(view.map, (area) => counts.about(area));
   const showMoment = () => {
     view.refresh();
@@ -31,6 +33,7 @@ function build(api, first) {
   let refreshedAt = -Infinity;
   return async (info) => {
     if (timeline.advance(info) || performance.now() - refreshedAt > MAX_QUIET_MILLIS) {
+      freshness.renew(info);
       if (timeline.following) showMoment();
       counts.past.refresh();
       counts.future.refresh();

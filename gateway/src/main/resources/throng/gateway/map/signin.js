@@ -4,12 +4,14 @@ import { byId } from "./format.js";
 
 const KEY = "throng.key";
 const REFUSAL = "throng.refusal";
+const STRAY_CHARACTER =
+  "That key has a stray character, such as a curly quote or an invisible space.";
 
 /** Moves a key out of the address, so that it is not bookmarked or shared with the link. */
 function takeKeyFromAddress() {
   const key = new URLSearchParams(location.hash.slice(1)).get("key");
   if (!key) return false;
-  sessionStorage.setItem(KEY, key);
+  sessionStorage.setItem(KEY, key.trim());
   history.replaceState(null, "", location.pathname);
   return true;
 }
@@ -33,6 +35,10 @@ export async function signIn() {
   addEventListener("hashchange", () => takeKeyFromAddress() && location.reload());
   byId("sign-out").addEventListener("click", () => signOut(""));
   takeKeyFromAddress();
+  if (!new RegExp(`^${byId("key").pattern}$`).test(sessionStorage.getItem(KEY) ?? "none")) {
+    sessionStorage.removeItem(KEY);
+    sessionStorage.setItem(REFUSAL, STRAY_CHARACTER);
+  }
   if (!sessionStorage.getItem(KEY)) await askForKey();
   return sessionStorage.getItem(KEY);
 }

@@ -42,6 +42,11 @@ export class Timeline extends EventTarget {
     return this.#now;
   }
 
+  /** The length of an epoch. */
+  get epoch() {
+    return this.#epoch;
+  }
+
   /** The start of the chosen epoch. */
   get time() {
     return this.#pinned ?? this.#newest + this.#ahead;
@@ -62,8 +67,9 @@ export class Timeline extends EventTarget {
     return this.#window(Math.max(this.#oldest, this.#now - this.#spanMillis), this.#now);
   }
 
+  /** It starts at the gateway's now, which may be an epoch ahead of the page's. */
   get future() {
-    return this.#window(this.#now, this.#now + HORIZON_MILLIS);
+    return { ...this.#window(0, HORIZON_MILLIS), from: "now", to: `+${HORIZON_MILLIS}ms` };
   }
 
   moveTo(time) {

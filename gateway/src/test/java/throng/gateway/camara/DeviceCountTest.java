@@ -8,6 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster;
 import throng.model.Bounds;
+import throng.model.CloakedObjects;
+import throng.model.Grid;
+import throng.model.Rules;
 
 class DeviceCountTest extends OperationTest {
   private static final String BAD = "400 REGION_DEVICE_COUNT.";
@@ -132,6 +135,37 @@ class DeviceCountTest extends OperationTest {
     cluster.publisher.publishGap(NOW);
     cluster.world.runFor(100);
     assertNoCount(valid(""), "TIME_INTERVAL_NO_DATA_FOUND");
+  }
+
+  @Test
+  void aPeriodThatEndsJustAfterNowCountsACrowdThatHasLeft() {
+    Rules rules = cluster.world.parameters().initialRules();
+    Grid grid = cluster.world.parameters().grid(rules);
+    long region = grid.regionOfCell(grid.cellAt(101_000_000, 450_700_000), 0);
+    CloakedObjects.Builder crowd = new CloakedObjects.Builder();
+    crowd.add(CloakedObjects.key(region, 0), 3000);
+    cluster.publisher.follow(rules);
+    cluster.publisher.publish(NOW, crowd.build());
+    cluster.publisher.publish(NOW + 1, CloakedObjects.NONE);
+    cluster.world.runFor(100);
+
+    assertCounts(
+        valid(times(NOW, NOW + 3)),
+        "SUPPORTED_AREA",
+        GatewayCluster.question(SQUARE, NOW, NOW + 3, ""));
+  }
+
+  @Test
+  void aCityTooThinToReleaseIsBelowTheThreshold() {
+    cluster.publisher.follow(cluster.world.parameters().initialRules());
+    cluster.publisher.publish(NOW, CloakedObjects.NONE);
+    cluster.world.runFor(100);
+    Bounds most = new Bounds(10.001, 45.001, 10.19, 45.12);
+    JsonNode people = cluster.count(in(GatewayCluster.polygon(most))).json().get("people");
+    assertThat(people.get("count").asDouble()).isGreaterThan(20);
+    assertThat(people.get("estimate").isNull()).isTrue();
+
+    assertNoCount(in(polygon(most)), "DENSITY_BELOW_PRIVACY_THRESHOLD");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.gateway.GatewayCluster;
 import throng.model.Catalog;
 import throng.model.ClockSource;
@@ -104,5 +105,20 @@ class AuditLogTest {
 
     assertThat(Files.readAllLines(folder.resolve("questions.jsonl"))).hasSize(500);
     assertThat(log.dropped()).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail("leak-10: a busy key pushes every other key's lines out of the log")
+  void aBusyKeyDoesNotEraseAnothersLines() throws IOException {
+    log.add(
+        new AuditLog.Entry(Instant.EPOCH, "other", "/v1/count", 200, BigDecimal.ONE, 1, "mine"));
+    for (int i = 0; i < 20; i++) {
+      world.runFor(2000);
+      add("question " + i);
+    }
+
+    try (Stream<Path> files = Files.list(folder)) {
+      assertThat(files).anySatisfy(file -> assertThat(file).content().contains("mine"));
+    }
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.util.AffineTransformation;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.Node;
@@ -35,6 +36,9 @@ public final class CatalogValidator {
 
   /** Those that are retired count only towards {@link #MAX_BYTES}. */
   private static final int MAX_PLACES = 10_000;
+
+  /** A platform 10 m wide passes, with the default cell. */
+  private static final double MIN_WIDTH_IN_CELLS = 0.05;
 
   private static final int MIN_VOTERS = 3;
   private static final int MIN_STORAGE = Placement.COPIES + 1;
@@ -91,6 +95,7 @@ public final class CatalogValidator {
           place.id() > newest && place.fromSlot() > slot,
           quoted(place) + " needs a new id, and must start in a future slot");
     }
+    checkNew(parameters, List.copyOf(added.values()));
   }
 
   private static boolean continues(Place old, Place place, long slot) {
@@ -110,16 +115,50 @@ public final class CatalogValidator {
     Envelope served = new Envelope(bounds.west(), bounds.east(), bounds.south(), bounds.north());
     Envelope box = shape.getEnvelopeInternal();
     require(served.covers(box), quoted(place) + " is not inside the service area");
+    requireMinimumArea(parameters, quoted(place), inMetres(shape));
+  }
+
+  /**
+   * Checks places that are to be added. A count of a room and a distant field would be a count of
+   * the room, and a thread can be laid through one. Stored places are not held to this: they can't
+   * be removed, so they would stop every change.
+   */
+  public static void checkNew(Parameters parameters, List<Place> places) {
+    double leastWidth = parameters.minCell() * MIN_WIDTH_IN_CELLS;
+    for (PlaceShapes.Shape shape : new PlaceShapes(places).all()) {
+      Geometry whole = inMetres(shape.outline());
+      for (int i = 0; i < whole.getNumGeometries(); i++) {
+        Geometry part = whole.getGeometryN(i);
+        String name =
+            (whole.getNumGeometries() > 1 ? "a separate part of " : "") + quoted(shape.place());
+        requireMinimumArea(parameters, name, part);
+        double width = 2 * part.getArea() / part.getLength();
+        require(
+            width >= leastWidth,
+            String.format(
+                Locale.ROOT,
+                "%s is %.1f m wide on average, and the least is %.1f m",
+                name,
+                width,
+                leastWidth));
+      }
+    }
+  }
+
+  private static Geometry inMetres(Geometry shape) {
+    Envelope box = shape.getEnvelopeInternal();
     double latitude = (box.getMinY() + box.getMaxY()) / 2;
-    double squareMetres =
-        shape.getArea()
-            * Wgs84.metresPerDegreeOfLongitude(latitude)
-            * Wgs84.metresPerDegreeOfLatitude(latitude);
+    return AffineTransformation.scaleInstance(
+            Wgs84.metresPerDegreeOfLongitude(latitude), Wgs84.metresPerDegreeOfLatitude(latitude))
+        .transform(shape);
+  }
+
+  private static void requireMinimumArea(Parameters parameters, String name, Geometry metres) {
     long minimum = (long) parameters.minCell() * parameters.minCell();
     require(
-        squareMetres >= minimum,
+        metres.getArea() >= minimum,
         "%s covers %d square metres, and the minimum area is %d"
-            .formatted(quoted(place), (long) squareMetres, minimum));
+            .formatted(name, (long) metres.getArea(), minimum));
   }
 
   private static void checkNamesakes(Collection<Place> places) {

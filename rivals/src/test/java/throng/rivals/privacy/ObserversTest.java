@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.time.LocalTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.city.City;
 import throng.city.Scenario;
 import throng.cloak.Holdback;
@@ -74,6 +75,15 @@ class ObserversTest {
     assertWinsOnlyWithout(PrivacyMeasure.NESTED_NIGHT, 80, 15);
     assertWinsOnlyWithout(PrivacyMeasure.RETURN, 80, 15);
     assertThat(without.percent(PrivacyMeasure.STAY_FALSE)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("leak-10: the holdback's noise averages out over weeks of the same habit")
+  void aFortnightsHabitIsProvedNoMoreOftenThanOneStay() {
+    new StayTrials(City.HALVERN, SEED, 400_000, 1, 1)
+        .scoreHabit(PrivacyMeasure.HABIT_MONTH, 14, 1, usual);
+
+    assertThat(usual.percent(PrivacyMeasure.HABIT_MONTH)).isLessThan(15);
   }
 
   private void assertWinsOnlyWithout(PrivacyMeasure measure, double least, double most) {
