@@ -14,7 +14,7 @@
 | One area's error under another's name | Only answers were checked against the area | Errors are too | `oneAreasRefusalIsNotShownUnderAnothersName` |
 | A key with a curly quote hung the page | `fetch` refuses the header | A key from the address is held to the dialog's pattern | `aKeyWithAPastedQuoteOrInvisibleSpaceIsAskedForAgain` |
 
-The tests run in Chromium on a real cluster. Some alter the gateway's answers in the page, to stand for what that cluster can't have.
+The tests run in Chromium on a real cluster, and all eight fail on the old page. Some alter the gateway's answers in the page, to stand for what that cluster can't have.
 
 **Not the page's.** "0 present" on hatched land, and a forecast of 13,670 for 3,500 in a new cluster, were the API's own estimates. They belong to
 the rework of estimates, and were not tried again on the map.
