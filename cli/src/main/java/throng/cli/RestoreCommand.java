@@ -1,6 +1,5 @@
 package throng.cli;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,8 +18,6 @@ import throng.model.ClockSource;
     description = "Check a backup, and give the storage servers what they lack of it.",
     footer = "%nIf every disk was lost, restore before the proxies start.")
 final class RestoreCommand extends ClusterCommand {
-  private static final int DAMAGE_SHOWN = 10;
-
   @Parameters(paramLabel = "FOLDER", description = "What 'throng backup' wrote.")
   private Path folder;
 
@@ -35,12 +32,20 @@ final class RestoreCommand extends ClusterCommand {
         Restore restore = new Restore(admin, folder, OutputOption::note)) {
       List<String> damage = restore.check();
       if (!damage.isEmpty() && !partial) {
-        throw damaged(damage, "Nothing was changed; --partial restores the rest");
+        throw damaged(
+            damage,
+            "Nothing was changed. --partial restores the rest, and takes damaged manifests from storage if it has them");
       }
       Restore.Result result = withStorage(restore);
       OutputOption.noteUnreached(result.leftOut());
+      if (!result.damage().isEmpty()) {
+        throw damaged(
+            result.damage(), "That is left out. The rest is restored; see 'throng gap list'");
+      }
       if (!damage.isEmpty()) {
-        throw damaged(damage, "The rest is restored; see 'throng gap list'");
+        throw damaged(
+            damage,
+            "Storage had those manifests, so all is restored. Run 'throng backup' to mend it");
       }
       System.out.printf(
           "Storage has all of the backup, up to %s. It lacked some or all of %s h.%n",
@@ -66,10 +71,6 @@ final class RestoreCommand extends ClusterCommand {
   private IOException damaged(List<String> damage, String advice) {
     return new IOException(
         "%s is damaged in %s hours:\n  %s\n%s"
-            .formatted(
-                folder,
-                damage.size(),
-                String.join("\n  ", Iterables.limit(damage, DAMAGE_SHOWN)),
-                advice));
+            .formatted(folder, damage.size(), String.join("\n  ", damage), advice));
   }
 }

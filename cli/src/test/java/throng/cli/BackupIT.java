@@ -129,6 +129,11 @@ class BackupIT {
     Files.write(rotten, new byte[(int) Files.size(rotten)]);
     Files.setLastModifiedTime(rotten, written);
     assertThat(failed("restore", BACKUP, "--dir", DIR)).contains("2027-01-05T20:00:00Z");
+    // Reading a link to itself fails as a bad sector does: with an error, not with wrong bytes.
+    Path unreadable = home.resolve(BACKUP).resolve((FIRST_HOUR + 4) + ".16.segment");
+    Files.delete(unreadable);
+    Files.createSymbolicLink(unreadable, unreadable);
+    assertThat(failed("restore", BACKUP, "--dir", DIR)).contains("blocks of 2027-01-05T21:00:00Z");
     throng.ok("backup", BACKUP, "--verify", "--dir", DIR);
     Files.delete(home.resolve(BACKUP).resolve((FIRST_HOUR + 4) + ".manifests"));
     throng.ok("backup", BACKUP, "--dir", DIR);
@@ -147,6 +152,7 @@ class BackupIT {
 
     throng.ok("down", "--dir", DIR);
     empty("");
+    flipABit("index", (FIRST_HOUR + 5) + ".manifests");
     throng.ok("restore", BACKUP, "--dir", DIR);
     throng.ok("up", "--dir", DIR);
     assertThat(dump(36, 66)).isEqualTo(dump);
@@ -169,11 +175,26 @@ class BackupIT {
     feed(26, 28);
     assertThat(failed("backup", "second", "--dir", DIR)).contains("can't copy the hour of");
 
-    throng.ok("restore", BACKUP, "--dir", OPERATOR);
+    // Only storage still has the manifests that vouch for the rest.
+    flipABit((FIRST_HOUR + 2) + ".manifests", (FIRST_HOUR + 2) + ".manifests-copy");
+    assertThat(failed("restore", BACKUP, "--dir", OPERATOR))
+        .contains("the manifests of 2027-01-05T19", "all of 2027-01-05T18", "all of 2027-01-05T17");
+
+    assertThat(failed("restore", BACKUP, "--partial", "--dir", OPERATOR))
+        .contains("all is restored");
 
     throng.ok("backup", "second", "--dir", DIR);
     assertThat(count(0, 26)).isEqualTo(answer);
     Installed.await("all is well", () -> status().contains("All is well"));
+  }
+
+  private void flipABit(String... names) throws IOException {
+    for (String name : names) {
+      Path file = home.resolve(BACKUP).resolve(name);
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    }
   }
 
   private void serve(String name) throws IOException {
@@ -249,7 +270,7 @@ class BackupIT {
     for (Path file : MoreFiles.listFiles(home.resolve(BACKUP))) {
       files.put(file.getFileName().toString(), Digest.of(Files.readAllBytes(file)));
     }
-    files.remove("index");
+    files.keySet().removeIf(name -> name.startsWith("index"));
     return files;
   }
 

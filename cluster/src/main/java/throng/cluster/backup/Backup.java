@@ -211,7 +211,7 @@ public final class Backup {
           && !catalog.gapEpochs().contains(earlier.epoch())) {
         throw refusal("the cluster's history does not go on from there");
       }
-      if (manifests.size() > before) {
+      if (manifests.size() > before || (before > 0 && !files.hasManifestsTwice())) {
         files.writeManifests(
             manifests.values().stream().sorted(Comparator.comparingLong(Manifest::epoch)).toList());
       }
@@ -235,7 +235,8 @@ public final class Backup {
           return segment.get().length;
         }
       }
-      Set<Digest> held = files.log(partition).digests();
+      BackupSpan.Log log = files.log(partition);
+      Set<Digest> held = log.digests();
       List<Manifest> lacking =
           chain.released().stream()
               .filter(manifest -> manifest.blocks().containsKey(partition))
@@ -244,7 +245,7 @@ public final class Backup {
       long bytes = 0;
       for (List<Manifest> some : Lists.partition(lacking, EPOCHS_AT_ONCE)) {
         List<byte[]> blocks = source.blocks(partition, some);
-        files.append(partition, blocks);
+        log.append(blocks);
         bytes += blocks.stream().mapToLong(block -> block.length).sum();
       }
       files.settleOnLog(partition);

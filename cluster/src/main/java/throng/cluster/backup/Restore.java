@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ import throng.cluster.admin.Polling;
 import throng.cluster.admin.ProgressThrottle;
 import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.Digest;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
@@ -22,6 +25,7 @@ import throng.model.Node;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
+import throng.net.CallException;
 import throng.net.rpc.Empty;
 import throng.protocol.BackupProtocol;
 import throng.storage.backup.BackupFolder;
@@ -49,8 +53,10 @@ public final class Restore implements Closeable {
    * @param hours those of which storage lacked something
    * @param leftOut the servers that did not take part
    * @param ahead whether the backup reached further than storage did
+   * @param damage all that could not be restored, in words
    */
-  public record Result(long newest, int hours, List<String> leftOut, boolean ahead) {}
+  public record Result(
+      long newest, int hours, List<String> leftOut, boolean ahead, List<String> damage) {}
 
   /** A span that has been read, by its newest manifest. */
   private record Hour(ManifestId last, List<Copy> copies) {}
@@ -66,6 +72,13 @@ public final class Restore implements Closeable {
   private final Placement spans;
   private final PartitionTasks partitions = new PartitionTasks();
   private final List<Hour> hours = new ArrayList<>();
+  private final List<String> damagedBlocks = new ArrayList<>();
+
+  /** The manifests that storage gave in place of damaged ones. */
+  private final Map<Digest, Manifest> borrowed = new HashMap<>();
+
+  /** The last manifest of the newest hour that has yet to be checked. */
+  private ManifestId unchecked;
 
   /** Opens a backup of the operator's cluster. */
   public Restore(AdminClient admin, Path path, Consumer<String> progress) throws IOException {
@@ -84,6 +97,7 @@ public final class Restore implements Closeable {
     signed = newest;
     head = StorageHeads.manifestIn(newest);
     Signed catalog = folder.index().catalog();
+    unchecked = head.id();
     saved = catalog == null ? admin.knownCatalog() : StorageHeads.catalogIn(catalog);
     spans = new Placement(saved, epochs);
   }
@@ -94,28 +108,54 @@ public final class Restore implements Closeable {
    * @return what is damaged, in words
    */
   public List<String> check() throws IOException {
-    List<String> damage = new ArrayList<>();
-    long firstKeptSpan = spans.span(SpanChain.firstKept(head));
-    ManifestId next = head.id();
-    while (next.epoch() != Epochs.NONE && spans.span(next.epoch()) >= firstKeptSpan) {
-      progress.accept("checking the hour of " + hourOf(next) + ", and going back");
-      BackupSpan files = filesOf(next);
-      SpanChain chain = chainOf(next);
+    while (!isChecked()) {
+      progress.accept("checking the hour of " + hourOf(unchecked) + ", and going back");
+      BackupSpan files = filesOf(unchecked);
+      SpanChain chain = chainOf(unchecked);
       if (chain.before().epoch() >= spans.firstEpoch(files.number())) {
-        damage.add("the manifests of " + hourOf(next) + ", which vouch for all before them");
         break;
       }
       List<Copy> copies =
           partitions.each(chain.partitions(), partition -> copyIn(files, chain, partition));
       if (copies.contains(Copy.DAMAGED)) {
-        damage.add("blocks of " + hourOf(next));
+        damagedBlocks.add("blocks of " + hourOf(unchecked));
       }
       if (!chain.manifests().isEmpty()) {
-        hours.add(new Hour(next, copies));
+        hours.add(new Hour(unchecked, copies));
       }
-      next = chain.before();
+      unchecked = chain.before();
+    }
+    return damage();
+  }
+
+  private boolean isChecked() {
+    return unchecked.epoch() == Epochs.NONE
+        || spans.span(unchecked.epoch()) < spans.span(SpanChain.firstKept(head));
+  }
+
+  private List<String> damage() {
+    List<String> damage = new ArrayList<>(damagedBlocks);
+    if (!isChecked()) {
+      damage.add("the manifests of " + hourOf(unchecked));
+      folder.index().spans().stream()
+          .filter(span -> span.last().epoch() < unchecked.epoch())
+          .map(span -> "all of " + hourOf(span.last()) + ", since only those vouch for it")
+          .forEach(damage::add);
     }
     return damage;
+  }
+
+  /** Goes on past damaged manifests, for as long as storage still has them. */
+  private void checkWithManifestsOf(StorageHeads tips) throws IOException {
+    BackupSource source = new BackupSource(admin, tips.catalog(), head.id());
+    try {
+      while (!isChecked()) {
+        borrowed.putAll(source.manifests(chainOf(unchecked).before()));
+        check();
+      }
+    } catch (CallException storageLacksThem) {
+      // The result names what is left out.
+    }
   }
 
   private Copy copyIn(BackupSpan files, SpanChain chain, int partition) throws IOException {
@@ -142,6 +182,7 @@ public final class Restore implements Closeable {
     if (spans.span(head.epoch()) < firstKeptSpan) {
       throw new IOException("all that " + path + " holds has expired in the cluster");
     }
+    checkWithManifestsOf(tips);
     if (!target.contradicting(head.id()).isEmpty()
         || (ahead && theirs.isPresent() && !holds(theirs.get().id()))) {
       throw anotherHistory();
@@ -176,7 +217,7 @@ public final class Restore implements Closeable {
         filled += target.fill(filesOf(hour.last), chainOf(hour.last), hour.copies) ? 1 : 0;
       }
     }
-    return new Result(head.epoch(), filled, target.leftOut(), ahead);
+    return new Result(head.epoch(), filled, target.leftOut(), ahead, damage());
   }
 
   /** A proxy that has stopped asks storage when it starts, or is elected. */
@@ -219,7 +260,9 @@ public final class Restore implements Closeable {
 
   private SpanChain chainOf(ManifestId last) throws IOException {
     BackupSpan files = filesOf(last);
-    return SpanChain.follow(last, spans.firstEpoch(files.number()), files.manifests(), saved);
+    Map<Digest, Manifest> atHand = files.manifests();
+    atHand.putAll(borrowed);
+    return SpanChain.follow(last, spans.firstEpoch(files.number()), atHand, saved);
   }
 
   private String hourOf(ManifestId manifest) {

@@ -20,7 +20,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Digest;
-import throng.model.FormatException;
 import throng.model.Json;
 import throng.model.Parameters;
 import throng.model.Signed;
@@ -31,25 +30,28 @@ import throng.net.rpc.ParameterCheck;
  * One cluster's backup, with one copy of each block, in storage's own formats.
  *
  * <pre>
- * index                        a {@link BackupIndex}
- * SPAN.manifests               see {@link BackupSpan}
+ * index                        a {@link BackupIndex}, and again as index-copy
+ * SPAN.manifests               see {@link BackupSpan}, and again as SPAN.manifests-copy
  * SPAN.PARTITION.segment       or  SPAN.PARTITION.block-log
  * </pre>
  *
  * Files are only added to until the index is replaced, and only then is anything deleted. So the
- * backup that the index names is whole, however a later one ends.
+ * backup that the index names is whole, however a later one ends. The index and the manifests vouch
+ * for all that is older, so each is kept twice.
  */
 public final class BackupFolder implements Closeable {
   private static final String INDEX = "index";
   private static final String LOCK = "lock";
+  private static final String COPY = "-copy";
 
   /** What may be in a folder in which no backup has begun. */
   private static final Pattern STRAY =
-      Pattern.compile(LOCK + "|" + INDEX + DurableFiles.DRAFT_SUFFIX + "|lost\\+found");
+      Pattern.compile(
+          LOCK + "|" + INDEX + "(" + COPY + ")?" + DurableFiles.DRAFT_SUFFIX + "|lost\\+found");
 
   private static final Pattern SPAN_FILE =
       Pattern.compile(
-          "(-?\\d{1,9})\\.(?:manifests|\\d{1,4}\\.segment|(\\d{1,4})\\.block-log)("
+          "(-?\\d{1,9})\\.(?:manifests(?:-copy)?|\\d{1,4}\\.segment|(\\d{1,4})\\.block-log)("
               + DurableFiles.DRAFT_SUFFIX
               + ")?");
 
@@ -64,11 +66,7 @@ public final class BackupFolder implements Closeable {
     this.root = root;
     this.lock = lock;
     frames = new ReferenceFrames(parameters);
-    try {
-      index = BackupIndex.decode(Files.readAllBytes(root.resolve(INDEX)));
-    } catch (FormatException e) {
-      throw new IOException(root.resolve(INDEX) + " can't be used: " + e.getMessage(), e);
-    }
+    index = readIndex(root);
     if (!index.cluster().equals(Digest.of(publisher.getEncoded()))
         || !isGenuine(index.manifest(), publisher)
         || !isGenuine(index.catalog(), publisher)) {
@@ -84,8 +82,7 @@ public final class BackupFolder implements Closeable {
   /** Opens this cluster's backup to add to it, or begins one in a folder that is new or empty. */
   public static BackupFolder forWriting(Path root, PublicKey publisher, Parameters parameters)
       throws IOException {
-    Path file = DurableFiles.createFolders(root).resolve(INDEX);
-    if (!Files.exists(file)
+    if (!hasIndex(DurableFiles.createFolders(root))
         && !MoreFiles.listFiles(root).stream()
             .map(BackupFolder::name)
             .allMatch(STRAY.asMatchPredicate())) {
@@ -94,10 +91,9 @@ public final class BackupFolder implements Closeable {
     FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
     try {
       lock(root, lock, false);
-      if (!Files.exists(file)) {
+      if (!hasIndex(root)) {
         Digest cluster = Digest.of(publisher.getEncoded());
-        DurableFiles.write(
-            file, new BackupIndex(cluster, Json.write(parameters), null, null, List.of()).encode());
+        write(root, new BackupIndex(cluster, Json.write(parameters), null, null, List.of()));
       }
       return new BackupFolder(root, publisher, parameters, lock);
     } catch (IOException e) {
@@ -109,7 +105,7 @@ public final class BackupFolder implements Closeable {
   /** Opens this cluster's backup, which may be on a disk that can't be written. */
   public static BackupFolder forReading(Path root, PublicKey publisher, Parameters parameters)
       throws IOException {
-    if (!Files.isRegularFile(root.resolve(INDEX))) {
+    if (!hasIndex(root)) {
       throw new IOException(root + " holds no backup that 'throng backup' made");
     }
     if (!Files.exists(root.resolve(LOCK))) {
@@ -139,9 +135,7 @@ public final class BackupFolder implements Closeable {
       throws IOException {
     // A run that was killed may have left names that are not synced.
     DurableFiles.sync(root);
-    DurableFiles.write(
-        root.resolve(INDEX),
-        new BackupIndex(index.cluster(), index.parameters(), manifest, catalog, spans).encode());
+    write(root, new BackupIndex(index.cluster(), index.parameters(), manifest, catalog, spans));
     Set<Long> kept =
         spans.stream()
             .map(span -> Math.floorDiv(span.last().epoch(), (long) frames.epochsPerSpan()))
@@ -151,6 +145,32 @@ public final class BackupFolder implements Closeable {
       if (name.matches() && !isNeeded(name, kept)) {
         Files.delete(file);
       }
+    }
+  }
+
+  /** A file that is kept twice, and then its copy. */
+  static List<Path> withCopy(Path file) {
+    return List.of(file, file.resolveSibling(name(file) + COPY));
+  }
+
+  private static boolean hasIndex(Path root) {
+    return withCopy(root.resolve(INDEX)).stream().anyMatch(Files::isRegularFile);
+  }
+
+  private static BackupIndex readIndex(Path root) throws IOException {
+    for (Path file : withCopy(root.resolve(INDEX))) {
+      Optional<BackupIndex> index =
+          BackupSpan.ifSound(file, () -> BackupIndex.decode(Files.readAllBytes(file)));
+      if (index.isPresent()) {
+        return index.get();
+      }
+    }
+    throw new IOException(root.resolve(INDEX) + " is damaged, and has no sound copy");
+  }
+
+  private static void write(Path root, BackupIndex index) throws IOException {
+    for (Path file : withCopy(root.resolve(INDEX))) {
+      DurableFiles.write(file, index.encode());
     }
   }
 

@@ -3,14 +3,16 @@ package throng.storage.backup;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -52,23 +54,39 @@ public final class BackupSpan {
   /** The manifests that are here, by digest. */
   public Map<Digest, Manifest> manifests() throws IOException {
     Map<Digest, Manifest> manifests = new HashMap<>();
-    ifSound(() -> ChainedManifest.readSpan(names.manifests(span)))
-        .ifPresent(
-            chaineds ->
-                chaineds.forEach(chained -> manifests.put(chained.digest(), chained.manifest())));
+    for (Path file : manifestFiles()) {
+      if (manifests.isEmpty()) {
+        ifSound(root, () -> ChainedManifest.readSpan(file))
+            .orElse(List.of())
+            .forEach(chained -> manifests.put(chained.digest(), chained.manifest()));
+      }
+    }
     return manifests;
   }
 
+  /** Whether both copies of the manifests can be read, and are the same. */
+  public boolean hasManifestsTwice() throws IOException {
+    List<Path> files = manifestFiles();
+    return ifSound(root, () -> Files.mismatch(files.get(0), files.get(1))).orElse(0L) == -1;
+  }
+
+  /** The copy goes first, since it is read only if the other is damaged. */
   public void writeManifests(Collection<Manifest> manifests) throws IOException {
-    DurableFiles.write(
-        names.manifests(span),
+    byte[] bytes =
         ChainedManifest.encodeSpan(
-            manifests.stream().map(each -> ChainedManifest.unsigned(each.encode())).toList()));
+            manifests.stream().map(each -> ChainedManifest.unsigned(each.encode())).toList());
+    for (Path file : Lists.reverse(manifestFiles())) {
+      DurableFiles.write(file, bytes);
+    }
+  }
+
+  private List<Path> manifestFiles() {
+    return BackupFolder.withCopy(names.manifests(span));
   }
 
   /** Whether there is a segment that holds exactly the blocks of these manifests. */
   public boolean hasSegment(int partition, List<Manifest> manifests) throws IOException {
-    return ifSound(() -> checked(partition, segment(partition), manifests)).isPresent();
+    return ifSound(root, () -> checked(partition, segment(partition), manifests)).isPresent();
   }
 
   /** Returns a segment's bytes, or throws a {@link FormatException} unless they match. */
@@ -98,9 +116,28 @@ public final class BackupSpan {
     private final Path file;
     private final Map<Digest, LogRecords.Location> records = new HashMap<>();
 
+    private boolean readable;
+
     private Log(Path file) throws IOException {
       this.file = file;
-      ifSound(() -> LogRecords.scan(file, (content, at) -> records.put(Digest.of(content), at)));
+      readable =
+          ifSound(
+                  root,
+                  () -> LogRecords.scan(file, (content, at) -> records.put(Digest.of(content), at)))
+              .isPresent();
+    }
+
+    /** Adds blocks. Behind a bad sector none could be read, so such a log is first written anew. */
+    public void append(List<byte[]> blocks) throws IOException {
+      if (!readable) {
+        List<byte[]> sound = new ArrayList<>();
+        for (Digest digest : digests()) {
+          sound.add(block(digest));
+        }
+        DurableFiles.write(file, framed(sound));
+        readable = true;
+      }
+      Files.write(file, framed(blocks), CREATE, APPEND);
     }
 
     public Set<Digest> digests() {
@@ -120,17 +157,17 @@ public final class BackupSpan {
     return new Log(logFile(partition));
   }
 
-  public void append(int partition, List<byte[]> blocks) throws IOException {
-    byte[][] records = blocks.stream().map(LogRecords::frame).toArray(byte[][]::new);
-    Files.write(logFile(partition), Bytes.concat(records), CREATE, APPEND);
+  private static byte[] framed(List<byte[]> blocks) {
+    return Bytes.concat(blocks.stream().map(LogRecords::frame).toArray(byte[][]::new));
   }
 
   /** A number that changes when a file that the backup relies on is written to, or goes. */
   public long stamp() throws IOException {
     Hasher stamp = Hashing.farmHashFingerprint64().newHasher();
-    add(names.manifests(span).toFile(), stamp);
+    manifestFiles().forEach(file -> add(file.toFile(), stamp));
     for (int partition :
-        ifSound(() -> ChainedManifest.readPartitions(names.manifests(span))).orElse(Set.of())) {
+        ifSound(root, () -> ChainedManifest.readPartitions(names.manifests(span)))
+            .orElse(Set.of())) {
       File segment = segmentFile(partition).toFile();
       add(segment.exists() ? segment : logFile(partition).toFile(), stamp);
     }
@@ -149,15 +186,17 @@ public final class BackupSpan {
     stamp.putLong(file.length()).putLong(file.lastModified());
   }
 
-  private interface Read<T> {
+  interface Read<T> {
     T run() throws IOException;
   }
 
-  /** A file of another release is not damaged, and must not be replaced. */
-  private <T> Optional<T> ifSound(Read<T> read) throws IOException {
+  /** A file of another release, or another user, is not damaged, and must not be replaced. */
+  static <T> Optional<T> ifSound(Path root, Read<T> read) throws IOException {
     try {
       return Optional.of(read.run());
-    } catch (NoSuchFileException e) {
+    } catch (AccessDeniedException e) {
+      throw e;
+    } catch (IOException e) {
       return Optional.empty();
     } catch (FormatException e) {
       if (e.isCorrupt()) {
