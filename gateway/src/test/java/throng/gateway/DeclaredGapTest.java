@@ -135,6 +135,29 @@ class DeclaredGapTest {
     assertThat(cluster.count(1, ALL).json().get("series")).isEqualTo(whole.get("series"));
   }
 
+  @Test
+  void aGatewayWhoseNewestManifestWasLostWhileItWasPausedGoesOn() throws IOException {
+    int hour = HOURS - 1;
+    cluster.gateways.get(0).pause();
+    cluster.world.runFor(5000);
+    cluster.publisher.publish(first(hour) + EPOCHS);
+    cluster.publisher.publish(first(HOURS), first(HOURS) + EPOCHS);
+    cluster.servers.forEach(SimMachine::crash);
+    for (SimMachine<StorageService> server : cluster.servers) {
+      delete(server.disk().folder(), first(hour) / HOUR + ".*");
+    }
+    cluster.servers.forEach(SimMachine::start);
+    cluster.world.runFor(10_000);
+    cluster.publisher.declareGap(first(hour), first(hour) + EPOCHS + 1);
+
+    cluster.gateways.get(0).resume();
+    cluster.world.runFor(15_000);
+
+    String later = question(MOST, first(HOURS), first(HOURS) + EPOCHS, "");
+    assertThat(cluster.count(0, later).status()).isEqualTo(200);
+    assertThat(cluster.count(0, later).text()).isEqualTo(cluster.count(1, later).text());
+  }
+
   private void checkGap(JsonNode answer, int lost) {
     for (int hour = 0; hour < HOURS; hour++) {
       JsonNode point = answer.get("series").get(hour);

@@ -11,11 +11,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.Epochs;
 import throng.model.ManifestId;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.rpc.Network;
 import throng.protocol.PublishProtocol;
+import throng.storage.StorageService;
 import throng.testkit.SimDisk;
 import throng.testkit.SimMachine;
 
@@ -63,6 +65,40 @@ class RestoreTest {
           FIRST - i,
           end);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 0, 5})
+  void aStartingGatewayDoesNotFollowAServerThatRanThroughTheRestore(int furtherThanTheOld) {
+    long end = OLD_END + furtherThanTheOld;
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(1000);
+    ManifestId backedUp = publisher.head();
+    List<SimDisk> backup = disks();
+    publisher.publish(FORK, OLD_END);
+    cluster.world.runFor(1000);
+    cluster.gateways.forEach(SimMachine::crash);
+    SimMachine<?> survivor = cluster.servers.get(0);
+    cluster.world.cut("proxy", survivor.name());
+    for (int i = 1; i < backup.size(); i++) {
+      cutBothWays(survivor, cluster.servers.get(i));
+      cluster.servers.get(i).crash();
+      cluster.servers.get(i).disk().restore(backup.get(i));
+      cluster.servers.get(i).start();
+    }
+    publisher.resumeFrom(backedUp);
+    cluster.world.runFor(10_000);
+    publisher.publish(FORK, end);
+    List<SimMachine<StorageService>> others = cluster.servers.subList(1, backup.size());
+    others.forEach(SimMachine::pause);
+
+    cluster.gateways.get(0).start();
+    cluster.world.runFor(500);
+
+    assertThat(cluster.gateways.get(0).service().status().newest()).isEqualTo(Epochs.NONE);
+    others.forEach(SimMachine::resume);
+    cluster.world.runFor(2000);
+    check(cluster.count(series(Math.min(end, OLD_END))), Math.min(end, OLD_END));
   }
 
   @Test

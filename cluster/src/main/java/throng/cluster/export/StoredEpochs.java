@@ -1,8 +1,13 @@
 package throng.cluster.export;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -20,6 +25,7 @@ import throng.model.Signed;
 import throng.net.CallException;
 import throng.net.node.ClientEndpoint;
 import throng.net.rpc.RpcMethod;
+import throng.protocol.Ancestry;
 import throng.protocol.AnchoredRead;
 import throng.protocol.BlockReader;
 import throng.protocol.BlockReader.StoredEpoch;
@@ -62,7 +68,7 @@ public final class StoredEpochs {
     Catalog catalog = admin.knownCatalog();
     long oldest = Long.MAX_VALUE;
     Manifest newest = null;
-    for (ReadProtocol.News news : askAll(catalog)) {
+    for (ReadProtocol.News news : ofLiveHistory(catalog)) {
       if (news.catalog() != null) {
         Catalog other = Catalog.decode(verified(news.catalog()));
         catalog = other.version() > catalog.version() ? other : catalog;
@@ -87,8 +93,21 @@ public final class StoredEpochs {
     replicas = new ReplicaReader(endpoint.loop(), catalog, admin.parameters().epochs());
   }
 
-  private List<ReadProtocol.News> askAll(Catalog catalog) throws IOException {
-    ReadProtocol.Seen seen = new ReadProtocol.Seen(Epochs.NONE, catalog.version());
+  /** A server that ran through a restore, cut off, may be ahead in a history that was given up. */
+  private List<ReadProtocol.News> ofLiveHistory(Catalog catalog) throws IOException {
+    List<ReadProtocol.News> answers = askAll(catalog, ManifestId.NONE);
+    Multiset<ManifestId> heads =
+        ImmutableMultiset.copyOf(Lists.transform(answers, ReadProtocol.News::head));
+    if (heads.elementSet().size() == 1) {
+      return answers;
+    }
+    return askAll(catalog, Collections.max(heads, Comparator.comparingInt(heads::count))).stream()
+        .filter(news -> news.ancestry() != Ancestry.CONFLICTING)
+        .toList();
+  }
+
+  private List<ReadProtocol.News> askAll(Catalog catalog, ManifestId head) throws IOException {
+    ReadProtocol.Seen seen = new ReadProtocol.Seen(Epochs.NONE, catalog.version(), head);
     List<CompletableFuture<ReadProtocol.News>> calls =
         catalog.nodes(Role.STORAGE).stream()
             .map(

@@ -1,5 +1,9 @@
 package throng.gateway.read;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,11 @@ import throng.model.Quorum;
 final class Lineage {
   private static final int MAX_LATEST = 32;
 
+  /**
+   * A server that has missed manifests fetches them well within this, unless all have lost them.
+   */
+  private static final long UNSURE_MILLIS = 5000;
+
   /** Over 92 days. */
   private static final int MAX_SPANS = 4096;
 
@@ -27,6 +36,12 @@ final class Lineage {
   private final NavigableMap<Long, ManifestId> earlier = new TreeMap<>();
 
   private final Set<Node> disowning = new HashSet<>();
+
+  /** Since when each server has been ahead of this history, and unable to tie it to its own. */
+  private final Map<Node, Long> unsureSince = new HashMap<>();
+
+  /** What each server has shown while there is no history to follow. */
+  private final Map<Node, ManifestId> heads = new HashMap<>();
 
   Lineage(Placement spans) {
     this.spans = spans;
@@ -62,6 +77,31 @@ final class Lineage {
     while (earlier.size() > MAX_SPANS) {
       earlier.pollFirstEntry();
     }
+  }
+
+  /**
+   * Whether a server's newest manifest may be followed. The first takes a majority's answers, of
+   * which no more show another: a server that ran through a restore, cut off, has a signed one too.
+   */
+  boolean mayFollow(Node server, ManifestId head, List<Node> servers) {
+    if (!latest.isEmpty()) {
+      return true;
+    }
+    heads.put(server, head);
+    Multiset<ManifestId> shown =
+        ImmutableMultiset.copyOf(Maps.filterKeys(heads, servers::contains).values());
+    int backing = Math.max(shown.count(head), shown.count(ManifestId.NONE));
+    return Quorum.reached(shown.size(), servers.size())
+        && shown.entrySet().stream().allMatch(other -> other.getCount() <= backing);
+  }
+
+  /** Notes whether a server is unsure of this history, and says whether that has lasted. */
+  boolean staysUnsure(Node server, boolean unsure, long nowMillis) {
+    if (!unsure) {
+      unsureSince.remove(server);
+      return false;
+    }
+    return nowMillis - unsureSince.computeIfAbsent(server, first -> nowMillis) >= UNSURE_MILLIS;
   }
 
   /** Notes whether a server contradicts this history, or has lost what it showed of it. */

@@ -188,7 +188,11 @@ public final class ManifestFollower {
    */
   private boolean take(Node server, ReadProtocol.Seen asked, ReadProtocol.News news) {
     boolean conflicts = news.ancestry() == Ancestry.CONFLICTING;
-    boolean disowns = conflicts || news.head().epoch() < asked.epoch();
+    boolean unsure = news.ancestry() == Ancestry.UNKNOWN && news.head().epoch() > range.newest();
+    boolean disowns =
+        lineage.staysUnsure(server, unsure, context.loop().elapsedMillis())
+            || conflicts
+            || news.head().epoch() < asked.epoch();
     lineage.note(server, disowns);
     if (disowns
         && lineage.isAbandoned(
@@ -201,6 +205,10 @@ public final class ManifestFollower {
     }
     if (news.catalog() != null) {
       takeCatalog(server, news.catalog());
+    }
+    if (!lineage.mayFollow(server, news.head(), catalog.nodes(Role.STORAGE))
+        && news.manifest() != null) {
+      throw new IllegalStateException("most servers have yet to show which history they hold");
     }
     if (news.oldest() != Epochs.NONE
         && (range.first() == Epochs.NONE || news.oldest() < range.first())) {

@@ -76,8 +76,17 @@ public final class ManifestChain {
 
   /** Goes from the newest back, so that of two files that don't fit, the earlier is left out. */
   void recover(List<StorageFiles.Entry> entries) {
+    List<ChainedManifest> inLogs = files.recover(entries);
+    inLogs.forEach(this::rejectFileCutShortOf);
+    inLogs.stream()
+        .map(each -> spans.span(each.epoch()))
+        .distinct()
+        .filter(files::isSealed)
+        .forEach(files::deleteLog);
     ListMultimap<Long, ChainedManifest> logged =
-        Multimaps.index(files.recover(entries), ChainedManifest::epoch);
+        Multimaps.index(
+            Iterables.filter(inLogs, each -> !files.isSealed(spans.span(each.epoch()))),
+            ChainedManifest::epoch);
     Map<Long, ManifestRun> sealed = files.sealedByLastEpoch();
     ManifestRun later = null;
     for (long epoch : new TreeSet<>(Sets.union(logged.keySet(), sealed.keySet())).descendingSet()) {
@@ -207,6 +216,9 @@ public final class ManifestChain {
 
   /** Stores a manifest whose origin has been checked, unless it contradicts the chain. */
   public CompletableFuture<?> accept(ChainedManifest chained) {
+    if (spans.span(chained.epoch()) >= spans.span(newest())) {
+      rejectFileCutShortOf(chained);
+    }
     requireFit(chained);
     if (!isWanted(chained)) {
       return CompletableFuture.completedFuture(null);
@@ -373,6 +385,17 @@ public final class ManifestChain {
     files.add(head != null && head.epoch() == chained.epoch() ? head : chained);
     learn(chained.run());
     changed(spans.span(chained.epoch()));
+  }
+
+  /** A backup's file of an hour that was open is not the whole hour, and may be copied here. */
+  private void rejectFileCutShortOf(ChainedManifest chained) {
+    long span = spans.span(chained.epoch());
+    ManifestId last = files.isSealed(span) ? files.lastOfSealed(span) : null;
+    if (last != null && last.epoch() < chained.epoch()) {
+      files.reject(span);
+      continuity.remove(epochsOf(span));
+      lose(span);
+    }
   }
 
   private void lose(long span) {

@@ -110,10 +110,6 @@ public final class ManifestFiles {
       if (!file.path().equals(folder.manifestLog(file.span()))) {
         continue;
       }
-      if (all.contains(file.span())) {
-        disk.delete(file.path());
-        continue;
-      }
       try {
         LogRecords.scan(
             file.path(), (content, at) -> logged.add(ChainedManifest.fromRecord(content)));
@@ -122,6 +118,10 @@ public final class ManifestFiles {
       }
     }
     return logged;
+  }
+
+  void deleteLog(long span) {
+    disk.delete(folder.manifestLog(span));
   }
 
   private void recoverSealed(long span) {

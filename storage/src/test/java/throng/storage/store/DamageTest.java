@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Format;
 import throng.model.Signed;
 import throng.protocol.AnchoredRead;
@@ -59,6 +60,29 @@ class DamageTest {
       server.restart();
     }
 
+    cluster.world.runFor(45_000);
+
+    checkWholeOnItsOwn();
+  }
+
+  @ParameterizedTest(name = "it still has its log: {0}")
+  @ValueSource(booleans = {true, false})
+  void aBackupsManifestsOfAnOpenHourDoNotPassForTheWholeHour(boolean hasLog) throws IOException {
+    long span = cluster.placement().span(cluster.nextEpoch());
+    List<ChainedManifest> backedUp =
+        cluster.releases.all().tailMap(span * SPAN).values().stream()
+            .map(release -> ChainedManifest.unsigned(release.manifest().encode()))
+            .toList();
+    server.crash();
+    Path data = server.disk().folder();
+    Files.write(data.resolve(span + ".manifests"), ChainedManifest.encodeSpan(backedUp));
+    if (!hasLog) {
+      Files.delete(data.resolve(span + ".manifest-log"));
+    }
+    server.start();
+    cluster.world.runFor(5000);
+
+    cluster.publish(2);
     cluster.world.runFor(45_000);
 
     checkWholeOnItsOwn();
