@@ -14,6 +14,9 @@ proxies were still voters, and could neither vote nor be voted out.
 The guard is in the leader, not in the command, so it holds for commands that run at once and for older ones. Counting the voters that would be left, and revoking at once if
 they are a majority, was not enough: the start gate needs both other voters of three, so the ledger would run on and never start again.
 
+A ledger that is already in that state could not be recovered, since a recovery needs a majority of its voters. If most are revoked, `node recover` now has the members set that log aside, and go on from storage
+(`MembershipTest.aLedgerWhoseVotersWereRevokedCanBeRecovered`).
+
 **Tests.** `RevocationTest.aProxyIsNotRevokedWhileTheLedgerNeedsItsVote`, `AdminClientTest.aProxyIsNotRemovedUntilItsReplacementRuns`,
 `TopologyRulesTest.aProxyThatLeavesGivesItsVoteToOneThatAnswers`, and `MembershipTest.aLeaderDrainsAndIsReplaced` on real members.
 

@@ -32,6 +32,12 @@ public interface Ledger extends AutoCloseable {
    */
   CompletableFuture<Void> append(byte[] entry);
 
+  /**
+   * Completes, on any thread, once most voters have said that their logs are in the term of what
+   * this member has applied. No history repeats another's term, so its own still lives.
+   */
+  CompletableFuture<Void> confirm();
+
   /** Whether this member believes that it leads, and has applied all earlier leaders' entries. */
   boolean leading();
 

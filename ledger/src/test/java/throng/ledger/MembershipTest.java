@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.ledger.log.MemberConfiguration;
+import throng.ledger.ratis.RatisLedger;
+import throng.model.Catalog;
 import throng.model.Node;
 
 class MembershipTest {
@@ -63,6 +65,24 @@ class MembershipTest {
 
       cluster.up().get(0).stop();
       cluster.commit("with the replacement");
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aLedgerWhoseVotersWereRevokedCanBeRecovered(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 2)) {
+      cluster.all().forEach(Proxy::stop);
+      List<Proxy> rest = cluster.all().subList(2, 5);
+      List<Node> nodes = IntStream.range(2, 5).mapToObj(i -> cluster.node(i, true)).toList();
+      Catalog without = new Catalog(2, nodes, List.of(), List.of(), List.of("p0", "p1"));
+      rest.forEach(proxy -> proxy.resettle(without));
+      cluster.writeOff();
+      cluster.start(rest);
+
+      RatisLedger.recover(rest.get(0).folder());
+
+      cluster.commit("afresh");
       cluster.awaitAgreement();
     }
   }

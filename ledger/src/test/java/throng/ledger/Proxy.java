@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.ledger.ratis.RatisLedger;
+import throng.model.Catalog;
 import throng.model.Node;
 import throng.net.Settings;
 import throng.net.tls.Credentials;
@@ -20,7 +21,7 @@ public final class Proxy {
   public final Node node;
   public Credentials credentials;
   private final Path home;
-  private final Settings settings;
+  private Settings settings;
   private @Nullable RatisLedger ledger;
   private RecordingReplica replica = new RecordingReplica();
 
@@ -62,7 +63,13 @@ public final class Proxy {
   public void start() throws IOException {
     replica = new RecordingReplica();
     credentials = Credentials.load(home);
+    credentials.setRevoked(settings.catalog().revoked());
     ledger = RatisLedger.start(settings, credentials, folder(), replica);
+  }
+
+  /** Gives it settings that name other proxies, from its next start. */
+  public void resettle(Catalog catalog) {
+    settings = new Settings(name(), settings.parameters(), catalog, "", settings.routes(), 0);
   }
 
   public void stop() {

@@ -16,6 +16,7 @@ import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Role;
+import throng.net.CallException;
 import throng.net.http.Routes;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
@@ -112,7 +113,7 @@ public final class ProxyService implements Service {
 
   /** The route for JSON feeds, which reaches the proxies as any other feed does. */
   public JsonIntake jsonIntake(NodeContext node, byte[] phoneKey) {
-    return new JsonIntake(node, phoneKey, peers, sources::turnedAway);
+    return new JsonIntake(node, phoneKey, peers, admission, sources::turnedAway);
   }
 
   ProxyService(
@@ -270,6 +271,11 @@ public final class ProxyService implements Service {
   }
 
   private Empty onProgress(FeedProtocol.Progress progress) {
+    if (!admission.isOpen() && !clock.hasDeadlines()) {
+      // The feed may be revoked, so it can make time wait, but not move it.
+      clock.heard(new FeedProtocol.Progress(progress.feed(), Epochs.NONE, false, null));
+      throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is starting");
+    }
     boolean moved = clock.heard(progress);
     // Before time moves, since that may close the epoch that this accounts for.
     sources.heard(progress);

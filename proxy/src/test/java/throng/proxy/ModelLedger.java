@@ -91,7 +91,7 @@ public final class ModelLedger {
   }
 
   /** Goes on as after the override for a lost majority, which an empty entry stands for. */
-  void recover() {
+  public void recover() {
     log.add(new byte[0]);
     cutOff.clear();
   }
@@ -171,6 +171,16 @@ public final class ModelLedger {
           committed.complete(null);
         }
       }
+    }
+
+    @Override
+    public CompletableFuture<Void> confirm() {
+      CompletableFuture<Void> confirmed = new CompletableFuture<>();
+      if (healthy() && leader != null) {
+        world.schedule(5, () -> confirmed.complete(null));
+      }
+      world.schedule(TIMEOUT_MILLIS, () -> confirmed.completeExceptionally(new TimeoutException()));
+      return confirmed;
     }
 
     @Override

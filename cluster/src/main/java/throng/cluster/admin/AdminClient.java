@@ -167,7 +167,8 @@ public final class AdminClient implements Closeable {
   }
 
   private Current propose(Catalog proposal) throws IOException {
-    return learn(insist(Member::ready, AdminProtocol.PROPOSE, proposal));
+    // A proxy that waits for a storage server is not ready, and the change may be its removal.
+    return learn(insist(proxy -> proxy.answer() != null, AdminProtocol.PROPOSE, proposal));
   }
 
   /**
@@ -183,7 +184,7 @@ public final class AdminClient implements Closeable {
   private <Q, R> R insist(Predicate<Member> fit, RpcMethod<Q, R> method, Q request)
       throws IOException {
     List<R> decided = new ArrayList<>();
-    AtomicReference<String> failure = new AtomicReference<>("no proxy is ready");
+    AtomicReference<String> failure = new AtomicReference<>("no proxy that could take it answers");
     Polling.until(
         TIMEOUT,
         () -> {

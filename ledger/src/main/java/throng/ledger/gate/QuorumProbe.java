@@ -1,11 +1,13 @@
 package throng.ledger.gate;
 
+import com.google.common.collect.Sets;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import throng.ledger.gate.MemberStatus.State;
@@ -70,6 +72,27 @@ public final class QuorumProbe {
         .isPresent();
   }
 
+  /**
+   * Whether waiting can't help: every voter has answered, and too many have had to set their logs
+   * aside. An empty disk is left to the operator, who may yet mount the right one.
+   */
+  public boolean hasLostMajorityForGood() {
+    return self.state() == State.DAMAGED
+        && configuration().votes(self.name())
+        && allAnswered()
+        && shortfall().isPresent()
+        && voters.stream()
+            .noneMatch(voter -> voter.state() == State.BLANK || voter.state().current());
+  }
+
+  /** Whether a recovery must start from nothing, since no majority of the voters can ever meet. */
+  public boolean mustRecoverFromNothing(Predicate<String> revoked) {
+    return recovering()
+        && !configuration()
+            .hasMajorityIn(
+                Sets.filter(configuration().everyone().keySet(), name -> !revoked.test(name)));
+  }
+
   /** Why these answers are too few; empty if they are enough. */
   public Optional<String> shortfall() {
     for (Set<String> electorate : configuration().electorates()) {
@@ -83,8 +106,11 @@ public final class QuorumProbe {
       int more = needed - (others.size() - missing.size());
       if (more > 0) {
         return Optional.of(
-            "waits to hear from %d of: %s"
-                .formatted(more, String.join(", ", missing.stream().map(this::label).toList())));
+            "waits to hear from %d of: %s%s"
+                .formatted(
+                    more,
+                    String.join(", ", missing.stream().map(this::label).toList()),
+                    advice(missing)));
       }
     }
     return Optional.empty();
@@ -110,13 +136,15 @@ public final class QuorumProbe {
     }
     boolean leaderAnswered =
         voters.stream().anyMatch(voter -> voter.state() == State.LEADING && voter.term() == term());
-    boolean allAnswered =
-        configuration().electorates().stream()
-            .flatMap(Set::stream)
-            .allMatch(name -> name.equals(self.name()) || answer(name).isPresent());
-    return leaderAnswered || allAnswered || term() == 0 || !configuration().votes(self.name())
+    return leaderAnswered || allAnswered() || term() == 0 || !configuration().votes(self.name())
         ? 0
         : term() + 1;
+  }
+
+  private boolean allAnswered() {
+    return configuration().electorates().stream()
+        .flatMap(Set::stream)
+        .allMatch(name -> name.equals(self.name()) || answer(name).isPresent());
   }
 
   /** Whether this is a voter, and every voter that it can hear is at its gate too. */
@@ -142,6 +170,12 @@ public final class QuorumProbe {
     return answer(name)
         .filter(voter -> voter.state().remembers() || newCluster || recovering())
         .isPresent();
+  }
+
+  private String advice(List<String> missing) {
+    return missing.stream().anyMatch(name -> answer(name).isPresent())
+        ? "; if most voters' disks are lost for good, run 'throng node recover'"
+        : "";
   }
 
   private String label(String name) {

@@ -1,5 +1,7 @@
 package throng.ledger.ratis;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -7,10 +9,15 @@ import java.util.function.Supplier;
 import throng.ledger.gate.MemberStatus;
 import throng.ledger.gate.QuorumProbe;
 import throng.ledger.gate.StartGate;
+import throng.ledger.log.LogPosition;
 
 /** Asks the other members, round after round, until their answers open the {@link StartGate}. */
 final class GateOpener {
+  /** Long enough for a member that has its log to be elected, if it can be. */
+  private static final Duration LOST_FOR = Duration.ofSeconds(3);
+
   private final StartGate gate;
+  private final LedgerFiles folder;
   private final MemberClient peers;
   private final FaultLatch faults;
   private final Supplier<MemberStatus> self;
@@ -21,7 +28,15 @@ final class GateOpener {
    */
   private final long notBeforeNanos = System.nanoTime() + RatisSettings.ELECTION_MAX.toNanos();
 
-  GateOpener(StartGate gate, MemberClient peers, FaultLatch faults, Supplier<MemberStatus> self) {
+  private long hopefulNanos = System.nanoTime();
+
+  GateOpener(
+      StartGate gate,
+      LedgerFiles folder,
+      MemberClient peers,
+      FaultLatch faults,
+      Supplier<MemberStatus> self) {
+    this.folder = folder;
     this.gate = gate;
     this.peers = peers;
     this.faults = faults;
@@ -29,13 +44,26 @@ final class GateOpener {
   }
 
   /** Blocks for a round or two. Returns what the member waits for, or empty if the gate opened. */
-  Optional<String> knock() {
+  Optional<String> knock() throws IOException {
     boolean early = System.nanoTime() - notBeforeNanos < 0;
     QuorumProbe probe = probe(0);
     if (probe.foreign()) {
       // With its later terms it would win an election, and make all the others forget instead.
       faults.stop(FaultLatch.FOREIGN_LOG, FaultLatch.Remedy.FORGET);
       return Optional.of(RaftMember.STARTING);
+    }
+    if (probe.mustRecoverFromNothing(peers::isRevoked)) {
+      // The promise sends the others to their gates, where they do the same.
+      peers.askAll(probe.fence(Instant.now()));
+      if (!self.get().last().equals(LogPosition.NONE)) {
+        faults.stop("most of its voters are revoked", FaultLatch.Remedy.FORGET);
+      }
+      return Optional.of("waits for revoked voters; give every proxy the newest settings.json");
+    }
+    if (!probe.hasLostMajorityForGood()) {
+      hopefulNanos = System.nanoTime();
+    } else if (System.nanoTime() - hopefulNanos > LOST_FOR.toNanos()) {
+      folder.askForRecovery();
     }
     if (probe.shortfall().isPresent()) {
       return probe.shortfall();

@@ -57,6 +57,11 @@ final class LedgerFiles {
     DurableFiles.write(root.resolve(RECOVER), new byte[0]);
   }
 
+  void askForRecovery() throws IOException {
+    LOG.warn("Most voters have had to set their logs aside, so the ledger recovers from the rest");
+    askForRecovery(root);
+  }
+
   boolean recoveryAsked() {
     return Files.exists(root.resolve(RECOVER));
   }

@@ -16,6 +16,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import throng.ledger.log.EntryChunks;
+import throng.ledger.log.LogPosition;
 import throng.ledger.log.MemberConfiguration;
 
 /** What a member asks of its own Ratis server. A future fails if the reply is not a success. */
@@ -75,6 +76,11 @@ final class LocalRaftClient {
                   calls.incrementAndGet(),
                   SNAPSHOT_MILLIS));
     }
+  }
+
+  LogPosition applied() throws IOException {
+    return LogPosition.of(
+        server.getDivision(RaftMember.GROUP).getStateMachine().getLastAppliedTermIndex());
   }
 
   CompletableFuture<?> change(MemberConfiguration configuration) throws IOException {

@@ -1,5 +1,6 @@
 package throng.ledger.ratis;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -138,6 +139,35 @@ public final class MemberClient implements AutoCloseable {
             .map(name -> ask(name, fence))
             .toList();
     return asked.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
+  }
+
+  /** Completes as soon as most voters, with this member, have a log that ends in a term. */
+  CompletableFuture<Void> confirm(long term, MemberConfiguration members) {
+    learn(members);
+    Set<String> agreeing = Sets.newConcurrentHashSet(Set.of(settings.name()));
+    CompletableFuture<Void> confirmed = new CompletableFuture<>();
+    CompletableFuture<?>[] calls =
+        members.everyone().keySet().stream()
+            .filter(name -> members.votes(name) && !name.equals(settings.name()))
+            .map(name -> ask(name, 0))
+            .map(
+                call ->
+                    call.thenAccept(
+                        answer -> {
+                          answer
+                              .filter(other -> other.last().term() == term)
+                              .ifPresent(other -> agreeing.add(other.name()));
+                          if (members.hasMajorityIn(agreeing)) {
+                            confirmed.complete(null);
+                          }
+                        }))
+            .toArray(CompletableFuture[]::new);
+    CompletableFuture.allOf(calls)
+        .thenRun(
+            () ->
+                confirmed.completeExceptionally(
+                    new IOException("most voters do not confirm its ledger")));
+    return confirmed;
   }
 
   CompletableFuture<?> forward(String leader, byte[] entry, Duration timeout) {

@@ -72,7 +72,7 @@ final class RaftMember implements Closeable {
       throws IOException {
     this.name = settings.name();
     this.folder = folder;
-    this.opener = new GateOpener(gate, peers, faults, this::status);
+    this.opener = new GateOpener(gate, folder, peers, faults, this::status);
     this.machine = new LedgerStateMachine(applier, folder, faults);
     this.filter = new RaftCallFilter(gate, folder, faults, progress);
     this.transport =

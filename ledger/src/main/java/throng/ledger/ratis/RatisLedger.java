@@ -89,6 +89,16 @@ public final class RatisLedger implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> confirm() {
+    try {
+      RaftMember running = member().orElseThrow(() -> new IOException("the ledger has stopped"));
+      return peers.confirm(running.requests().applied().term(), running.configuration());
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
   public boolean leading() {
     return member().filter(RaftMember::leading).isPresent();
   }

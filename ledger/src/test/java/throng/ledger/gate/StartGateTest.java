@@ -187,6 +187,54 @@ class StartGateTest {
     }
   }
 
+  @Test
+  void onlyAHistoryThatMostVotersHoldIsConfirmed(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 1)) {
+      Proxy listener = cluster.all().get(3);
+      eventually(() -> assertThat(listener.ledger().confirm()).succeedsWithin(A_WHILE));
+      long lost = cluster.statusOf(listener).last().term();
+      cluster.isolate(listener);
+      for (Proxy voter : cluster.votersBut()) {
+        voter.wipe();
+      }
+      cluster.start(cluster.votersBut());
+      cluster.commit("afresh");
+      Proxy leader = cluster.leader();
+
+      eventually(() -> assertThat(leader.ledger().confirm()).succeedsWithin(A_WHILE));
+      assertThat(cluster.statusOf(leader).last().term()).isNotEqualTo(lost);
+      assertThat(listener.ledger().confirm()).failsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  /** Nobody is through its gate to tell, so it wins the election, and the others forget. */
+  @Test
+  void aDiskWithLaterTermsThatReturnsWhileAllAreDownDoesNotStopTheLedger(@TempDir Path home)
+      throws Exception {
+    try (LedgerCluster cluster = new LedgerCluster(home, 3, 0)) {
+      Proxy returning = cluster.all().get(0);
+      RatisLedger.recover(returning.folder());
+      cluster.start(cluster.all());
+      cluster.commit("after a recovery");
+      cluster.awaitAgreement();
+      eventually(() -> assertThat(returning.folder().resolve("recover")).doesNotExist());
+      returning.backUp();
+      for (Proxy proxy : cluster.all()) {
+        proxy.wipe();
+      }
+      cluster.start(cluster.all());
+      cluster.commit("on empty disks");
+      cluster.all().forEach(Proxy::stop);
+      cluster.writeOff();
+
+      returning.restoreBackup();
+      cluster.start(cluster.all());
+
+      cluster.commit("after");
+      cluster.awaitAgreement();
+    }
+  }
+
   /** All disks are emptied or restored; later, one member gets back the disk that it had. */
   private static void assertReturningDiskIsSetAside(
       LedgerCluster cluster, boolean emptied, int since, Path home) throws IOException {

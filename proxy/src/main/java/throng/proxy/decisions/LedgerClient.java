@@ -15,11 +15,19 @@ import throng.net.node.NodeContext;
  * Joins the ledger to the proxy's loop: entries go in, and each new {@link LedgerState} comes out.
  */
 public final class LedgerClient {
+  /** A ledger on other disks needs longer than this for its start gate and its first election. */
+  private static final long LEASE_MILLIS = 1000;
+
   private final Loop loop;
   private final Catalog initial;
   private final Ledger ledger;
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private LedgerState ledgerState = LedgerState.NOTHING;
+
+  /** When this proxy, as the leader, last began an append that was committed; by both clocks. */
+  private long ledAtElapsed = Long.MIN_VALUE / 2;
+
+  private long ledAtWall;
   private Catalog catalog;
 
   private record Waiter(Predicate<LedgerState> condition, CompletableFuture<LedgerState> met) {}
@@ -78,8 +86,36 @@ public final class LedgerClient {
   /** Completes on the loop once the entry is committed. Failure leaves that open. */
   public CompletableFuture<Void> append(LedgerEntry entry) {
     CompletableFuture<Void> committed = new CompletableFuture<>();
-    loop.when(ledger.append(entry.encode()), committed::complete, committed::completeExceptionally);
+    boolean leading = ledger.leading();
+    long elapsed = loop.elapsedMillis();
+    long wall = loop.wallMillis();
+    loop.when(
+        ledger.append(entry.encode()),
+        done -> {
+          if (leading && ledger.leading() && elapsed > ledAtElapsed) {
+            ledAtElapsed = elapsed;
+            ledAtWall = wall;
+          }
+          committed.complete(null);
+        },
+        committed::completeExceptionally);
     return committed;
+  }
+
+  /**
+   * Completes once it is sure that no other ledger has taken the place of the one that {@link #now}
+   * then shows. A proxy that was paused or cut off may hold a history that the voters have lost. A
+   * leader that has just committed knows; any other asks the voters.
+   */
+  public CompletableFuture<Void> confirmHistory() {
+    // Elapsed time stands still while a machine is suspended.
+    if (loop.elapsedMillis() - ledAtElapsed < LEASE_MILLIS
+        && loop.wallMillis() - ledAtWall < LEASE_MILLIS) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> confirmed = new CompletableFuture<>();
+    loop.when(ledger.confirm(), confirmed::complete, confirmed::completeExceptionally);
+    return confirmed;
   }
 
   /** Completes once a condition holds, or the time is up. */

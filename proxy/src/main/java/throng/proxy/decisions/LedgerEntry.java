@@ -79,6 +79,14 @@ public sealed interface LedgerEntry {
     }
   }
 
+  /** Nothing after this epoch had left when the ledger was recovered, so no gap is needed. */
+  record NothingLost(long epoch) implements LedgerEntry {
+    @Override
+    public void write(Output out) {
+      out.unsigned(5).signed(epoch);
+    }
+  }
+
   /** Writes the entry's kind, then its fields. */
   void write(Output out);
 
@@ -93,12 +101,13 @@ public sealed interface LedgerEntry {
   }
 
   static LedgerEntry read(Input in, int version) {
-    return switch (in.upTo(4)) {
+    return switch (in.upTo(5)) {
       case 0 -> Release.read(in, version);
       case 1 -> new Published(in.signed());
       case 2 -> new Change(Catalog.decode(in.bytes()));
       case 3 -> new Resume(Manifest.decode(in.bytes()));
-      default -> Closed.read(in);
+      case 4 -> Closed.read(in);
+      default -> new NothingLost(in.signed());
     };
   }
 }

@@ -14,6 +14,7 @@ import throng.model.Manifest;
 import throng.model.Output;
 import throng.proxy.decisions.LedgerEntry.Change;
 import throng.proxy.decisions.LedgerEntry.Closed;
+import throng.proxy.decisions.LedgerEntry.NothingLost;
 import throng.proxy.decisions.LedgerEntry.Published;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerEntry.Resume;
@@ -104,11 +105,13 @@ public record LedgerState(
       Decision newest = recent.get(recent.size() - 1).withClosed(closed.sources());
       List<Decision> marked = with(recent.subList(0, recent.size() - 1), newest);
       return new LedgerState(catalog, last, marked, unpublished, recovered);
+    } else if (entry instanceof NothingLost nothing && nothing.epoch() == lastEpoch()) {
+      return new LedgerState(catalog, last, recent, unpublished, false);
     } else if (entry instanceof Change change) {
       if (catalog == null || change.catalog().version() > catalog.version()) {
         return new LedgerState(change.catalog(), last, recent, unpublished, recovered);
       }
-    } else if (entry instanceof Resume resume && lacks(resume.manifest())) {
+    } else if (entry instanceof Resume resume && mayResumeFrom(resume.manifest())) {
       // Releases that it drops may have begun to leave, so their epochs must become a gap.
       boolean drops = resume.manifest().epoch() <= lastEpoch();
       return new LedgerState(catalog, resume.manifest(), List.of(), List.of(), recovered || drops);
@@ -118,9 +121,18 @@ public record LedgerState(
 
   /** Whether a manifest comes after all that this ledger has published, and is not its own. */
   public boolean lacks(Manifest manifest) {
-    return manifest.epoch() > published()
-        && unpublished.stream()
-            .noneMatch(own -> own.decision().manifest().id().equals(manifest.id()));
+    return manifest.epoch() > published() && !awaitsPublishing(manifest);
+  }
+
+  public boolean awaitsPublishing(Manifest manifest) {
+    return unpublished.stream()
+        .anyMatch(own -> own.decision().manifest().id().equals(manifest.id()));
+  }
+
+  /** A recovery may have committed releases in place of others that had begun to leave. */
+  public boolean mayResumeFrom(Manifest manifest) {
+    return lacks(manifest)
+        || (recovered && !unpublished.isEmpty() && manifest.epoch() >= published());
   }
 
   LedgerState afterDisaster() {

@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ import throng.net.http.Routes;
 import throng.net.node.NodeContext;
 import throng.proxy.intake.JsonReportParser.Body;
 import throng.proxy.intake.JsonReportParser.Row;
+import throng.proxy.peers.CallAdmission;
 import throng.proxy.peers.PeerClient;
 
 /**
@@ -59,6 +62,7 @@ public final class JsonIntake implements Admission {
   private final NodeContext context;
   private final byte[] phoneKey;
   private final PeerClient peers;
+  private final CallAdmission admission;
   private final IntConsumer turnedAway;
   private final Epochs epochs;
   private final Multiset<String> requests = HashMultiset.create();
@@ -75,7 +79,12 @@ public final class JsonIntake implements Admission {
 
   /** {@code turnedAway} hears the source of each request that gets a 429 or 503. */
   public JsonIntake(
-      NodeContext context, byte[] phoneKey, PeerClient peers, IntConsumer turnedAway) {
+      NodeContext context,
+      byte[] phoneKey,
+      PeerClient peers,
+      CallAdmission admission,
+      IntConsumer turnedAway) {
+    this.admission = admission;
     this.context = context;
     this.peers = peers;
     this.turnedAway = turnedAway;
@@ -146,6 +155,14 @@ public final class JsonIntake implements Admission {
   private CompletableFuture<Response> take(Request request, Body body) {
     if (body.status() != 200) {
       return problem(body.status(), body.problem());
+    }
+    // The reports go on under this proxy's own certificate, so nobody else will check the feed's.
+    Optional<String> closed = admission.closedToFeeds();
+    if (closed.isPresent()) {
+      return CompletableFuture.completedFuture(later(request, 503, closed.get()));
+    }
+    if (admission.isRevoked(Objects.requireNonNull(request.caller()).name())) {
+      return problem(403, "this feed's certificate is revoked");
     }
     if (peers.apart().isEmpty() || peers.passedOver()) {
       return CompletableFuture.completedFuture(

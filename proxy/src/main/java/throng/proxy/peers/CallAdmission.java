@@ -1,5 +1,6 @@
 package throng.proxy.peers;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import throng.proxy.publishing.LedgerReconciler;
 public final class CallAdmission implements Router {
   /** How long storage has to say who is revoked, before the ledger's word is taken instead. */
   private static final long STORAGE_MILLIS = 500;
+
+  private static final String STARTING = "this proxy is starting";
 
   private final NodeContext outside;
   private final long startedAt;
@@ -70,22 +73,37 @@ public final class CallAdmission implements Router {
             });
   }
 
-  private void admit(RpcMethod<?, ?> method) {
+  /** Why no feed may come in now, by any route. */
+  public Optional<String> closedToFeeds() {
     if (reconciler == null) {
-      throw refusal("this proxy is starting");
+      return Optional.of(STARTING);
     }
-    if (method.callers().contains(Role.FEED)) {
-      if (reconciler.awaitsOperator()) {
-        throw refusal(LedgerReconciler.REOPEN);
-      }
-      // With an old catalog it would vouch for revoked proxies.
-      if (reconciler.catalogIsBehind()) {
-        throw refusal("this proxy's catalog is behind");
-      }
-      if (!reconciler.knowsRevocations()) {
-        throw refusal(
+    if (reconciler.awaitsOperator()) {
+      return Optional.of(LedgerReconciler.REOPEN);
+    }
+    // With an old catalog it would vouch for revoked proxies.
+    if (reconciler.catalogIsBehind()) {
+      return Optional.of("this proxy's catalog is behind");
+    }
+    return reconciler.knowsRevocations()
+        ? Optional.empty()
+        : Optional.of(
             "this proxy hears neither the ledger nor storage, so can't tell who is revoked");
-      }
+  }
+
+  /** For a request that began before this proxy knew. Links for calls are closed instead. */
+  public boolean isRevoked(String name) {
+    return reconciler != null && reconciler.isRevoked(name);
+  }
+
+  private void admit(RpcMethod<?, ?> method) {
+    if (!isOpen()) {
+      throw refusal(STARTING);
+    }
+    Optional<String> closed =
+        method.callers().contains(Role.FEED) ? closedToFeeds() : Optional.empty();
+    if (closed.isPresent()) {
+      throw refusal(closed.get());
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
 import throng.model.Epochs;
@@ -26,6 +27,7 @@ import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry;
 import throng.proxy.decisions.LedgerEntry.Change;
+import throng.proxy.decisions.LedgerEntry.NothingLost;
 import throng.proxy.decisions.LedgerEntry.Resume;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.storage.StorageClient;
@@ -84,6 +86,7 @@ public final class LedgerReconciler {
   private boolean heardUnconfirmed;
   private boolean appending;
   private String lastFailure = "";
+  private Consumer<Node> onBehind = server -> {};
 
   public LedgerReconciler(
       NodeContext context, ClusterClock clock, LedgerClient ledgerClient, StorageClient storage) {
@@ -97,6 +100,11 @@ public final class LedgerReconciler {
     catalogAgreedAt = loop.elapsedMillis();
     context.router().answer(BackupProtocol.RECONCILE, call -> askAgain());
     loop.repeat(PROBE_MILLIS, this::probe);
+  }
+
+  /** Tells a listener of a server that lacks the newest published manifest. */
+  void onBehind(Consumer<Node> listener) {
+    onBehind = listener;
   }
 
   /** Asks whoever has yet to be heard. If the ledger is behind storage, the leader mends it. */
@@ -126,6 +134,7 @@ public final class LedgerReconciler {
       if (ledgerClient.ledger().leading()) {
         lost.<LedgerEntry>map(Change::new)
             .or(() -> lostManifest().map(Resume::new))
+            .or(this::endOfRecovery)
             .ifPresent(this::append);
       } else if (loop.elapsedMillis() - catalogAgreedAt > PROBE_MILLIS) {
         // The leader may never be shown what this proxy has seen.
@@ -153,8 +162,17 @@ public final class LedgerReconciler {
 
   private void probe(Node server) {
     if (asking.add(server.name())) {
-      Runnable done = () -> asking.remove(server.name());
-      loop.when(read(server), shown -> done.run(), failure -> done.run());
+      long published = ledgerClient.now().published();
+      loop.when(
+          read(server),
+          shown -> {
+            asking.remove(server.name());
+            if (shown.manifest().map(Manifest::epoch).orElse(Epochs.NONE) < published
+                && ledgerClient.ledger().leading()) {
+              onBehind.accept(server);
+            }
+          },
+          failure -> asking.remove(server.name()));
     }
   }
 
@@ -181,6 +199,10 @@ public final class LedgerReconciler {
     long since = loop.elapsedMillis() - LEASE_MILLIS;
     return ledgerUpAt >= since
         || majority(Maps.filterValues(answeredAt, at -> at >= since).keySet());
+  }
+
+  public boolean isRevoked(String name) {
+    return catalog().revoked().contains(name);
   }
 
   /** Epochs up to this one were decided. If the ledger has lost them, they must become a gap. */
@@ -221,7 +243,7 @@ public final class LedgerReconciler {
     }
     if (waiting()) {
       return Optional.of(
-          "the ledger is behind storage, and waits for %s, which may have its last manifest"
+          "the ledger is behind storage, and waits for %s, which may have its last manifest; start it, with an empty data/ if its disk is lost, or run 'throng node remove --force'"
               .formatted(String.join(", ", unheard().stream().map(Node::name).toList())));
     }
     LedgerState now = ledgerClient.now();
@@ -247,16 +269,34 @@ public final class LedgerReconciler {
 
   /**
    * A later manifest than the ledger's. Or an earlier one, if most servers hold others than the
-   * ledger has decided: they will refuse all that it has yet to publish.
+   * ledger has decided: they will refuse all that it has yet to publish. Or any, after a recovery,
+   * if storage has notice of an unpublished epoch: that may have been of another release.
    */
   private Optional<Manifest> lostManifest() {
     LedgerState now = ledgerClient.now();
-    if (newest != null && newest.epoch() > now.lastEpoch()) {
+    boolean inDoubt = now.recovered() && noticed > now.published();
+    if (newest != null
+        && (newest.epoch() > now.lastEpoch() || (inDoubt && now.mayResumeFrom(newest)))) {
       return Optional.of(newest);
     }
     Map<String, Manifest> others = Maps.filterValues(heads, now::lacks);
-    return ledgerClient.ledger().leading() && majority(others.keySet())
+    return majority(others.keySet())
         ? others.values().stream().max(Comparator.comparingLong(Manifest::epoch))
+        : Optional.empty();
+  }
+
+  /**
+   * A recovery ends in a gap up to the present. Under the feed clock that would take the next epoch
+   * that is fed, and without a notice no decision that was lost can have left.
+   */
+  private Optional<LedgerEntry> endOfRecovery() {
+    LedgerState now = ledgerClient.now();
+    return now.recovered()
+            && !clock.hasDeadlines()
+            && !now.resumed()
+            && noticed <= now.published()
+            && heardMajoritySinceElection()
+        ? Optional.of(new NothingLost(now.lastEpoch()))
         : Optional.empty();
   }
 

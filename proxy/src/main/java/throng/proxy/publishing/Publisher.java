@@ -19,6 +19,7 @@ import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry.Published;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.decisions.LedgerState;
 import throng.proxy.storage.StorageClient;
 
 /**
@@ -71,6 +72,7 @@ public final class Publisher {
     loop = context.loop();
     epochs = context.settings().parameters().epochs();
     catalogs = new CatalogPublisher(ledgerClient, storage, this::sign);
+    reconciler.onBehind(this::remind);
   }
 
   public CatalogPublisher catalogs() {
@@ -147,7 +149,25 @@ public final class Publisher {
     long epoch = ledgerClient.now().lastEpoch();
     return sign(new Notice(epoch).encode())
         .thenCompose(signed -> storage.toMajority(PublishProtocol.NOTICE, signed))
-        .thenRun(() -> noticed = epoch);
+        // Any later ledger will see the notice. One that began before it must not exist.
+        .thenCompose(given -> ledgerClient.confirmHistory())
+        .thenRun(
+            () -> {
+              if (!reconciler.caughtUp()
+                  || !ledgerClient.now().awaitsPublishing(release.decision().manifest())) {
+                throw new CallException(CallException.Code.UNAVAILABLE, "the ledger has moved on");
+              }
+              noticed = epoch;
+            });
+  }
+
+  /** Storage may have lost its newest epochs, and only their manifest shows that they existed. */
+  private void remind(Node server) {
+    LedgerState now = ledgerClient.now();
+    if (now.last() != null && now.unpublished().isEmpty() && reconciler.caughtUp()) {
+      sign(now.last().encode())
+          .thenCompose(signed -> storage.call(server, PublishProtocol.MANIFEST, signed));
+    }
   }
 
   private void recordDelivery(long epoch) {

@@ -46,7 +46,7 @@ import throng.testkit.VersionOne;
 class ReconcilingTest {
   private static final EpochTotals.V1 TOTALS = new EpochTotals.V1(null, 1, 1, List.of());
 
-  private static final long EPOCH = 180_000_000;
+  static final long EPOCH = 180_000_000;
 
   @Test
   void storageCannotStopSealingWithACatalogInPlaceOfAManifest() {
@@ -399,7 +399,7 @@ class ReconcilingTest {
   }
 
   /** Feeds an epoch until one server has got a call about it, and returns that server's name. */
-  private static String loseTheLedgerAt(RpcMethod<?, ?> method, ProxyCluster cluster, long time) {
+  static String loseTheLedgerAt(RpcMethod<?, ?> method, ProxyCluster cluster, long time) {
     List<String> reached = new ArrayList<>();
     cluster.world.tap(
         call -> {
@@ -416,7 +416,7 @@ class ReconcilingTest {
     return reached.get(0);
   }
 
-  private static void loseTheLedger(ProxyCluster cluster) {
+  static void loseTheLedger(ProxyCluster cluster) {
     cluster.proxies.forEach(SimMachine::crash);
     cluster.ledger.wipe();
     cluster.world.runFor(100);
@@ -432,7 +432,7 @@ class ReconcilingTest {
     return decided;
   }
 
-  private static void assertCounts(ProxyCluster cluster, long time) {
+  static void assertCounts(ProxyCluster cluster, long time) {
     Feed feed = cluster.feed("feed-" + time);
     List<Sent> sent = cluster.sendCrowd(feed, 10, time);
     cluster.finish(feed);

@@ -1,12 +1,17 @@
 package throng.proxy.publishing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.client.Verdict;
 import throng.client.wire.FeedProtocol;
 import throng.model.Catalog;
 import throng.model.ClockSource;
@@ -14,11 +19,16 @@ import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Role;
 import throng.model.Signed;
+import throng.net.http.Request;
+import throng.net.http.Response;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
+import throng.net.tls.Identity;
 import throng.protocol.AdminProtocol;
 import throng.protocol.PublishProtocol.Tip;
 import throng.proxy.ProxyCluster;
+import throng.proxy.ProxyCluster.Sent;
+import throng.proxy.ProxyService;
 import throng.testkit.SimMachine;
 
 /** Whatever catalogs a restore, a recovery or an old disk leaves, a revocation is for good. */
@@ -103,6 +113,69 @@ class RevocationTest {
     cluster.world.runFor(10_000);
 
     assertThat(letsIn(alone, edge)).isTrue();
+  }
+
+  @Test
+  void aProxyThatHasYetToLearnWhoIsRevokedTakesNoJson() {
+    propose(catalog(2, List.of("edge")));
+    SimMachine<ProxyService> stale = cluster.proxies.get(3);
+    stale.crash();
+    cluster.ledger.forgetSnapshot(stale.name());
+    cluster.ledger.cutOff().add(stale.name());
+    cluster.storage.forEach(server -> cluster.world.cut(stale.name(), server.name()));
+    stale.start();
+    cluster.world.runFor(2000);
+    assertThat(post(stale, "edge").status()).isEqualTo(503);
+
+    cluster.world.heal();
+    cluster.ledger.cutOff().clear();
+    cluster.awaitReady();
+    cluster.world.runFor(1000);
+
+    assertThat(post(stale, "edge").status()).isEqualTo(403);
+    assertThat(post(stale, "good").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aProxyThatHasYetToLearnWhoIsRevokedLetsNoFeedMoveItsClock() {
+    ProxyCluster replay = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    Network edge = replay.world.client("edge", Role.FEED).network();
+    replay.proxies.forEach(SimMachine::restart);
+    FeedProtocol.Progress farAhead = new FeedProtocol.Progress(1, 190_000_000, true, null);
+    for (SimMachine<?> proxy : replay.proxies) {
+      replay.ledger.cutOff().add(proxy.name());
+    }
+    replay.storage.forEach(SimMachine::pause);
+    for (SimMachine<?> proxy : replay.proxies) {
+      replay.world.await(
+          edge.call(proxy.node(), FeedProtocol.PROGRESS, farAhead, 1000)
+              .handle((done, no) -> true));
+    }
+    replay.ledger.cutOff().clear();
+    replay.storage.forEach(SimMachine::resume);
+    replay.world.runFor(15_000);
+
+    Feed feed = replay.feed("good");
+    List<Sent> sent = replay.sendCrowd(feed, 10, 180_000_000L * 10_000);
+    replay.finish(feed);
+
+    assertThat(sent).allMatch(each -> each.verdict == Verdict.COUNTED);
+  }
+
+  private Response post(SimMachine<ProxyService> proxy, String feed) {
+    String body =
+        "{\"reports\": [{\"phone\": \"p\", \"time\": %d, \"lat\": 45.0005, \"lon\": 10.0005}]}"
+            .formatted(cluster.world.nowMillis());
+    Request request =
+        new Request(
+            "POST",
+            "/v1/reports",
+            Map.of(),
+            EmptyHttpHeaders.INSTANCE,
+            body.getBytes(UTF_8),
+            new Identity(feed, Role.FEED));
+    return cluster.world.await(
+        proxy.service().jsonIntake(proxy.context(), new byte[16]).handle(request));
   }
 
   @Test

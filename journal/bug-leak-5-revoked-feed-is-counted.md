@@ -1,0 +1,16 @@
+# leak-5: a revoked feed's JSON reports were counted
+
+**Found by** the `nodes` tester, a model.
+
+**How it showed.** A proxy that had just restarted with old settings, or whose ledger was stopped by a full disk, took a revoked feed's reports.
+
+**Cause.** `/v1/reports` was outside `CallAdmission`, and passes reports on under the proxy's own certificate. A proxy without a ledger asked storage for the catalog only as it started.
+
+**Fix.** One rule for both routes, `CallAdmission.closedToFeeds`. JSON is checked against it, and against the revocations, once its body has arrived.
+A proxy without a ledger asks storage every 2 s, and refuses feeds if it has heard neither for 10 s.
+
+The same mistake was in the feeds' `progress` call, which a starting proxy took from anyone. Under the feed clock it could close epochs. Such a call can now make time wait, but not move it.
+
+**Tests.** Four cases in `RevocationTest`, whose names begin with `aProxyWithoutALedger`, `aProxyThatNobodyCanTell` and `aProxyThatHasYetToLearn`.
+
+**Cost.** With both the ledger and most of storage down for over 10 s, proxies refuse reports that they used to queue. A proxy without a ledger learns of a revocation up to 2 s late, and one that is cut off from storage too takes feeds for 10 s more.

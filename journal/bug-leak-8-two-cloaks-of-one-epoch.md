@@ -1,0 +1,30 @@
+# leak-8: storage received two cloaks of one epoch
+
+**Found by** the `leads` tester, a model. The developers had listed the second case as a limit.
+
+## A proxy that wakes into another history: fixed
+
+**How it showed.** A proxy was paused with an unpublished release. Every voter lost its disk, and the new ledger cloaked that epoch from other reports. The proxy woke, and uploaded the first cloak.
+
+**Cause.** A notice protects only against ledgers that begin after it. The proxy sent its notice when its own ledger was long dead.
+
+**Fix.** After the notice is on a majority, and before any block leaves, the proxy makes sure that its ledger still lives (`LedgerClient.confirmHistory`). If it does, any later ledger will see the notice.
+If not, nothing is sent. A leader that began a commit under a second ago needs no more, since another ledger's gate and election take longer. Any other proxy asks the voters: most must have logs in the term of what it has applied.
+
+| Option | Why not |
+|---|---|
+| The notice names the release, and storage refuses a second | It needs a new format. Two claims can also split the servers so that neither has a majority, and the ledger would need a way to retract. |
+| Look at storage's newest manifest before sending | It mends the script, but not two histories that both wait for storage to come back. |
+| Append an entry with a random number, and wait to apply it | It was built first. `SlowReplayTest` failed: a ledger that can hardly commit then published nothing in time. |
+| Take a successful append as proof | An append is forwarded to whoever leads, perhaps in the new history. |
+
+**Test.** `LostHistoryTest.aProxyThatWakesIntoAnotherHistorySendsNoSecondCloak`, and `StartGateTest.onlyAHistoryThatMostVotersHoldIsConfirmed` on real members.
+
+**Cost.** One more round trip before a proxy stands in for the leader, or when a commit and its notice take over a second. A release that has no notice yet waits while the ledger has no majority.
+
+## Every disk put back, under the feed clock: no fix is possible
+
+If proxies and storage are all put back to an earlier state, nothing that is left has seen the later epochs, and it looks exactly like a power cut at that earlier time. The wall clock would have closed
+those epochs; the feed clock goes back with the disks. Only the operator knows. The guide says never to put a proxy's `data/` back, and an empty ledger makes the cluster ask for `reopen`.
+
+`LostHistoryTest.puttingEveryDiskBackCloaksNoEpochTwice` is marked as expected to fail.

@@ -1,0 +1,34 @@
+# ops-13: after a lost ledger, sealing waited for an operator
+
+**Found by** the developers, who had listed all three cases as limits. The `backup` tester, a model, showed the first two.
+
+## A disk with later terms: fixed
+
+A disk of a lost history, put back while all voters were down, won the election. The others set their logs aside, and then waited at their gates for each other.
+
+The gate can't refuse that disk. One voter with later terms and two that never heard of them is also what a single old disk looks like, and there the later log must win.
+So the ledger now asks for the recovery itself, when every voter answers, none has an empty disk, and too many have set their logs aside. Nothing more could be learned by waiting.
+An empty disk still waits for the operator, who may only have failed to mount it. `status` now names `node recover` then.
+
+Test: `StartGateTest.aDiskWithLaterTermsThatReturnsWhileAllAreDownDoesNotStopTheLedger`.
+
+## A starting gateway on an abandoned history: fixed
+
+It took the first signed manifest that it was shown. It now hears a majority first, and follows what most of them show. `dump` drops servers that conflict with that.
+It can cost a starting gateway a few tenths of a second.
+
+Test: `RestoreTest.aStartingGatewayDoesNotFollowAServerThatRanThroughTheRestore`. No test covers `dump`'s part.
+
+## A notice, no manifest, and a dead server: it must wait
+
+The ledger is lost between an epoch's notice and its manifest, and one storage server is dead. Two pasts look the same to all who are left:
+
+1. No manifest was sent.
+2. It reached the dead server alone, and a gateway answered a closed window from it.
+
+A gap is right for the first, and changes a closed answer in the second. The cloak can't be made again. So while one server's manifest is final, no rule can both go on and keep closed answers.
+Gateways could instead hold every manifest back until a majority has it. That was not tried: it would delay every answer, to save a wait that takes the loss of every ledger disk.
+
+What did change: `status` names the commands that end the wait, and they now work. Changes of the catalog went only to proxies that were ready, which these are not.
+
+Test: `ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait. `LostHistoryTest.sealingGoesOnAfterALostLedgerThoughOneServerIsDead` is marked as expected to fail.

@@ -1,0 +1,13 @@
+# ops-15: lost epochs were answered as predictions, while all was well
+
+**Found by** the `operator` tester, a model.
+
+**How it showed.** Under the feed clock, every storage disk was lost and restored from an older backup while the proxies ran. Until another epoch was fed, `status` was healthy, `gap list` was empty, and a closed window of 1,500 was answered as a prediction of 300.
+
+**Cause.** Only the next manifest told storage that there had been later ones, and under the feed clock none need come.
+
+**Fix.** The leader already asks one server every 2 s. If that lacks the newest published manifest, the leader sends it again. The server then knows of the hole, and the others learn of it from that server.
+
+For the few seconds until then, a gateway can still take the lost epochs for the future.
+
+**Test.** `LostHistoryTest.storageThatHasLostItsNewestManifestGetsItAgainThoughNothingIsFed`.

@@ -1,0 +1,144 @@
+package throng.proxy.decisions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.proxy.decisions.ReconcilingTest.EPOCH;
+import static throng.proxy.decisions.ReconcilingTest.assertCounts;
+import static throng.proxy.decisions.ReconcilingTest.loseTheLedger;
+import static throng.proxy.decisions.ReconcilingTest.loseTheLedgerAt;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.client.Feed;
+import throng.model.ClockSource;
+import throng.model.Signed;
+import throng.net.rpc.RpcMethod;
+import throng.protocol.Notice;
+import throng.protocol.PublishProtocol;
+import throng.protocol.PublishProtocol.Tip;
+import throng.proxy.ProxyCluster;
+import throng.proxy.ProxyService;
+import throng.testkit.SimMachine;
+
+/** What leaves for storage, and what is counted, once the ledger or storage has lost its tail. */
+class LostHistoryTest {
+  @Test
+  void aProxyThatWakesIntoAnotherHistorySendsNoSecondCloak() {
+    ProxyCluster cluster = new ProxyCluster(1, 5, 10_000, ClockSource.FEED);
+    SimMachine<ProxyService> sleeper = cluster.proxies.get(4);
+    List<SimMachine<ProxyService>> others = cluster.proxies.subList(0, 4);
+    cluster.archive.refuseNotices(true);
+    Feed first = cluster.feed("first");
+    cluster.sendCrowd(first, 8, EPOCH * 10_000);
+    first.finish();
+    cluster.world.runUntil(() -> isWaitingToPublish(sleeper), 20_000);
+    cluster.world.machine("first").crash();
+    sleeper.pause();
+    cluster.ledger.cutOff().add(sleeper.name());
+    others.forEach(SimMachine::crash);
+    cluster.ledger.wipe();
+    cluster.world.runFor(100);
+    cluster.archive.refuseNotices(false);
+    others.forEach(SimMachine::start);
+    Feed second = cluster.feed("second");
+    cluster.sendCrowd(second, 12, EPOCH * 10_000);
+    second.finish();
+    cluster.world.runUntil(() -> cluster.archive.manifests().size() == 1, 120_000);
+    List<RpcMethod<?, ?>> sent = new ArrayList<>();
+    cluster.world.tap(call -> sent.add(call.method()));
+    cluster.world.runFor(1000);
+    sent.clear();
+
+    sleeper.resume();
+    cluster.world.runFor(10_000);
+
+    assertThat(sent).contains(PublishProtocol.NOTICE).doesNotContain(PublishProtocol.BLOCKS);
+  }
+
+  @Test
+  void aRecoveredLedgerSendsNoReleaseInPlaceOfOneThatMayHaveLeft() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(cluster, EPOCH * 10_000);
+    cluster.archive.refuseNotices(true);
+    Feed feed = cluster.feed("second");
+    cluster.sendCrowd(feed, 8, (EPOCH + 1) * 10_000);
+    feed.finish();
+    cluster.world.runUntil(
+        () -> cluster.proxies.stream().anyMatch(LostHistoryTest::isWaitingToPublish), 20_000);
+    cluster.world.machine("second").crash();
+    // As if the members that are lost had decided that epoch otherwise, and begun to publish it.
+    Signed notice = Signed.sign(new Notice(EPOCH + 1).encode(), cluster.world.signingKey());
+    String server = cluster.storage.get(0).name();
+    cluster.archive.claim(server, new Tip(cluster.archive.tip(server).manifest(), null, notice));
+
+    cluster.ledger.recover();
+    cluster.world.runFor(100);
+    cluster.archive.refuseNotices(false);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.archive.hasBlocksOf(EPOCH + 1)).isFalse();
+    cluster.reopen(EPOCH + 1);
+    assertCounts(cluster, (EPOCH + 2) * 10_000);
+  }
+
+  @Test
+  void aRecoveryCostsNoEpochThatIsFedAfterIt() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(cluster, EPOCH * 10_000);
+    cluster.ledger.recover();
+    cluster.world.runFor(10_000);
+
+    assertCounts(cluster, (EPOCH + 1) * 10_000);
+  }
+
+  @Test
+  void storageThatHasLostItsNewestManifestGetsItAgainThoughNothingIsFed() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(cluster, EPOCH * 10_000);
+    cluster.world.runFor(5000);
+
+    cluster.storage.forEach(server -> cluster.archive.forgetManifests(server.name()));
+    cluster.world.runFor(15_000);
+
+    assertThat(cluster.storage).allMatch(at -> cluster.archive.tip(at.name()).manifest() != null);
+  }
+
+  /** Nothing is left that has seen the first cloak, and it looks like any first start. */
+  @Test
+  @ExpectedToFail(
+      "leak-8: under the feed clock, an epoch is cloaked again once every disk is put back")
+  void puttingEveryDiskBackCloaksNoEpochTwice() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(cluster, EPOCH * 10_000);
+    loseTheLedger(cluster);
+    cluster.storage.forEach(at -> cluster.archive.claim(at.name(), new Tip(null, null, null)));
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.awaitReady();
+
+    Feed again = cluster.feed("again");
+    cluster.sendCrowd(again, 12, EPOCH * 10_000);
+    cluster.finish(again);
+
+    assertThat(cluster.archive.manifests()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("ops-13: it must wait, since the dead server may have the epoch's manifest")
+  void sealingGoesOnAfterALostLedgerThoughOneServerIsDead() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    loseTheLedgerAt(PublishProtocol.BLOCKS, cluster, cluster.world.nowMillis());
+    cluster.storage.get(0).crash();
+    int published = cluster.archive.manifests().size();
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(30_000);
+
+    assertThat(cluster.archive.manifests()).hasSizeGreaterThan(published);
+  }
+
+  private static boolean isWaitingToPublish(SimMachine<ProxyService> proxy) {
+    return proxy.service().status().problems().stream()
+        .anyMatch(it -> it.contains("can't publish"));
+  }
+}
