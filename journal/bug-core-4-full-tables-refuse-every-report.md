@@ -11,15 +11,18 @@ The shedder never saw it coming, because it priced what arrives, at one table en
 **Fix.** Two rules.
 
 1. Rows always have room of their own (`LoadShedder.roomForRows`), so a scan can always run, and tables expire.
-2. What is kept is charged. After each decision a proxy counts its tables' phones. If they, and their last growth, would pass one and a half times its capacity in reports, it lowers the share that it admits (`TableShare`).
-   A scan already drops the entries of shed phones. The share rises again once the tables are under four fifths full.
+2. What is kept is charged. After each decision a proxy counts its tables' phones. If they pass 1.75 times its capacity in reports, or their last growth would take them an eighth further, it lowers the share that it admits (`TableShare`).
+   A scan already drops the entries of shed phones. The share rises again once the tables are under nine tenths full, and is lifted when all phones would fit.
 
 The feed clock never sheds, so there the rows' reserve is small: a load that is too large is refused aloud, and a lighter one gets through and lets the tables expire.
+
+**An attempt that failed.** The first limit was 1.5 times the capacity, held against the forecast itself, and the share rose only under four fifths of it. The second `proxies` tester showed that a load of 48% of the capacity,
+which the old code counted whole, was then shed by 23% as its tables filled, and stayed at 97.6% for good.
 
 **Options that lost.** The reserve alone lets the tables grow until direct memory runs out. Estimating all phones as the tables' size over the share, and shedding by that, would make an ordinary overload last a carry after its end, and not one epoch.
 A limit of one entry for each report would shed a cluster at full load as soon as some phones switch off.
 
 **Tests.** `FullTablesTest`. Before the fix, one case had every later report refused, and in the other the tables grew to 2.55 times the capacity.
-In the tester's case there is now no wedge: coverage falls to 0.53, no proxy ends, and the 3,000 phones are counted, at first only their admitted share.
+In the tester's case there is now no wedge: phones are shed, no proxy ends, and the 3,000 phones are counted, at first only their admitted share.
 
-**Cost.** A cluster whose tables are about three quarters full and still growing may shed for an epoch or two that it could have taken. Shedding for full tables ends with the carry, not in one epoch.
+**Cost.** A cluster whose tables are over four fifths full and still growing may shed for an epoch or two that it could have taken. Shedding for full tables ends with the carry, not in one epoch.

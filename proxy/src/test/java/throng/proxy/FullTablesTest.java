@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -41,9 +43,22 @@ class FullTablesTest {
     List<Manifest> manifests = manifests(cluster);
     assertThat(manifests).hasSize(17).noneMatch(Manifest::gap);
     for (Manifest full : manifests.subList(4, 11)) {
-      assertThat((double) cluster.archive.weight(full) / copiesPerProxy).isBetween(1.1, 1.6);
+      assertThat((double) cluster.archive.weight(full) / copiesPerProxy).isBetween(1.4, 1.85);
     }
     assertThat(ProxyCluster.coverage(manifests.get(16)).admitted()).isEqualTo(10_000);
+  }
+
+  /** The tables grow for a carry, and then no more. */
+  @ParameterizedTest
+  @CsvSource({"48, 0", "56, 6"})
+  void aLoadWhoseTablesFitIsNotShedOnceTheyHaveStoppedGrowing(int percent, int fromEpoch) {
+    int capacity = 2000;
+    ProxyCluster cluster = ProxyCluster.withMemory(1, capacity * BYTES_PER_REPORT);
+
+    run(cluster, IntStream.range(0, 12).map(epoch -> capacity * 3 / 2 * percent / 100).toArray());
+
+    assertThat(manifests(cluster).subList(fromEpoch, 12))
+        .allMatch(manifest -> ProxyCluster.coverage(manifest).admitted() == 10_000);
   }
 
   private static void run(ProxyCluster cluster, int... reports) {

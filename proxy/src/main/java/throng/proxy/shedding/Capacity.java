@@ -42,10 +42,10 @@ public final class Capacity {
 
   /**
    * The most phones in its tables. A scan builds the next table beside the last, so they then take
-   * a fifth more than {@link #bytes}.
+   * two fifths more than {@link #bytes}.
    */
   long phones() {
-    return maxBytes / BYTES_PER_REPORT * 3 / 2;
+    return maxBytes / BYTES_PER_REPORT * 7 / 4;
   }
 
   public long reports() {

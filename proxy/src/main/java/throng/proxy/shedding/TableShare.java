@@ -8,11 +8,12 @@ import throng.client.wire.Shedding;
  * the entries of the phones that are shed.
  */
 final class TableShare {
+  /** Growth may well have ended, so a forecast may pass the limit by this much. */
+  private static final double FORECAST_ROOM = 1.125;
+
   /**
    * Phones that are admitted again take a carry to arrive, so the share rises with room to spare.
    */
-  private static final double RISE_BELOW = 0.8;
-
   private static final double RISE_TO = 0.9;
 
   private final long mostPhones;
@@ -33,12 +34,14 @@ final class TableShare {
   void observe(long phones, int admitted) {
     double kept = lastPhones * Math.min(1, (double) admitted / lastAdmitted);
     double growth = lastPhones == 0 ? 0 : Math.max(0, phones - kept);
-    double fullness = (phones + growth) / mostPhones;
+    double fullness = Math.max(phones, (phones + growth) / FORECAST_ROOM) / mostPhones;
     lastPhones = phones;
     lastAdmitted = admitted;
     if (fullness > 1) {
       share = Math.max(1, (int) (admitted / fullness));
-    } else if (fullness < RISE_BELOW) {
+    } else if (fullness * Shedding.ALL <= admitted) {
+      share = Shedding.ALL;
+    } else if (fullness < RISE_TO) {
       share = (int) Math.min(Shedding.ALL, Math.ceil(share * RISE_TO / fullness));
     }
   }
