@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
@@ -121,6 +122,52 @@ class RulesByEpochTest {
     assertThat(numbers(BOUNDS, START)).startsWith(90_040, 40, 90_040);
     assertThat(numbers(blank, START)).containsExactly(0, 0, 179, 179);
     assertThat(numbers(blank, START + 1)).containsExactly(0, 0, 19, 19);
+  }
+
+  @Test
+  @ExpectedToFail("ops-7: a heat map of a gap is drawn on the newest epoch's grid")
+  void aClosedHeatMapOfAGapStaysAsItWas() {
+    upgrade();
+    String map = "{'time':'" + time(START - 4) + "'}";
+    String before = cluster.post("/v1/grid", map).text();
+
+    widen();
+
+    assertThat(cluster.post("/v1/grid", map).text()).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("ops-7: a closed heat map is held to the limits in the newest epoch's area")
+  void aClosedHeatMapIsStillAllowed() {
+    upgrade();
+    String map = "{'cell':100,'time':'" + time(START - 1) + "'}";
+    String before = cluster.post("/v1/grid", map).text();
+
+    widen();
+
+    assertThat(cluster.post("/v1/grid", map).text()).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("ops-7: a count in a gap takes clipped from the newest epoch's area")
+  void aClosedCountInAGapStaysClipped() {
+    upgrade();
+    String count = question(new Bounds(9.9, 45.01, 10.05, 45.06), START - 4, START - 3, "");
+    String before = cluster.count(0, count).text();
+
+    widen();
+
+    assertThat(cluster.count(1, count).text()).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("ops-7: a heat map of ground not yet served gets 422, where a count has a gap")
+  void aHeatMapOfGroundThatWasNotServedIsAGap() {
+    upgrade();
+    widen();
+
+    String map = "{'bbox':[9.75,45.2,9.8,45.25],'time':'" + time(START - 1) + "'}";
+    assertThat(cluster.post("/v1/grid", map).status()).isEqualTo(200);
   }
 
   private List<Integer> numbers(Bounds box, long epoch) {

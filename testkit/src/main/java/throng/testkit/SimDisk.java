@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** A data folder in memory. Every write lasts, whether or not it was synced. */
@@ -19,9 +22,36 @@ public final class SimDisk {
           .setBlockSize(1024)
           .build();
 
+  private static final String ACCESS_TIME = "lastAccessTime";
+  private static final FileTime UNREAD = FileTime.fromMillis(0);
+
   private final Path folder = Jimfs.newFileSystem(SMALL_BLOCKS).getPath("/data");
 
+  private final List<Path> hung = new ArrayList<>();
+
   SimDisk() {}
+
+  /** From now on, offloaded work that reads this file never ends. */
+  public void hangReadsOf(Path file) {
+    hung.add(file);
+    touchedHungFile();
+  }
+
+  /** Since the last call. A read shows in the file's time of access. */
+  boolean touchedHungFile() {
+    boolean touched = false;
+    try {
+      for (Path file : hung) {
+        if (Files.exists(file)) {
+          touched |= !UNREAD.equals(Files.getAttribute(file, ACCESS_TIME));
+          Files.setAttribute(file, ACCESS_TIME, UNREAD);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return touched;
+  }
 
   public Path folder() {
     return folder;

@@ -19,6 +19,7 @@ final class SimLoop implements Loop {
   private static final int SLOW_ONE_IN = 20;
 
   private final EventQueue events;
+  private final SimDisk disk;
   private final RandomGenerator random;
   private final LongSupplier wallClock;
   private final Consumer<Throwable> onBug;
@@ -64,7 +65,9 @@ final class SimLoop implements Loop {
       EventQueue events,
       RandomGenerator random,
       LongSupplier wallClock,
+      SimDisk disk,
       Consumer<Throwable> onBug) {
+    this.disk = disk;
     this.onBug = onBug;
     this.events = events;
     this.random = random;
@@ -106,7 +109,9 @@ final class SimLoop implements Loop {
         () -> {
           try {
             T value = work.call();
-            after(workMicros(), () -> result.complete(value));
+            if (!disk.touchedHungFile()) {
+              after(workMicros(), () -> result.complete(value));
+            }
           } catch (Exception e) {
             after(workMicros(), () -> result.completeExceptionally(e));
           }

@@ -89,6 +89,7 @@ public final class SimMachine<S extends Service> {
             world.events(),
             random.split(),
             () -> world.nowMillis() + clockOffsetMillis,
+            disk,
             world::fail);
     SimProcess process = new SimProcess(world, node, loop, world.catalog());
     NodeContext context =

@@ -10,9 +10,11 @@ import java.util.List;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.PolygonArea;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.locationtech.jts.geom.Envelope;
 import throng.gateway.GatewayCluster;
 import throng.model.Bounds;
+import throng.model.Rules;
 
 class DensityTest extends OperationTest {
   private static final String BAD = "400 POPULATION_DENSITY_DATA.";
@@ -280,5 +282,18 @@ class DensityTest extends OperationTest {
     JsonNode answer = answer(during(START - 46 * HOUR, NOW));
 
     assertThat(answer.findValues("geohash")).hasSize(47 * 42);
+  }
+
+  @Test
+  @ExpectedToFail("ops-7: a closed period's people are divided by the ground that is served today")
+  void aClosedDensityOnTheEdgeStaysAsItWasWhenTheServiceAreaWidens() {
+    String edge = body(polygon(new Bounds(9.996, 45.069, 10.004, 45.071)), NOW - 2, NOW, "");
+    JsonNode before = answer(edge);
+
+    cluster.publisher.follow(new Rules(2, new Bounds(9.7, 44.9, 10.3, 45.3), 20, 0.5, 0));
+    cluster.publisher.publish(START + HOUR);
+    cluster.world.runFor(100);
+
+    assertThat(answer(edge)).isEqualTo(before);
   }
 }
