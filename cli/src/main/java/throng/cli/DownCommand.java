@@ -17,6 +17,7 @@ final class DownCommand extends ClusterCommand {
         throw new IllegalArgumentException(
             "the nodes of " + dir() + " run on their own hosts; stop 'throng serve' on each");
       }
+      cluster.stopRemoved();
       cluster.stop(cluster.nodes());
     }
     System.out.println("Stopped. The data stays in " + dir());

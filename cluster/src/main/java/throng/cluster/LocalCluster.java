@@ -3,6 +3,7 @@ package throng.cluster;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import throng.cluster.partner.GatewaySelector;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
+import throng.net.tls.Credentials;
 
 /** A cluster whose nodes are processes on this machine. They outlive this object and this JVM. */
 public final class LocalCluster implements Closeable {
@@ -170,6 +172,23 @@ public final class LocalCluster implements Closeable {
   /** Stops every node. The data stays. */
   public void stop() throws IOException {
     NodeProcess.stop(nodes());
+    stopRemoved();
+  }
+
+  /**
+   * A node that was removed from an operator's folder runs on here, though the catalog lacks it.
+   */
+  public void stopRemoved() throws IOException {
+    List<NodeProcess> removed = new ArrayList<>();
+    List<Path> current = nodes().stream().map(NodeProcess::folder).toList();
+    for (Path home : folder.members()) {
+      if (!current.contains(home) && Files.exists(home.resolve(NodeProcess.PID_FILE))) {
+        Credentials own = Credentials.load(home);
+        Node node = new Node(own.name(), own.role(), "", 0, "", false, true);
+        removed.add(new NodeProcess(node, home, ProcessBuilder::new));
+      }
+    }
+    NodeProcess.stop(removed);
   }
 
   /**

@@ -4,19 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.LocalPorts;
 import throng.cluster.folder.PlaceDefinition;
+import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.Json;
+import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.net.Settings;
@@ -91,5 +98,44 @@ class LocalClusterTest {
     log.rotateIfFull();
     assertThat(log.file()).isEmptyFile();
     assertThat(dir.resolve("log.1")).hasSize(NodeLog.MAX_BYTES + 1);
+  }
+
+  @Test
+  void stopsANodeThatWasRemovedFromAnotherFolder() throws Exception {
+    try (LocalCluster cluster = LocalCluster.create(dir, SPEC)) {
+      Path home = cluster.node("storage-4").folder();
+      Process node =
+          new ProcessBuilder("sh", "-c", "read line", NodeMain.class.getName(), home.toString())
+              .start();
+      try {
+        NodeProcess.notePid(home, node.toHandle());
+        List<Node> rest = new ArrayList<>(cluster.admin().knownCatalog().nodes());
+        rest.removeIf(each -> each.name().equals("storage-4"));
+        ClusterFolder.remember(dir, new Catalog(2, rest, List.of(), List.of(), List.of()));
+
+        cluster.stop();
+
+        assertThat(node.waitFor(10, TimeUnit.SECONDS)).isTrue();
+      } finally {
+        node.destroy();
+      }
+    }
+  }
+
+  @Test
+  void aNewCatalogLeavesTheRestOfAnOlderReleasesSettingsAsItIs() throws IOException {
+    try (LocalCluster cluster = LocalCluster.create(dir, SPEC)) {
+      Path file = dir.resolve("feed").resolve(Settings.FILE);
+      ObjectNode old = (ObjectNode) Json.MAPPER.readTree(file.toFile());
+      assertThat(old.withObject("/parameters").remove("carryMillis")).isNotNull();
+      Files.write(file, Json.write(old));
+      Catalog next = cluster.admin().knownCatalog().withVersion(2);
+
+      ClusterFolder.remember(dir, next);
+
+      assertThat(Json.MAPPER.readTree(file.toFile()).get("parameters"))
+          .isEqualTo(old.get("parameters"));
+      assertThat(Settings.read(dir.resolve("feed")).catalog()).isEqualTo(next);
+    }
   }
 }

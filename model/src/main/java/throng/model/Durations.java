@@ -25,6 +25,9 @@ public final class Durations {
   private Durations() {}
 
   public static Duration parse(String text) {
+    if (text.strip().equals("0")) {
+      return Duration.ZERO;
+    }
     Matcher parts = PARTS.matcher(text.replace(" ", ""));
     if (text.isBlank() || !parts.matches()) {
       throw new IllegalArgumentException(

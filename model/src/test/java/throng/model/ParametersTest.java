@@ -54,6 +54,7 @@ class ParametersTest {
 
   @Test
   void lengthsOfTimeRoundTrip() {
+    assertThat(Durations.parse("0")).isZero();
     assertThat(Durations.parse("1h30m")).hasMinutes(90);
     assertThatIllegalArgumentException().isThrownBy(() -> Durations.parse("10"));
     assertThatIllegalArgumentException().isThrownBy(() -> Durations.parse("6M"));

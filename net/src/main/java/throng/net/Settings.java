@@ -1,6 +1,8 @@
 package throng.net;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import throng.model.Catalog;
@@ -35,7 +37,17 @@ public record Settings(
   }
 
   public void write(Path folder) throws IOException {
+    write(folder, this);
+  }
+
+  /** Leaves the rest of the file as it is, since an older release may still run from the folder. */
+  public static void replaceCatalog(Path folder, Catalog catalog) throws IOException {
+    ObjectNode json = Json.read(Files.readAllBytes(folder.resolve(FILE)), ObjectNode.class);
+    write(folder, json.putPOJO("catalog", catalog));
+  }
+
+  private static void write(Path folder, Object json) throws IOException {
     DurableFiles.write(
-        folder.resolve(FILE), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+        folder.resolve(FILE), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(json));
   }
 }

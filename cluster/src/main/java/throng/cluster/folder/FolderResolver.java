@@ -122,16 +122,8 @@ public final class FolderResolver {
 
   /** Brings a folder's list of nodes up to date, so that it can find the cluster as it is now. */
   public static synchronized void remember(Path folder, Catalog catalog) throws IOException {
-    Settings old = Settings.read(folder);
-    if (old.catalog().version() < catalog.version()) {
-      new Settings(
-              old.name(),
-              old.parameters(),
-              catalog,
-              old.listen(),
-              old.routes(),
-              old.clockOffsetMillis())
-          .write(folder);
+    if (Settings.read(folder).catalog().version() < catalog.version()) {
+      Settings.replaceCatalog(folder, catalog);
     }
   }
 }

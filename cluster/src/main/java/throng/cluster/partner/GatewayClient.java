@@ -10,7 +10,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import throng.model.Json;
@@ -91,7 +95,7 @@ public final class GatewayClient {
   /** Whether the gateway says, without delay, that it is ready. */
   boolean ready() {
     HttpRequest probe = request("/readyz").timeout(PROBE_TIMEOUT).build();
-    return http.sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+    return send(probe)
         .handle((response, failure) -> failure == null && response.statusCode() == OK)
         .join();
   }
@@ -107,8 +111,14 @@ public final class GatewayClient {
   }
 
   public CompletableFuture<Reply> post(String path, JsonNode body) {
-    return http.sendAsync(posting(path, body), HttpResponse.BodyHandlers.ofString())
+    return send(posting(path, body))
         .thenApply(response -> new Reply(response.statusCode(), response.body()));
+  }
+
+  /** The JDK holds only the headers to a request's timeout, and waits for the body without end. */
+  private CompletableFuture<HttpResponse<String>> send(HttpRequest request) {
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .orTimeout(request.timeout().orElseThrow().toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private HttpRequest posting(String path, JsonNode body) {
@@ -124,21 +134,29 @@ public final class GatewayClient {
         .header("Authorization", "Bearer " + key);
   }
 
+  private IOException explained(Throwable failure) {
+    if (failure instanceof SSLHandshakeException) {
+      return new IOException(
+          "can't verify %s (%s). Give its address as --url, and its authority's ca.pem as --ca"
+              .formatted(url, Throwables.getRootCause(failure).getMessage()),
+          failure);
+    }
+    String cause =
+        failure instanceof TimeoutException
+            ? "request timed out"
+            : Objects.requireNonNullElse(failure.getMessage(), "can't connect");
+    return new IOException("no answer from the gateway at " + url + ": " + cause, failure);
+  }
+
   private JsonNode answer(HttpRequest request) throws IOException {
     HttpResponse<String> response;
     try {
-      response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      response = send(request).get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while asking " + url);
-    } catch (SSLHandshakeException e) {
-      throw new IOException(
-          "can't verify %s (%s). Give its address as --url, and its authority's ca.pem as --ca"
-              .formatted(url, Throwables.getRootCause(e).getMessage()),
-          e);
-    } catch (IOException e) {
-      String cause = e.getMessage() == null ? "can't connect" : e.getMessage();
-      throw new IOException("no answer from the gateway at " + url + ": " + cause, e);
+    } catch (ExecutionException e) {
+      throw explained(Objects.requireNonNull(e.getCause()));
     }
     if (!response.headers().firstValue("Content-Type").orElse("").contains("json")) {
       throw new IOException(

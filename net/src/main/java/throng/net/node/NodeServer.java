@@ -78,6 +78,7 @@ public final class NodeServer implements AutoCloseable {
   private Revocations revocations;
   private volatile FileChannel lock;
   private volatile boolean stopping;
+  private volatile boolean wrongSettings;
 
   private NodeServer(Path folder) throws IOException {
     settings = Settings.read(folder);
@@ -96,11 +97,12 @@ public final class NodeServer implements AutoCloseable {
 
   /**
    * Runs the node in a folder as this process's whole job. SIGTERM stops it cleanly. A task that
-   * throws halts the process with status 1, before any other can act on the broken state.
+   * throws halts the process with status 1, before any other can act on the broken state. Wrong
+   * parameters give 2.
    */
   public static void run(Path folder, Factory factory) throws IOException {
     NodeServer server = new NodeServer(folder);
-    server.failure.thenRun(() -> Runtime.getRuntime().halt(1));
+    server.failure.thenRun(() -> Runtime.getRuntime().halt(server.wrongSettings ? 2 : 1));
     server.open(factory);
     CountDownLatch stopped = new CountDownLatch(1);
     Runnable stop =
@@ -206,6 +208,7 @@ public final class NodeServer implements AutoCloseable {
 
   private void refused(String why) {
     LOG.error("{} stops, since {}", self.name(), why);
+    wrongSettings = true;
     failure.complete(new IllegalArgumentException(why));
   }
 

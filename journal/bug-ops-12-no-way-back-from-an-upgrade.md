@@ -1,0 +1,16 @@
+# ops-12: after the upgrade, 0.3.0 could not read its own folders
+
+**Found by** the `backup` and `leads` testers, both models. Fixed, but for the edited bounds.
+
+**How it showed.** After one `key create`, a feed of 0.3.0 did not start, and the guide's way back started no node: `Unrecognized field "carryMillis"`.
+
+**Cause.** Each change of the catalog is noted in every `settings.json` at hand, and the whole file was written anew, with the parameters that 0.3.0 lacks.
+
+**Fix.** Only the file's `catalog` is replaced. That is as 0.3.0 wrote it until something new is used: `set`, a declared gap or a place's least stay. The guide now has the operator copy
+whole folders, which also covers those, and keeps a node from going back with a newer catalog than its data.
+
+**Test.** `LocalClusterTest.aNewCatalogLeavesTheRestOfAnOlderReleasesSettingsAsItIs`.
+
+**Still open.** `bounds` that were edited alike in every folder, before the first start on this release, go unnoticed and change closed answers. 0.3.0
+[recorded no parameters](fixed-parameters.md) beside its data, so there is nothing to compare them with. No fix was tried.
+`ParameterCheckTest.boundsThatWereEditedEverywhereBeforeAnyRecordAreNoticed` is expected to fail. Its history is a stand-in: it shows only that a node with data and no record takes its peer's word.
