@@ -77,10 +77,21 @@ public final class NodeAdmin {
               TopologyRules.refuse(TopologyRules.problems(node, draft.nodes()));
               draft.nodes().add(node);
               draft.chooseVoters();
+              Set<String> running = answering(current.catalog().nodes(node.role()));
+              TopologyRules.refuse(
+                  TopologyRules.whyTooSoon(
+                      node, current.catalog().nodes(), draft.nodes(), running));
               return draft;
             });
     folder.writeNode(authority, node, newcomer.listen(), admin.parameters(), catalog);
     return find(catalog, node.name());
+  }
+
+  private Set<String> answering(List<Node> nodes) {
+    return admin.ask(nodes).stream()
+        .filter(member -> member.answer() != null)
+        .map(Member::name)
+        .collect(Collectors.toSet());
   }
 
   private static Node describe(Newcomer newcomer, Catalog catalog) throws IOException {
@@ -166,9 +177,21 @@ public final class NodeAdmin {
     return ready;
   }
 
-  /** Gives work to a drained node again. */
+  /** Gives work to a drained node again, and to a proxy a vote if another rack has too many. */
   public void resume(String name) throws IOException {
-    Catalog catalog = admin.change(current -> withDraining(current.catalog(), name, false));
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = withDraining(current.catalog(), name, false);
+              Node node =
+                  draft
+                      .nodes()
+                      .get(current.catalog().nodes().indexOf(find(current.catalog(), name)));
+              if (admin.ask(node).answer() != null) {
+                Collections.copy(draft.nodes(), TopologyRules.withVoteFor(node, draft.nodes()));
+              }
+              return draft;
+            });
     admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
   }
 
@@ -187,7 +210,7 @@ public final class NodeAdmin {
    * caller stops it.
    *
    * @param force remove a dead node even while others of its role are silent too, and a storage
-   *     server even while others lack what it may hold
+   *     server even while others lack what it may hold; and don't drain one that is not ready
    */
   public void remove(String name, boolean force, Consumer<String> progress) throws IOException {
     Catalog before = admin.catalog();
@@ -198,7 +221,7 @@ public final class NodeAdmin {
       withoutVote(before, name);
     }
     if (admin.ask(node).answer() != null) {
-      drain(name, progress);
+      drainToRemove(node, force, progress);
     } else if (!force) {
       for (Member other : admin.ask(before.nodes(node.role()))) {
         if (other.answer() == null && !other.name().equals(name) && node.role() != Role.GATEWAY) {
@@ -217,6 +240,23 @@ public final class NodeAdmin {
       catalog = admin.change(current -> stepOut(current.catalog(), name));
     } while (catalog.node(name).isPresent());
     admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+  }
+
+  /** One whose disk has failed answers, but can't drain. It may learn that only as it tries. */
+  private void drainToRemove(Node node, boolean force, Consumer<String> progress)
+      throws IOException {
+    try {
+      if (!force || admin.ask(node).ready()) {
+        drain(node.name(), progress);
+      }
+    } catch (IOException e) {
+      if (admin.ask(node).ready()) {
+        throw e;
+      }
+      if (!force) {
+        throw new IOException(e.getMessage() + "\nUse --force to remove it without draining", e);
+      }
+    }
   }
 
   /**

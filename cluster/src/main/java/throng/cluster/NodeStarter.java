@@ -157,7 +157,7 @@ final class NodeStarter {
         status.nodes().stream().filter(m -> names.contains(m.name()) && !m.settled()).toList();
     obstacles = new ArrayList<>(waiting.stream().map(Member::describe).toList());
     if (nodes.size() > 1) {
-      obstacles.addAll(status.obstacles());
+      obstacles.addAll(status.obstaclesToStart());
     }
     if (obstacles.isEmpty()) {
       return true;

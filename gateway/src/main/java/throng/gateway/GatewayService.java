@@ -16,6 +16,7 @@ import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Partners;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
+import throng.model.ClockSource;
 import throng.model.Durations;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -91,6 +92,9 @@ public final class GatewayService implements Service {
     } else if (!warmUp.isOver()) {
       ready = false;
       problems.add("it is warming up, for at most " + Durations.text(WarmUp.MAX_MILLIS));
+    }
+    if (context.settings().parameters().clock() == ClockSource.WALL) {
+      follower.majority().clockProblem().ifPresent(problems::add);
     }
     if (audit.problem() != null) {
       problems.add(audit.problem());

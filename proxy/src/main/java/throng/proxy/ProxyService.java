@@ -31,6 +31,7 @@ import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.FeedSilenceDetector;
 import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerRisks;
 import throng.proxy.holding.ClosingRecorder;
 import throng.proxy.holding.ReportHolder;
 import throng.proxy.holding.RulingStore;
@@ -233,7 +234,9 @@ public final class ProxyService implements Service {
           "the proxies are overloaded, and take %d%% of the phones"
               .formatted((int) (100 * admitted())));
     }
+    LedgerRisks.ofDisk(context.data()).ifPresent(problems::add);
     if (leading) {
+      LedgerRisks.ofVoters(ledgerClient.ledger().voters(), catalog).ifPresent(problems::add);
       FeedSilenceDetector.problem(context.settings().parameters(), ledgerClient.now())
           .ifPresent(problems::add);
     }

@@ -18,6 +18,7 @@ import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.SignedCatalogFile;
+import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -139,7 +140,13 @@ public final class AdminClient implements Closeable {
     if (new ClusterStatus(members).nodes(Role.STORAGE).stream().anyMatch(Member::ready)) {
       signedCatalog.refresh(this);
     }
-    return new ClusterStatus(StorageLag.noted(this, members));
+    List<Node> nodes = members.stream().map(Member::node).toList();
+    return new ClusterStatus(
+        StorageLag.noted(this, members).stream()
+            .map(
+                at ->
+                    TopologyRules.whyItShouldVote(at.node(), nodes).map(at::withProblem).orElse(at))
+            .toList());
   }
 
   public Member ask(Node node) {

@@ -14,6 +14,7 @@ import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.node.NodeStatus;
+import throng.proxy.publishing.LedgerReconciler;
 
 /** How every node was doing at one moment. */
 public record ClusterStatus(List<Member> nodes) {
@@ -104,6 +105,15 @@ public record ClusterStatus(List<Member> nodes) {
 
   /** Why the cluster is not {@link #ready}. */
   public List<String> obstacles() {
+    List<String> obstacles = obstaclesToStart();
+    if (leader().filter(at -> at.problems().contains(LedgerReconciler.REOPEN)).isPresent()) {
+      obstacles.add("it takes no reports until 'throng reopen'");
+    }
+    return obstacles;
+  }
+
+  /** Those of the {@link #obstacles} that pass as nodes start, with no word from an operator. */
+  public List<String> obstaclesToStart() {
     List<String> obstacles = new ArrayList<>();
     if (nodes.stream().noneMatch(member -> member.leader() && member.ready())) {
       obstacles.add("the ledger has no ready leader");

@@ -1,6 +1,7 @@
 package throng.cluster.folder;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import java.util.ArrayList;
@@ -81,6 +82,44 @@ public final class TopologyRules {
     return nodes.stream().map(node -> with(node, voters.contains(node), node.draining())).toList();
   }
 
+  /**
+   * The nodes, with a proxy given the vote of one in a rack whose loss would stop the ledger, if
+   * after that no rack's would. Otherwise they are as they were.
+   */
+  public static List<Node> withVoteFor(Node heir, List<Node> nodes) {
+    Optional<Node> giver = voterInCrowdedRack(nodes);
+    if (giver.isEmpty() || heir.role() != Role.PROXY || heir.voter() || heir.draining()) {
+      return nodes;
+    }
+    List<Node> moved = new ArrayList<>(nodes);
+    moved.set(nodes.indexOf(heir), with(heir, true, false));
+    moved.set(nodes.indexOf(giver.get()), with(giver.get(), false, giver.get().draining()));
+    return voterInCrowdedRack(moved).isEmpty() ? moved : nodes;
+  }
+
+  /** Why a proxy should have a vote that another has. */
+  public static Optional<String> whyItShouldVote(Node heir, List<Node> nodes) {
+    return voterInCrowdedRack(nodes)
+        .filter(giver -> !withVoteFor(heir, nodes).equals(nodes))
+        .map(
+            giver ->
+                "the loss of rack %s would stop the ledger; 'throng node resume %s' moves a vote from there"
+                    .formatted(giver.rack(), heir.name()));
+  }
+
+  /** The last voter of a rack without which the others would be no majority. */
+  private static Optional<Node> voterInCrowdedRack(List<Node> nodes) {
+    List<Node> voters = nodes.stream().filter(Node::voter).toList();
+    return Lists.reverse(voters).stream()
+        .filter(voter -> !voter.rack().isEmpty())
+        .filter(
+            voter ->
+                !Quorum.reached(
+                    voters.stream().filter(other -> !other.rack().equals(voter.rack())).count(),
+                    voters.size()))
+        .findFirst();
+  }
+
   public static Node with(Node node, boolean voter, boolean draining) {
     return new Node(
         node.name(), node.role(), node.host(), node.port(), node.rack(), voter, draining);
@@ -117,8 +156,7 @@ public final class TopologyRules {
    */
   public static Optional<String> whyNeeded(Node leaving, List<Node> nodes, Set<String> ready) {
     Role role = leaving.role();
-    List<Node> peers =
-        nodes.stream().filter(n -> n.role() == role && (role != Role.PROXY || n.voter())).toList();
+    List<Node> peers = relied(role, nodes);
     List<String> others = new ArrayList<>();
     List<String> absent = new ArrayList<>();
     for (Node peer : peers) {
@@ -136,6 +174,40 @@ public final class TopologyRules {
                 absent.isEmpty()
                     ? "add another " + role + " first"
                     : "first start, resume or replace " + String.join(", ", absent)));
+  }
+
+  /**
+   * Why a cluster that has enough of a role's nodes would not with a new one, until that runs.
+   *
+   * @param running the names of the nodes that answer now
+   */
+  public static Optional<String> whyTooSoon(
+      Node newcomer, List<Node> before, List<Node> after, Set<String> running) {
+    Role role = newcomer.role();
+    if (!enoughRun(role, before, running) || enoughRun(role, after, running)) {
+      return Optional.empty();
+    }
+    List<String> absent =
+        before.stream()
+            .filter(node -> node.role() == role && !running.contains(node.name()))
+            .map(Node::name)
+            .toList();
+    return Optional.of(
+        "the cluster would stop until %s ran: first start or remove %s"
+            .formatted(newcomer.name(), String.join(", ", absent)));
+  }
+
+  private static boolean enoughRun(Role role, List<Node> nodes, Set<String> running) {
+    List<Node> peers = relied(role, nodes);
+    return peers.stream().map(Node::name).filter(running::contains).count()
+        >= needed(role, peers.size());
+  }
+
+  /** A role's nodes, or the proxies that vote. */
+  private static List<Node> relied(Role role, List<Node> nodes) {
+    return nodes.stream()
+        .filter(n -> n.role() == role && (role != Role.PROXY || n.voter()))
+        .toList();
   }
 
   /** Nodes on one machine fail together, so a node that names no rack has its host as one. */

@@ -23,6 +23,7 @@ import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.admin.ClusterStatus.State;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
@@ -37,6 +38,7 @@ import throng.net.node.NodeStatus;
 import throng.net.node.Service;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Current;
+import throng.proxy.publishing.LedgerReconciler;
 
 /** An operator's commands, against nodes that only keep a catalog and say how they are. */
 class AdminClientTest {
@@ -47,6 +49,8 @@ class AdminClientTest {
   private LocalCluster cluster;
   private volatile Catalog catalog;
   private volatile boolean ledgerUp = true;
+  private volatile boolean awaitsReopen;
+  private volatile String failedDisk = "";
 
   @BeforeEach
   void create() throws IOException {
@@ -238,6 +242,95 @@ class AdminClientTest {
     assertThat(catalog.nodes(Role.PROXY)).hasSize(3).allMatch(Node::voter);
   }
 
+  @Test
+  void aClusterThatAwaitsReopenIsNotReady() throws IOException {
+    run("proxy-1", "proxy-2", "storage-1", "storage-2", "storage-3", "gateway-1");
+    assertThat(cluster.admin().status().ready()).isTrue();
+
+    awaitsReopen = true;
+
+    assertThat(cluster.admin().status().ready()).isFalse();
+  }
+
+  @Test
+  void noServerIsAddedWhoseAbsenceWouldStopTheCluster() throws IOException {
+    run("proxy-1", "proxy-2", "storage-1", "storage-2", "storage-3", "storage-4");
+    for (int added = 0; added < 3; added++) {
+      add(Role.STORAGE, "");
+    }
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add(Role.STORAGE, ""))
+        .withMessageEndingWith("first start or remove storage-5, storage-6, storage-7");
+    assertThat(catalog.nodes(Role.STORAGE)).hasSize(7);
+  }
+
+  @Test
+  void aServerCanBeAddedWhileTooFewRun() throws IOException {
+    run("proxy-1", "proxy-2", "storage-1", "storage-2");
+
+    add(Role.STORAGE, "");
+
+    assertThat(catalog.nodes(Role.STORAGE)).hasSize(5);
+  }
+
+  @Test
+  void forceRemovesAServerThatAnswersButCanTakeNoCatalog() throws IOException {
+    run("proxy-1", "proxy-2", "storage-1", "storage-2", "storage-3");
+    Catalog last = catalog;
+    failedDisk = "storage-4";
+    run(failedDisk, () -> last);
+    add(Role.STORAGE, "");
+
+    new NodeAdmin(cluster.admin()).remove(failedDisk, true, line -> {});
+
+    assertThat(catalog.node(failedDisk)).isEmpty();
+  }
+
+  @Test
+  void statusNamesARackThatHasMostVotesAndResumeTakesOneBack() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3");
+    add(Role.PROXY, "a");
+    run("proxy-4");
+    CatalogDraft racked = CatalogDraft.after(catalog);
+    Map<String, String> racks = Map.of("proxy-1", "a", "proxy-2", "b", "proxy-3", "c");
+    racked
+        .nodes()
+        .replaceAll(
+            at ->
+                new Node(
+                    at.name(),
+                    at.role(),
+                    at.host(),
+                    at.port(),
+                    racks.getOrDefault(at.name(), at.rack()),
+                    at.voter(),
+                    false));
+    catalog = racked.build();
+    NodeAdmin nodeAdmin = new NodeAdmin(cluster.admin());
+    nodeAdmin.drain("proxy-2", line -> {});
+
+    nodeAdmin.resume("proxy-2");
+
+    assertThat(catalog.nodes().stream().filter(Node::voter).map(Node::rack))
+        .containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(cluster.admin().status().troubles()).noneMatch(line -> line.contains("rack a"));
+
+    CatalogDraft crowded = CatalogDraft.after(catalog);
+    crowded
+        .nodes()
+        .replaceAll(
+            at -> TopologyRules.with(at, at.rack().equals("a") || at.rack().equals("c"), false));
+    catalog = crowded.build();
+    assertThat(cluster.admin().status().troubles())
+        .anyMatch(line -> line.startsWith("proxy-2 is ready: ") && line.contains("rack a"));
+  }
+
+  private void add(Role role, String rack) throws IOException {
+    new NodeAdmin(cluster.admin())
+        .add(cluster.folder(), new NodeAdmin.Newcomer(role, null, "127.0.0.1", null, rack, ""));
+  }
+
   private Path addOperator(String name) throws IOException {
     return new CertificateAdmin(cluster.folder()).addClient(cluster.admin(), name, Role.OPERATOR);
   }
@@ -260,7 +353,7 @@ class AdminClientTest {
             (context, credentials, http) -> {
               context.router().answer(AdminProtocol.READ, request -> give(shown.get()));
               context.router().answer(AdminProtocol.PROPOSE, this::decide);
-              return new Stub(shown);
+              return new Stub(name, shown);
             }));
   }
 
@@ -278,16 +371,27 @@ class AdminClientTest {
   }
 
   private final class Stub implements Service {
+    private final String name;
     private final Supplier<Catalog> shown;
 
-    Stub(Supplier<Catalog> shown) {
+    Stub(String name, Supplier<Catalog> shown) {
+      this.name = name;
       this.shown = shown;
     }
 
     @Override
     public NodeStatus status() {
       List<String> problems = ledgerUp ? List.of() : List.of(NO_LEDGER);
-      return new NodeStatus(ledgerUp, false, Epochs.NONE, shown.get().version(), true, problems);
+      if (awaitsReopen && name.startsWith("proxy")) {
+        problems = List.of(LedgerReconciler.REOPEN);
+      }
+      return new NodeStatus(
+          ledgerUp && !name.equals(failedDisk),
+          name.equals("proxy-1"),
+          Epochs.NONE,
+          shown.get().version(),
+          true,
+          problems);
     }
 
     @Override

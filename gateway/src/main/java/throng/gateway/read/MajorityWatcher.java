@@ -1,10 +1,13 @@
 package throng.gateway.read;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -27,6 +30,10 @@ public final class MajorityWatcher implements AutoCloseable {
   private static final long CALL_MILLIS = ReadProtocol.WATCH_MILLIS + 1500;
   private static final long RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 500;
+
+  /** More than an answer's delay can make them seem. */
+  private static final long MAX_CLOCKS_APART_MILLIS = 10_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Takes each answer, and throws if it is not to be believed. */
@@ -114,6 +121,23 @@ public final class MajorityWatcher implements AutoCloseable {
   /** The median of the servers' clocks, so that no one bad clock makes data stale. */
   long wallMillis() {
     return loop.elapsedMillis() + clockOffset;
+  }
+
+  /** Names a clock that is far from the others: one more like it could move their median. */
+  public Optional<String> clockProblem() {
+    List<Server> byClock =
+        lately().stream().sorted(Comparator.comparingLong(server -> server.clockOffset)).toList();
+    if (byClock.isEmpty()) {
+      return Optional.empty();
+    }
+    Server last = byClock.get(0);
+    Server first = Iterables.getLast(byClock);
+    long apart = first.clockOffset - last.clockOffset;
+    return apart <= MAX_CLOCKS_APART_MILLIS
+        ? Optional.empty()
+        : Optional.of(
+            "it goes by the storage servers' clocks, and %s's is %d s ahead of %s's; mend the wrong one"
+                .formatted(first.node.name(), apart / 1000, last.node.name()));
   }
 
   /** How many servers have spoken lately. */

@@ -1,0 +1,46 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.START;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.model.ClockSource;
+
+/** A gateway judges the newest epoch's age by the storage servers' clocks. */
+class StorageClocksTest {
+  private static final String NEWEST = "{'place':'Quay Station'}";
+
+  private final GatewayCluster cluster = new GatewayCluster(7, ClockSource.WALL);
+
+  @BeforeEach
+  void publish() {
+    cluster.publisher.publish(START - 6, START);
+    cluster.world.runFor(5000);
+    assertThat(problems()).isEmpty();
+  }
+
+  @Test
+  void oneWrongClockIsAProblemThoughCountsGoOn() {
+    cluster.servers.get(1).setClockOffset(300_000);
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
+    assertThat(problems()).anyMatch(problem -> problem.contains(cluster.servers.get(1).name()));
+  }
+
+  @Test
+  @ExpectedToFail("ops-6: when every storage server's clock jumps ahead, counts of now get 503")
+  void countsGoOnWhenEveryClockJumps() {
+    cluster.servers.forEach(server -> server.setClockOffset(3_600_000));
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
+  }
+
+  private List<String> problems() {
+    return cluster.gateways.get(0).service().status().problems();
+  }
+}
