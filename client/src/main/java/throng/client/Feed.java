@@ -401,15 +401,20 @@ public final class Feed implements AutoCloseable {
                 moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0);
     if (refusal != null) {
       // A report that could not have counted at any time is no loss, and its verdict says so.
-      refuse(tag, epoch, serves(lat, lon, epoch) ? refusal : Verdict.OUTSIDE);
+      refuse(
+          tag,
+          session.accumulator.epochOf(refusal, epoch, timeMillis),
+          serves(lat, lon, epoch) ? refusal : Verdict.OUTSIDE);
     }
   }
 
   private void addWithoutPosition(long tag, long phone, long epoch, long timeMillis) {
-    if (session.future(epoch)
-        || session.accumulator.add(tag, phone, epoch, timeMillis, Rows.NO_POSITION, 0, 0, 0)
-            != null) {
-      refuse(tag, epoch, Verdict.INACCURATE);
+    Verdict refusal =
+        session.future(epoch)
+            ? Verdict.FUTURE
+            : session.accumulator.add(tag, phone, epoch, timeMillis, Rows.NO_POSITION, 0, 0, 0);
+    if (refusal != null) {
+      refuse(tag, session.accumulator.epochOf(refusal, epoch, timeMillis), Verdict.INACCURATE);
     }
   }
 

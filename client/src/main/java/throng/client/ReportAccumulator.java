@@ -102,13 +102,9 @@ final class ReportAccumulator {
       throw new IllegalStateException("the feed is closed");
     }
     long first = firstOpen();
-    long epoch = own;
-    if (own < first) {
-      if (carried(timeMillis, first)) {
-        epoch = first;
-      } else if (feedClock || own <= open.closedThrough()) {
-        return Verdict.LATE;
-      }
+    long epoch = epochFor(own, timeMillis, first);
+    if (epoch < first && (feedClock || own <= open.closedThrough())) {
+      return Verdict.LATE;
     }
     if (feedClock) {
       position = position == Epochs.NONE ? epoch : first;
@@ -175,6 +171,15 @@ final class ReportAccumulator {
       }
     }
     return taken;
+  }
+
+  /** The epoch that a refusal by {@link #add} is about: a late report is shed by the open one. */
+  synchronized long epochOf(Verdict refusal, long own, long timeMillis) {
+    return refusal == Verdict.OVERLOADED ? epochFor(own, timeMillis, firstOpen()) : own;
+  }
+
+  private long epochFor(long own, long timeMillis, long first) {
+    return own < first && carried(timeMillis, first) ? first : own;
   }
 
   private long firstOpen() {

@@ -121,6 +121,24 @@ class OverloadTest {
     assertThat(sent).allMatch(each -> each.verdict == Verdict.COUNTED);
   }
 
+  /**
+   * Its own epoch may have taken its phone, so naming that one would say that it was counted there.
+   */
+  @Test
+  void aLateReportThatIsShedNamesTheEpochThatShedIt() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "     ", CAPACITY);
+    Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+
+    run(cluster, feeds, new int[] {USUAL, 2 * PEAK, 2 * PEAK, 2 * PEAK}, true);
+
+    assertThat(cluster.sent)
+        .filteredOn(each -> each.verdict == Verdict.OVERLOADED && each.answeredAt == each.sentAt)
+        .filteredOn(each -> each.sentAt / 10_000 > each.report.timeMillis() / 10_000)
+        .filteredOn(each -> each.sentAt % 10_000 > 1500)
+        .hasSizeGreaterThan(100)
+        .allMatch(each -> each.epoch == each.sentAt / 10_000);
+  }
+
   /** Each phone reports once an epoch; a {@code rough} one is 1 to 7 s late, and loses some. */
   private static void run(ProxyCluster cluster, Feed[] feeds, int[] phones, boolean rough) {
     World world = cluster.world;
