@@ -28,6 +28,8 @@ A window that holds one such epoch has none either. Ledger entries and states ar
 
 - If the whole ledger is lost, it knows only the last manifest. A feed that dies in that same outage, with under 1% of all phones, is not missed; a larger one is forgotten after the hour.
   `aFeedThatDiesWithTheWholeLedgerLeavesItsTownMissing` shows it, and is marked as expected to fail. A fix needs the crowded tiles from storage: in each manifest, or read back from the last blocks.
-- After the hour, phones in tiles of under 20 k are not kept, nor those in tiles where other feeds go on reporting.
+- After the hour, phones in tiles of under about 100 are not kept, or 20 k if the tables were lost, nor those in tiles where other feeds go on reporting.
 - A successor that takes only some of a town's phones, but over half of the dead feed's, looks like the rest switching off.
-- A crowded tile that really empties while the tables are lost and its feed is replaced reads as missing, until it has phones again.
+- If the tables are lost and a feed never returns, a crowded tile that has really emptied meanwhile reads as missing, until it has phones again.
+
+[cover-12](bug-cover-12-regressions-of-the-new-coverage.md) has what a tester found in this design.

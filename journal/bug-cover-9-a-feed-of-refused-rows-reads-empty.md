@@ -6,7 +6,7 @@
 
 **Cause.** That of [cover-2](bug-cover-2-a-lagging-feed-reads-empty.md): the feed truthfully said that it had sent nothing.
 
-**Fix.** The same rule. Under the wall clock an open source without a report is failing, whatever the reason.
+**Fix.** The same rule. Under the wall clock an open source without a report is failing, whatever the reason, once many of its phones fall silent or a carry has passed.
 
 **Test.** `TownCoverageTest.aFeedThatRunsBehindOrAheadLacksThePhonesThatItRefuses`, an hour ahead.
 

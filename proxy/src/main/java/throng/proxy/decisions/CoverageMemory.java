@@ -37,8 +37,10 @@ public record CoverageMemory(
    *
    * @param first the first epoch that had its reports
    * @param heard the last that had
-   * @param owed for how many more epochs of reports its silent phones are missing
+   * @param owed for how many more epochs of reports its silent phones may be missing
    * @param lost the most reports that it has lost since it began to fail, or {@link #ANY_NUMBER}
+   * @param hurt whether the trouble that it owes them for has really silenced phones
+   * @param usualAbsent how many of its phones fell silent in the last epoch in which it was well
    * @param phones those that last came through it, counted or missing; if they are forgotten, as
    *     many as there were before
    * @param peak its phones before it began to fail
@@ -50,6 +52,8 @@ public record CoverageMemory(
       long heard,
       int owed,
       int lost,
+      boolean hurt,
+      long usualAbsent,
       long phones,
       long peak,
       boolean closed,
@@ -61,15 +65,28 @@ public record CoverageMemory(
     }
 
     private Source asClosed() {
-      return new Source(id, first, heard, owed, lost, phones, peak, true, forgottenIn);
+      return new Source(
+          id, first, heard, owed, lost, hurt, usualAbsent, phones, peak, true, forgottenIn);
+    }
+
+    /** A source that is well. */
+    public static Source of(int id, long first, long heard, long phones, boolean closed) {
+      return new Source(id, first, heard, 0, 0, false, 0, phones, phones, closed, Epochs.NONE);
+    }
+
+    public Source owing(int epochs) {
+      return new Source(
+          id, first, heard, epochs, lost, hurt, usualAbsent, phones, peak, closed, forgottenIn);
     }
 
     public Source asRememberedWith(long phonesNow) {
-      return new Source(id, first, heard, owed, lost, phonesNow, peak, closed, Epochs.NONE);
+      return new Source(
+          id, first, heard, owed, lost, hurt, usualAbsent, phonesNow, peak, closed, Epochs.NONE);
     }
 
     public Source asForgottenIn(long epoch) {
-      return new Source(id, first, heard, owed, lost, phones, peak, closed, epoch);
+      return new Source(
+          id, first, heard, owed, lost, hurt, usualAbsent, phones, peak, closed, epoch);
     }
   }
 
@@ -112,6 +129,7 @@ public record CoverageMemory(
           .signed(each.heard)
           .unsigned(each.owed)
           .unsigned(each.lost);
+      out.unsigned(each.hurt ? 1 : 0).unsigned(each.usualAbsent);
       out.unsigned(each.phones).unsigned(each.peak).unsigned(each.closed ? 1 : 0);
       out.signed(each.forgottenIn);
     }
@@ -133,6 +151,8 @@ public record CoverageMemory(
               in.signed(),
               number(in),
               number(in),
+              in.upTo(1) == 1,
+              in.unsigned(),
               in.unsigned(),
               in.unsigned(),
               in.upTo(1) == 1,

@@ -201,14 +201,14 @@ final class ShardScan {
     if (silentBefore && Arrays.binarySearch(failing, source) < 0) {
       return;
     }
-    if (heardTime < -MISSING_MILLIS) {
-      sources.addExpiredPhone(source);
-      return;
-    }
     long cell = grid.cellAt((int) position, high(position));
     if (cell >= 0) {
       sources.addAbsentPhone(source, grid.tileOfCell(cell));
-      next.add(rank, position, pack(source, 0), pack(SILENT, heardTime));
+      if (heardTime < -MISSING_MILLIS) {
+        sources.addExpiredPhone(source);
+      } else {
+        next.add(rank, position, pack(source, 0), pack(SILENT, heardTime));
+      }
     }
   }
 }

@@ -1,10 +1,13 @@
 package throng.proxy.sealing;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import throng.client.wire.Shedding;
 import throng.model.Epochs;
+import throng.model.Grid;
 import throng.model.Rules;
 import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.CoverageMemory.DarkTile;
@@ -21,7 +24,11 @@ final class DarkTiles {
   /** Noise of this many deviations does not light up a tile that has nobody. */
   private static final int DEVIATIONS = 3;
 
+  /** Nor does it make a hole of a few phones that have switched off. */
+  private static final int HOLE_DEVIATIONS = 5;
+
   private final EpochDraft draft;
+  private final Grid grid;
   private final TileNoise noise;
   private final Map<Integer, Integer> present;
   private final SortedMap<Integer, Double> missingByTile;
@@ -29,21 +36,32 @@ final class DarkTiles {
   private final CoverageMemory memory;
 
   DarkTiles(
-      EpochDraft draft, TileNoise noise, MissingPhones missing, Map<Integer, Integer> present) {
+      EpochDraft draft,
+      Grid grid,
+      TileNoise noise,
+      MissingPhones missing,
+      Map<Integer, Integer> present) {
     this.draft = draft;
+    this.grid = grid;
     this.noise = noise;
     this.present = present;
     missingByTile = new TreeMap<>(missing.byTile());
-    CoverageMemory before = missing.memory();
-    if (missing.writesOff()) {
+    CoverageMemory before = missing.before();
+    before.dark().forEach(this::follow);
+    if (missing.givesUpForgotten()) {
       before.crowds().forEach(this::darken);
     }
-    before.dark().forEach(this::follow);
+    missing
+        .expiring()
+        .forEach((tile, phones) -> darken(tile, unshed(noise.shownTile(tile, phones))));
     dark.forEach(
         (tile, each) ->
             missingByTile.merge(
                 tile, Math.max(0, admitted(each.phones()) - counted(tile)), Math::max));
-    memory = before.withTiles(missing.known() ? crowds() : before.crowds(), dark);
+    memory =
+        missing
+            .memory(this::leavesAHole)
+            .withTiles(missing.known() ? crowds() : before.crowds(), dark);
   }
 
   static boolean isCrowd(long phones, Rules rules) {
@@ -60,7 +78,8 @@ final class DarkTiles {
   }
 
   private void darken(int tile, int phones) {
-    if (!reports(tile, phones)) {
+    DarkTile was = dark.get(tile);
+    if (phones > (was == null ? 0 : was.phones()) && !reports(tile, phones)) {
       dark.put(tile, new DarkTile(phones, Epochs.NONE));
     }
   }
@@ -76,7 +95,8 @@ final class DarkTiles {
   }
 
   private boolean reports(int tile, int crowd) {
-    return noise.counted(tile, counted(tile)) > admitted(crowd) / CROWD + DEVIATIONS * noise.sd();
+    return noise.counted(Grid.tilePatch(tile), counted(tile))
+        > admitted(crowd) / CROWD + DEVIATIONS * noise.sd();
   }
 
   private SortedMap<Integer, Integer> crowds() {
@@ -85,12 +105,42 @@ final class DarkTiles {
     SortedMap<Integer, Integer> crowds = new TreeMap<>();
     all.forEach(
         (tile, phones) -> {
-          long unshed = (long) noise.shownTile(tile, phones) * Shedding.ALL / draft.admitted();
+          int unshed = unshed(noise.shownTile(tile, phones));
           if (isCrowd(unshed, draft.rules())) {
-            crowds.put(tile, (int) unshed);
+            crowds.put(tile, unshed);
           }
         });
     return crowds;
+  }
+
+  /** Whether these missing phones outnumber the counted ones in some tile or quarter. */
+  private boolean leavesAHole(Map<Integer, Integer> absent) {
+    return outnumber(absent, Grid::tilePatch) || outnumber(absent, grid::quarterPatch);
+  }
+
+  private boolean outnumber(Map<Integer, Integer> absent, IntUnaryOperator patchOfTile) {
+    Map<Integer, Integer> counted = byPatch(present, patchOfTile);
+    double least = draft.rules().k() + HOLE_DEVIATIONS * noise.sd();
+    return byPatch(absent, patchOfTile).entrySet().stream()
+        .anyMatch(
+            each -> {
+              int patch = each.getKey();
+              double missing = noise.missingOfPatch(patch, each.getValue());
+              return missing >= least
+                  && missing > noise.counted(patch, counted.getOrDefault(patch, 0));
+            });
+  }
+
+  private static Map<Integer, Integer> byPatch(
+      Map<Integer, Integer> byTile, IntUnaryOperator patchOfTile) {
+    Map<Integer, Integer> sums = new HashMap<>();
+    byTile.forEach(
+        (tile, phones) -> sums.merge(patchOfTile.applyAsInt(tile), phones, Integer::sum));
+    return sums;
+  }
+
+  private int unshed(int phones) {
+    return (int) ((long) phones * Shedding.ALL / draft.admitted());
   }
 
   private int counted(int tile) {

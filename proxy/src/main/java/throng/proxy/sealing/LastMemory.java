@@ -59,12 +59,15 @@ final class LastMemory {
     }
     // A replay's feeds are run again by hand, so none is waited for.
     boolean closed = draft.parameters().clock() == ClockSource.FEED;
-    long heard = headcount.epoch();
-    long phones = headcount.phones();
-    Source all =
-        new Source(LOST_SOURCES, Epochs.NONE, heard, 0, 0, phones, phones, closed, Epochs.NONE);
+    // Nor is any after an upgrade: that ledger is sound, and only had no list of sources.
+    long heard = closed || draft.before().resumed() ? headcount.epoch() : Epochs.NONE;
+    Source all = Source.of(LOST_SOURCES, Epochs.NONE, heard, headcount.phones(), closed);
     return new CoverageMemory(
-        heard, phones > 0 ? List.of(all) : List.of(), Epochs.NONE, new TreeMap<>(), dark);
+        headcount.epoch(),
+        all.phones() > 0 ? List.of(all) : List.of(),
+        Epochs.NONE,
+        new TreeMap<>(),
+        dark);
   }
 
   /** Drops the tiles that are no longer served. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Shedding;
@@ -44,7 +45,9 @@ final class MissingPhones {
   private final ImmutableIntArray.Builder failing = ImmutableIntArray.builder();
   private final SortedMap<Integer, Double> byTile = new TreeMap<>();
   private long unknownThrough;
-  private boolean writesOff;
+  private final Map<Integer, Map<Integer, Integer>> beingReplaced = new TreeMap<>();
+  private final Map<Integer, Integer> expiring = new TreeMap<>();
+  private boolean givesUpForgotten;
 
   /**
    * {@code reach} is the share that can be relied on, of a source that does not say what it sent.
@@ -63,7 +66,7 @@ final class MissingPhones {
           evidence,
           reach);
     }
-    if (lacksForgottenPhones() || lostManyStrangers(tallied.phones())) {
+    if (lacksForgottenPhones(this::awaited, SLACK) || lostManyStrangers(tallied.phones())) {
       unknownForACarry();
     }
     if (!known() && before.released() > before.unknownThrough()) {
@@ -95,17 +98,41 @@ final class MissingPhones {
 
   /** Whether the epoch may have missing phones, whether or not a table remembers them. */
   boolean anyMissing() {
-    return !byTile.isEmpty() || writesOff || !before.dark().isEmpty();
+    return !byTile.isEmpty() || givesUpForgotten || !before.dark().isEmpty();
   }
 
-  /** Whether some phones of a failing source are no longer remembered, and did not come back. */
-  boolean writesOff() {
-    return writesOff;
+  /** Whether the wait for forgotten phones has ended without them. */
+  boolean givesUpForgotten() {
+    return givesUpForgotten;
   }
 
-  /** What the next epoch needs, with the tiles as they were before this one. */
-  CoverageMemory memory() {
-    return new CoverageMemory(draft.epoch(), next, unknownThrough, before.crowds(), before.dark());
+  /** By tile, the missing phones of the sources whose hour is running out. */
+  Map<Integer, Integer> expiring() {
+    return expiring;
+  }
+
+  /** The memory that this epoch started from. */
+  CoverageMemory before() {
+    return before;
+  }
+
+  /**
+   * What the next epoch needs, with the tiles as they were before this one.
+   *
+   * @param leavesAHole whether missing phones, by tile, are most of some place's. Their source has
+   *     then not been replaced there, and goes on failing.
+   */
+  CoverageMemory memory(Predicate<Map<Integer, Integer>> leavesAHole) {
+    Map<Integer, ?> kept = Map.copyOf(Maps.filterValues(beingReplaced, leavesAHole::test));
+    List<Source> all =
+        next.stream()
+            .map(
+                each ->
+                    kept.containsKey(each.id())
+                        ? each.owing(SourceHealth.owedAtFirst(draft))
+                        : each)
+            .toList();
+    return new CoverageMemory(draft.epoch(), all, unknownThrough, before.crowds(), before.dark());
   }
 
   private void judge(
@@ -121,7 +148,8 @@ final class MissingPhones {
       SourceCount count = SourceCount.sum(id, counts.get(id));
       // Any other has closed or been replaced, so its silent phones have switched off.
       if (byId.containsKey(id) || count.rows() > 0 || evidence.sent(id) > 0) {
-        Source source = byId.getOrDefault(id, SourceHealth.fresh(id, draft.epoch()));
+        Source source =
+            byId.getOrDefault(id, Source.of(id, draft.epoch(), draft.epoch(), 0, false));
         sources.add(new SourceHealth(draft, source, count, evidence, reach));
       }
     }
@@ -149,9 +177,8 @@ final class MissingPhones {
     return forgot || eased;
   }
 
-  /** Whether troubled sources lack phones that were forgotten, and no new source has as many. */
-  private boolean lacksForgottenPhones() {
-    long oldest = draft.epoch() - draft.missingEpochs();
+  /** Whether some sources lack phones that were forgotten, and no new source has as many. */
+  private boolean lacksForgottenPhones(Predicate<SourceHealth> which, double slack) {
     long had = 0;
     long lacking = 0;
     long ofNewSources = 0;
@@ -159,13 +186,19 @@ final class MissingPhones {
       Source source = each.before();
       if (!source.forgotten()) {
         ofNewSources += each.phones();
-      } else if (each.losesReports()
-          || (each.troubled() && Math.min(source.heard(), source.forgottenIn()) > oldest)) {
+      } else if (which.test(each)) {
         had += source.phones();
         lacking += Math.max(0, source.phones() - atLeastK(each.phones()));
       }
     }
-    return lacking - atLeastK(ofNewSources) >= Math.max(draft.rules().k(), SLACK * had);
+    return lacking - atLeastK(ofNewSources) >= Math.max(draft.rules().k(), slack * had);
+  }
+
+  /** A source whose phones were forgotten is waited for while it loses reports, or for an hour. */
+  private boolean awaited(SourceHealth health) {
+    long since = Math.min(health.before().heard(), health.before().forgottenIn());
+    return health.losesReports()
+        || (health.troubled() && since > draft.epoch() - draft.missingEpochs());
   }
 
   /** Storage sees whether coverage is known, so that must not depend on a smaller number. */
@@ -186,21 +219,29 @@ final class MissingPhones {
   private void miss(SourceHealth health) {
     Source source = health.next(sources);
     if (source.forgotten() && known()) {
-      writesOff |= health.dead();
+      // Over a longer silence, the number of phones that are on may well have changed.
+      boolean recent = source.heard() > source.forgottenIn() - draft.missingEpochs();
+      givesUpForgotten |=
+          health.dead() && lacksForgottenPhones(SourceHealth::dead, recent ? SLACK : 0.5);
       source = source.asRememberedWith(health.phones());
     }
     SourceCount count = health.count();
-    if (source.owed() > 0) {
-      if (health.before().owed() == 0) {
+    if (health.failing(source)) {
+      if (!draft.before().failing().contains(source.id())) {
         LOG.info(
             "source {} is failing from epoch {}: {}", source.id(), draft.epoch(), health.trouble());
       }
       failing.add(source.id());
       double share = health.missingShare();
       count.absent().forEach((tile, phones) -> byTile.merge(tile, phones * share, Double::sum));
+      if (count.expired() > 0) {
+        count.absent().forEach((tile, phones) -> expiring.merge(tile, phones, Integer::sum));
+      }
+      if (health.replaced(sources)) {
+        beingReplaced.put(source.id(), count.absent());
+      }
     }
     boolean replaced = health.dead() && source.owed() == 0;
-    writesOff |= replaced || (source.owed() > 0 && count.expired() > 0);
     boolean ended = source.closed() && source.owed() == 0 && !draft.carriesFrom(source.heard());
     if (source.forgotten() || !(replaced || ended || source.phones() == 0)) {
       next.add(source);

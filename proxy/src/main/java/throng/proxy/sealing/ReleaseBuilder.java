@@ -109,7 +109,7 @@ final class ReleaseBuilder {
 
   private Release release(
       SortedMap<Integer, CloakedBlock> blocks, int restWeight, Map<Integer, Integer> tiles) {
-    DarkTiles dark = new DarkTiles(draft, noise, missing, tiles);
+    DarkTiles dark = new DarkTiles(draft, geography.grid(), noise, missing, tiles);
     EpochCoverage covered =
         missing.known()
             ? new CoverageCloak(geography.grid(), noise)

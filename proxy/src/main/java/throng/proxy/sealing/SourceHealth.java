@@ -4,13 +4,13 @@ import com.google.common.primitives.Ints;
 import java.util.List;
 import throng.client.wire.Shedding;
 import throng.model.ClockSource;
-import throng.model.Epochs;
 import throng.proxy.decisions.CoverageMemory.Source;
 import throng.proxy.wire.ProxyProtocol.SourceCount;
 
 /**
  * How one source fared in an epoch. From a loss or a silence on it is <i>failing</i>, until it has
- * delivered for a carry: by then each of its phones that is on has reported again.
+ * delivered for a carry: by then each of its phones that is on has reported again. After a trouble
+ * that silenced no more phones than usual, it is well at once.
  */
 final class SourceHealth {
   /** A source lags if it refuses more than one report as late for so many that it delivers. */
@@ -19,12 +19,19 @@ final class SourceHealth {
   /** Once so many of its phones come through others, a silent source has been replaced. */
   private static final double NEARLY_ALL = 0.9;
 
+  /** A short trouble has hurt if this share of the phones is silent, beside the usual ones. */
+  private static final double MANY_ABSENT = 0.05;
+
+  /** The phones that switch off in an epoch vary by less than this factor. */
+  private static final double USUAL_DOUBT = 1.5;
+
   private final EpochDraft draft;
   private final Source before;
   private final SourceCount count;
   private final boolean closed;
   private final long lost;
   private final double reach;
+  private final boolean says;
   private final boolean lags;
   private final boolean lostUntold;
   private final boolean lossy;
@@ -41,7 +48,7 @@ final class SourceHealth {
     this.count = count;
     int id = before.id();
     boolean wall = draft.parameters().clock() == ClockSource.WALL;
-    boolean says = evidence.saysWhatItSent(id);
+    says = evidence.saysWhatItSent(id);
     closed =
         evidence.closed(id)
             || (before.closed() && (count.rows() == 0 || !evidence.sources().contains(id)));
@@ -56,9 +63,9 @@ final class SourceHealth {
     phones = unshed(count.phones() + count.absentPhones());
   }
 
-  /** A source that no epoch has heard of. */
-  static Source fresh(int id, long epoch) {
-    return new Source(id, epoch, epoch, 0, 0, 0, 0, false, Epochs.NONE);
+  /** The epoch of a trouble, the one in which it ends, and a carry. */
+  static int owedAtFirst(EpochDraft draft) {
+    return draft.carryEpochs() + 2;
   }
 
   Source before() {
@@ -128,27 +135,47 @@ final class SourceHealth {
   /** What the next epoch should know of it. {@code all} are this epoch's sources. */
   Source next(List<SourceHealth> all) {
     long epoch = draft.epoch();
-    boolean replaced = dead() && replaced(all);
+    boolean replaced = replaced(all);
     // A source that sends in batches is often silent, and must not be failing for ever.
-    boolean longSilent = epoch - before.heard() > draft.carryEpochs();
-    boolean anew = before.owed() == 0 ? troubled() : lossy || (interrupted && longSilent);
-    int owed = anew && (!replaced || before.owed() == 0) ? draft.carryEpochs() + 2 : before.owed();
+    boolean anew = before.owed() == 0 ? troubled() : lossy || longSilent();
+    int owed = anew && (!replaced || before.owed() == 0) ? owedAtFirst(draft) : before.owed();
     return new Source(
         before.id(),
         before.first(),
         count.rows() > 0 ? epoch : before.heard(),
         dead() && !replaced ? owed : Math.max(0, owed - 1),
         lostSoFar(),
+        owed > 0 && ((before.owed() > 0 && before.hurt()) || longSilent() || manyAbsent()),
+        owed == 0 ? unshed(count.absentPhones()) : before.usualAbsent(),
         before.forgotten() ? before.phones() : phones,
         Math.max(phones, troubled() || before.forgotten() ? before.peak() : before.phones()),
         closed,
         before.forgottenIn());
   }
 
+  /** Whether its silent phones are missing, given what {@link #next} made of it. */
+  boolean failing(Source next) {
+    // A feed that says it had nothing to send may only be between two batches.
+    boolean down = dead() && (lossy || !says);
+    // What was turned away or held up may have come again.
+    boolean moreAbsent = unshed(count.absentPhones()) > USUAL_DOUBT * before.usualAbsent();
+    return next.owed() > 0 && (next.hurt() || lost > 0 || down || (lossy && moreAbsent));
+  }
+
+  private boolean longSilent() {
+    return interrupted && draft.epoch() - before.heard() > draft.carryEpochs();
+  }
+
+  /** The usual ones of two epochs may have gathered. */
+  private boolean manyAbsent() {
+    return unshed(count.absentPhones())
+        > MANY_ABSENT * phones + (1 + USUAL_DOUBT) * before.usualAbsent();
+  }
+
   /** Whether its phones now come through others: nearly all, or most through new sources. */
-  private boolean replaced(List<SourceHealth> all) {
+  boolean replaced(List<SourceHealth> all) {
     long gone = before.peak() - phones;
-    if (before.forgotten() || 2 * gone <= before.peak()) {
+    if (!dead() || before.forgotten() || 2 * gone <= before.peak()) {
       return false;
     }
     long since = before.heard() - draft.carryEpochs();

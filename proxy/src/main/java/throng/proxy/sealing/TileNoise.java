@@ -12,11 +12,12 @@ final class TileNoise {
 
   private static final int TILE = 1;
   private static final int QUARTER = 2;
-  private static final int COUNTED = 3;
-  private static final int REST = 4;
+  private static final int COUNTED_IN_TILE = 3;
+  private static final int COUNTED_IN_QUARTER = 4;
+  private static final int REST = 5;
 
   /** The second part of a district, and so on. */
-  private static final int FURTHER_PARTS = 5;
+  private static final int FURTHER_PARTS = 6;
 
   private final Grid grid;
   private final int k;
@@ -52,9 +53,10 @@ final class TileNoise {
     return shownPatch(Grid.tilePatch(tile), phones);
   }
 
-  /** A tile's counted phones, to decide by. It may be negative. */
-  double counted(int tile, double phones) {
-    return noisy(phones, present, grid.globalTile(tile), COUNTED);
+  /** A patch's counted phones, to decide by. It may be negative. */
+  double counted(int patch, double phones) {
+    return noisy(
+        phones, present, key(patch), kind(patch) == TILE ? COUNTED_IN_TILE : COUNTED_IN_QUARTER);
   }
 
   /** A patch's missing phones, to decide by. */

@@ -8,6 +8,7 @@ import throng.model.Box;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.proxy.ProxyCluster;
+import throng.testkit.World;
 
 /** Phones that stand in one tile, and report in turn through whichever feed the town has. */
 final class Town {
@@ -23,6 +24,12 @@ final class Town {
   int phones;
 
   long periodMillis = 20_000;
+
+  /** So many of its phones switch off in each 10 s, and as many others on. */
+  int churn;
+
+  /** It sends all its reports at once, in each period. */
+  boolean batches;
 
   /** How old a report is when it reaches the feed. */
   long lagMillis;
@@ -57,9 +64,12 @@ final class Town {
   private void report() {
     long now = cluster.world.nowMillis();
     int turns = (int) (periodMillis / STEP_MILLIS);
-    for (long phone = now / STEP_MILLIS % turns; feed != null && phone < phones; phone += turns) {
-      cluster.send(
-          feed, new Report(longitude + "p" + phone, now - lagMillis, LATITUDE, longitude, 0, 0));
+    long first = churn * (now - World.START_MILLIS) / 10_000;
+    for (long phone = first; feed != null && phone < first + phones; phone++) {
+      if ((batches ? 0 : phone % turns) == now / STEP_MILLIS % turns) {
+        cluster.send(
+            feed, new Report(longitude + "p" + phone, now - lagMillis, LATITUDE, longitude, 0, 0));
+      }
     }
   }
 
