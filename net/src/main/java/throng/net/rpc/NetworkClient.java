@@ -1,9 +1,9 @@
 package throng.net.rpc;
 
 import com.google.common.net.HostAndPort;
-import com.google.common.net.InetAddresses;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -37,6 +37,7 @@ public final class NetworkClient implements Network {
   private final Dispatcher local;
   private final ParameterCheck parameters;
   private final SslContext tls;
+  private final NameResolver names;
   private final Map<Address, PeerChannel> peers = new HashMap<>();
 
   /** For unsent calls, so that a few stalled nodes can't take all of direct memory. */
@@ -60,6 +61,7 @@ public final class NetworkClient implements Network {
     this.routes = routes;
     this.local = local;
     this.parameters = parameters;
+    names = new NameResolver(loop, InetAddress::getByName);
     tls = Tls.forCalling(credentials);
     loop.repeat(PeerChannel.IDLE_MILLIS / 2, this::dropIdle);
   }
@@ -97,8 +99,13 @@ public final class NetworkClient implements Network {
 
   /** Opens a link only to hear the node's greeting, and runs {@code done} however that ends. */
   public void greet(Node node, Runnable done) {
-    OutboundLink link =
-        dial(node, new PeerChannel(loop, this, node, 0, unsentControl.open(node.name())));
+    OutboundLink link;
+    try {
+      link = dial(node, new PeerChannel(loop, this, node, 0, unsentControl.open(node.name())));
+    } catch (ChannelException noSocket) {
+      loop.execute(done);
+      return;
+    }
     link.onceGreetedOrClosed(
         () -> {
           link.close("greeted");
@@ -106,7 +113,10 @@ public final class NetworkClient implements Network {
         });
   }
 
-  /** Starts an attempt at a link, which reports to its peer later. */
+  /**
+   * Starts an attempt at a link, which reports to its peer later. It throws {@link
+   * ChannelException} if the process can open no socket.
+   */
   OutboundLink dial(Node node, PeerChannel peer) {
     HostAndPort listed = HostAndPort.fromParts(node.host(), node.port());
     String route = routes.get(listed.toString());
@@ -116,7 +126,8 @@ public final class NetworkClient implements Network {
     loop.thread().register(channel);
     Loop.Timer deadline = loop.timeout(Link.HANDSHAKE_MILLIS, link::closeUnlessOpen);
     channel.closeFuture().addListener(ended -> deadline.cancel());
-    resolve(target.getHost())
+    names
+        .resolve(target.getHost())
         .whenComplete(
             (host, unknown) -> {
               if (unknown != null) {
@@ -146,13 +157,6 @@ public final class NetworkClient implements Network {
   public void close() {
     closed = true;
     List.copyOf(peers.values()).forEach(peer -> peer.close("this process is stopping"));
-  }
-
-  /** Looking a name up blocks, but an address need not queue behind other offloaded work. */
-  private CompletableFuture<InetAddress> resolve(String host) {
-    return InetAddresses.isInetAddress(host)
-        ? CompletableFuture.supplyAsync(() -> InetAddresses.forString(host), loop)
-        : loop.offload(() -> InetAddress.getByName(host));
   }
 
   private static void connect(Channel channel, OutboundLink link, InetSocketAddress address) {

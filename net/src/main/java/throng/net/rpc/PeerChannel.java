@@ -1,6 +1,7 @@
 package throng.net.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -155,7 +156,13 @@ final class PeerChannel {
     if (ended == link) {
       link = null;
       failAll(reason);
-    } else if (attempts.remove(ended) && attempts.isEmpty() && link == null) {
+    } else if (attempts.remove(ended)) {
+      attemptFailed(reason);
+    }
+  }
+
+  private void attemptFailed(String reason) {
+    if (isDown()) {
       refusal = reason;
       refusedUntilMillis = loop.elapsedMillis() + REFUSED_MILLIS;
       failAll(reason);
@@ -220,7 +227,11 @@ final class PeerChannel {
       attempts.remove(1).close("replaced");
     }
     dialledMillis = loop.elapsedMillis();
-    attempts.add(client.dial(node, this));
+    try {
+      attempts.add(client.dial(node, this));
+    } catch (ChannelException noSocket) {
+      loop.execute(() -> attemptFailed(Link.describe(noSocket)));
+    }
   }
 
   private void dropAttempts() {

@@ -25,9 +25,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Catalog;
@@ -298,6 +301,27 @@ class BoundsTest extends AbstractNetTest {
             return new NetFixture.Idle();
           });
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNodeWithNoFileDescriptorsLeftOutlivesItsCalls() throws Exception {
+    Node node = fixture.node("forwarder", Role.STORAGE);
+    Process child = fixture.spawn(node, Forwarder.class, List.of());
+    ServerSocket silent = fixture.keep(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+    Network network = fixture.endpoint("g1", Role.GATEWAY).network();
+    byte[] to = ByteBuffer.allocate(8).putInt(silent.getLocalPort()).putInt(1).array();
+    network.call(node, OTHER, to, TIMEOUT_MILLIS).join();
+    echo(network, node, 1).join();
+    // The peer stays silent, so the node dials it again every second.
+    fixture.keep(silent.accept());
+    fixture.keep(silent.accept());
+
+    Process limit = new ProcessBuilder("prlimit", "--nofile=3:", "--pid=" + child.pid()).start();
+    assertThat(limit.waitFor()).isZero();
+
+    assertThat(child.waitFor(3, TimeUnit.SECONDS)).as("it ended").isFalse();
+    assertThat(echo(network, node, 1).join()).hasSize(1);
   }
 
   @Test
