@@ -14,7 +14,6 @@ import throng.model.BlockId;
 import throng.model.Box;
 import throng.model.Catalog;
 import throng.model.CloakedObjects;
-import throng.model.ClockSource;
 import throng.model.Digest;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
@@ -247,9 +246,7 @@ public final class FakePublisher {
     beforeManifest.run();
     if (onlyTo == null) {
       broadcast(PublishProtocol.MANIFEST, newestManifest);
-      if (parameters.clock() == ClockSource.FEED) {
-        world.runFor(PublishProtocol.SETTLE_MILLIS);
-      }
+      world.runFor(PublishProtocol.SETTLE_MILLIS);
     } else {
       deliver(
           List.of(onlyTo),

@@ -203,6 +203,23 @@ class FaultTest {
     assertThat(reply.json().path("closed").booleanValue()).as(reply.text()).isTrue();
   }
 
+  /** The proxies' time may be ahead of every other clock, so no clock can tell what is due. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, -9000})
+  void norIsItOverSlowLinks(long clocksOffMillis) {
+    GatewayCluster cluster = published(ClockSource.WALL);
+    World world = cluster.world;
+    world.machines().forEach(machine -> machine.setClockOffset(clocksOffMillis));
+    world.delay("gateway-0", 450);
+    long due = world.parameters().epochs().endMillis(START) + world.parameters().graceMillis();
+    world.runFor(due - world.nowMillis());
+    cluster.publisher.publish(START);
+
+    GatewayCluster.Reply reply = cluster.count(question(MOST, START, START + 1, ""));
+
+    assertThat(reply.json().path("closed").booleanValue()).as(reply.text()).isTrue();
+  }
+
   @Test
   void predictionsShareARoundOfCallsButNotOneFromBeforeAnAcknowledgedEpoch() {
     GatewayCluster cluster = published(ClockSource.FEED);

@@ -17,8 +17,8 @@ public final class PublishProtocol {
   public static final long CALL_MILLIS = 3000;
 
   /**
-   * Under the feed clock, how long a manifest is on a majority before its reports are acknowledged.
-   * So a gateway that asked a majority this long ago still knows of every acknowledged epoch.
+   * How long a manifest is on a majority before its reports are acknowledged. So a gateway that
+   * asked a majority this long ago still knows of every acknowledged epoch.
    */
   public static final long SETTLE_MILLIS = 50;
 

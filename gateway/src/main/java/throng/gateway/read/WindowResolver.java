@@ -81,18 +81,14 @@ public final class WindowResolver {
 
   /**
    * Whether the question names an epoch that may have been acknowledged a moment ago. The long
-   * polls nearly always bring it first, but a slow link must not turn it into a prediction.
+   * polls nearly always bring it first, but a slow link must not turn it into a prediction. No
+   * clock here can tell whether an epoch is due, since the proxies keep a time of their own.
    */
   private boolean mayBeBehind(When when) {
     StoredRange range = follower.range();
-    if (when.relative()) {
-      return false;
-    }
-    if (parameters.clock() == ClockSource.FEED) {
-      return !majority.heardWithin(PublishProtocol.SETTLE_MILLIS);
-    }
-    return range.isEmpty()
-        || majority.wallMillis() >= epochs.endMillis(range.newest() + 1) + parameters.graceMillis();
+    boolean namesLater =
+        range.isEmpty() ? !when.relative() : when.namesTimeFrom(epochs.endMillis(range.newest()));
+    return namesLater && !majority.heardWithin(PublishProtocol.SETTLE_MILLIS);
   }
 
   private Window resolve(When when, String fromField, String toField) {

@@ -8,6 +8,7 @@ import throng.client.wire.Receipt;
 import throng.model.Epochs;
 import throng.net.node.NodeContext;
 import throng.protocol.AdminProtocol;
+import throng.protocol.PublishProtocol;
 import throng.proxy.storage.StorageClient;
 import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
@@ -101,7 +102,7 @@ final class WallClock implements ClusterClock {
 
   @Override
   public long settleMillis() {
-    return 0;
+    return PublishProtocol.SETTLE_MILLIS;
   }
 
   @Override
