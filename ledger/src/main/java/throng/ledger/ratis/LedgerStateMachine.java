@@ -22,6 +22,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ final class LedgerStateMachine extends BaseStateMachine {
    */
   static final long SNAPSHOT_AFTER_BYTES =
       Long.getLong("throng.ledger.snapshotAfterBytes", 2 * RatisSettings.SEGMENT.getSize());
+
+  /** Where a test can hold a member's syncs up. */
+  static final String SYNC = "LedgerStateMachine.sync";
 
   /** What a Raft entry counts for beyond its bytes, so that small ones are bounded in number. */
   private static final int ENTRY_WEIGHT = 1024;
@@ -91,6 +95,7 @@ final class LedgerStateMachine extends BaseStateMachine {
    */
   @Override
   public CompletableFuture<Void> flush(long index) {
+    CodeInjectionForTesting.execute(SYNC, getId(), null);
     try {
       DurableFiles.sync(folder.log());
       return CompletableFuture.completedFuture(null);

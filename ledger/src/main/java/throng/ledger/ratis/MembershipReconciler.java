@@ -41,6 +41,9 @@ final class MembershipReconciler {
 
   private volatile boolean needsNewLeader;
 
+  /** Epochs wait for a leader that stands aside, so its first try does not wait for the pause. */
+  private volatile boolean urgent;
+
   /** The voters before and after the step that is being chosen, or has yet to be committed. */
   private volatile Set<String> changing = Set.of();
 
@@ -54,6 +57,9 @@ final class MembershipReconciler {
   }
 
   void standAside() {
+    if (!needsNewLeader) {
+      urgent = true;
+    }
     needsNewLeader = true;
   }
 
@@ -70,6 +76,10 @@ final class MembershipReconciler {
     if (step.isDone()) {
       changing = Set.of();
     }
+    if (member.slowerThanItsFollowers() && !needsNewLeader) {
+      LOG.info("The ledger's leader stands aside: its disk is slower than the others'");
+      standAside();
+    }
     if (!member.leading()) {
       needsNewLeader = false;
     }
@@ -77,9 +87,10 @@ final class MembershipReconciler {
       busyNanos = System.nanoTime();
       return;
     }
-    if (System.nanoTime() - busyNanos < PAUSE.toNanos()) {
+    if (!(urgent && needsNewLeader) && System.nanoTime() - busyNanos < PAUSE.toNanos()) {
       return;
     }
+    urgent = false;
     MemberConfiguration now = member.configuration();
     MemberConfiguration goal = MemberConfiguration.of(proxies);
     Set<String> fitToLead =
@@ -115,7 +126,7 @@ final class MembershipReconciler {
       if (!now.listeners().keySet().containsAll(next.listeners().keySet())) {
         // Ratis regards a listener that it added as unready for as long as that leader leads, and
         // drops it if a later change fails. A new leader starts afresh.
-        standAside();
+        needsNewLeader = true;
       }
       begin(
           "moves to voters %s and listeners %s"

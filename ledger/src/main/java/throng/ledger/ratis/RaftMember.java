@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import throng.ledger.log.EntryApplier;
 import throng.ledger.log.LogPosition;
 import throng.ledger.log.MemberConfiguration;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.model.Role;
 import throng.net.Settings;
 
@@ -39,6 +41,9 @@ final class RaftMember implements Closeable {
 
   /** In calls of {@link #tend}, of which there are ten a second. */
   private static final int WRITE_STALL_TICKS = 100;
+
+  /** An epoch waits for about three syncs in turn, so slower ones make it late. */
+  private static final int SLOW_WRITE_TICKS = 4;
 
   private static final int APPLY_STALL_TICKS = 600;
 
@@ -58,6 +63,7 @@ final class RaftMember implements Closeable {
   private final RaftServer.Division division;
   private final LocalRaftClient requests;
   private final IndexStallDetector writing = new IndexStallDetector(WRITE_STALL_TICKS);
+  private final IndexStallDetector overtaken = new IndexStallDetector(SLOW_WRITE_TICKS);
   private final IndexStallDetector applying = new IndexStallDetector(APPLY_STALL_TICKS);
   private volatile boolean following;
   private boolean markedAtGate;
@@ -141,6 +147,18 @@ final class RaftMember implements Closeable {
       faults.stop("returns to its gate to recover", FaultLatch.Remedy.RESTART);
     }
     return problem;
+  }
+
+  /**
+   * Whether this member leads, and enough others to commit have long had an entry on their disks
+   * that it has not. Ratis commits nothing before the leader's own sync. Call it once a tick.
+   */
+  boolean slowerThanItsFollowers() {
+    long flushed = division.getRaftLog().getFlushIndex();
+    long[] theirs = division.getInfo().getFollowerMatchIndices();
+    long ahead = theirs == null ? 0 : Arrays.stream(theirs).filter(each -> each > flushed).count();
+    return overtaken.tooLong(
+        ahead > 0 && Quorum.reached(ahead, configuration().voters().size()), flushed);
   }
 
   /** Ends a run that Ratis would keep going to no purpose. */
