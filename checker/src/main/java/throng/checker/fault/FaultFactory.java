@@ -137,7 +137,8 @@ final class FaultFactory {
       case PAUSE -> List.of(new ProcessFaults.Pause(List.of(node)));
       case RESTART -> List.of(new ProcessFaults.Restart(node));
       case SLOW -> List.of(new ProcessFaults.Slow(node, testBed.clock()));
-      case SLOW_LINK -> List.of(new LinkFaults.Delay(testBed.links(), node.name()));
+      case SLOW_LINK, SLOW_FOLLOWER -> List.of(LinkFaults.Slow.delay(testBed, node.name()));
+      case THIN_FOLLOWER -> List.of(LinkFaults.Slow.thin(testBed, node.name()));
       case CLOCK -> List.of(wrongClock(node));
       case EMPTY_DISK, OLD_DISK, FLIPPED_BIT, TORN_WRITE -> List.of(damage(node, blow.kind()));
       case FULL_DISK ->

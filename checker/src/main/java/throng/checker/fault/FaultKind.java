@@ -54,6 +54,10 @@ public enum FaultKind {
   SLOW,
   /** All that it sends and receives is delayed. */
   SLOW_LINK,
+  /** The same, for a proxy that does not lead, and so has no lead to hand over. */
+  SLOW_FOLLOWER,
+  /** Such a proxy's connections carry less than its share of the reports. */
+  THIN_FOLLOWER,
   /** The proxies and storage servers of one site of three are killed, paused or cut off. */
   SITE,
   /** Each proxy and storage server is stopped and started, as soon as all is well. */

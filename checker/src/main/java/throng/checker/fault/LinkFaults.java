@@ -3,6 +3,7 @@ package throng.checker.fault;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import throng.checker.link.Links;
 
 /** Faults of the network. */
@@ -29,18 +30,35 @@ final class LinkFaults {
     }
   }
 
-  /** Delays all that a node sends and receives, which also narrows its links. */
-  record Delay(Links links, String name) implements Fault {
-    private static final long MILLIS = 100;
+  /** Slows a node's links, for an epoch more than the round's own time, so that one is sealed. */
+  record Slow(TestBed testBed, Consumer<Links> slowing) implements Fault {
+    private static final long DELAY_MILLIS = 100;
+
+    /** A seventh of what 30,000 phones send with 10 s epochs. Heartbeats pass, and copies don't. */
+    private static final int THIN_BYTES_PER_SECOND = 10_000;
+
+    /** Delays all that a node sends and receives, which also narrows its links. */
+    static Slow delay(TestBed testBed, String name) {
+      return new Slow(testBed, links -> links.delay(name, DELAY_MILLIS));
+    }
+
+    static Slow thin(TestBed testBed, String name) {
+      return new Slow(testBed, links -> links.throttle(name, THIN_BYTES_PER_SECOND));
+    }
 
     @Override
     public void strike() {
-      links.delay(name, MILLIS);
+      slowing.accept(testBed.links());
+    }
+
+    @Override
+    public void follow() {
+      testBed.clock().sleep(testBed.cluster().parameters().epochMillis());
     }
 
     @Override
     public void heal() {
-      links.mend();
+      testBed.links().mend();
     }
   }
 

@@ -1,6 +1,7 @@
 package throng.checker.fault;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * Faults that strike together, last a while, and are healed before the next round.
@@ -8,6 +9,9 @@ import java.util.List;
  * @param seed settles the details, such as which bit flips
  */
 record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
+  private static final Set<FaultKind> LOSSLESS =
+      Set.of(FaultKind.SITE, FaultKind.SLOW_FOLLOWER, FaultKind.THIN_FOLLOWER);
+
   /** One fault of a round. */
   record Blow(FaultKind kind, Victim victim) {}
 
@@ -29,7 +33,7 @@ record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
 
   /** Whether not one report may be lost. */
   boolean lossless() {
-    return blows.stream().anyMatch(blow -> blow.kind.inTurn() || blow.kind == FaultKind.SITE);
+    return blows.stream().anyMatch(blow -> blow.kind.inTurn() || LOSSLESS.contains(blow.kind));
   }
 
   boolean losesLedger() {

@@ -58,6 +58,8 @@ public final class Schedule {
           new Blow(FaultKind.LOST_HOUR, Victim.SERVERS),
           new Blow(FaultKind.KILLS_IN_TURN, Victim.FOLLOWER),
           new Blow(FaultKind.REMOVALS_IN_TURN, Victim.STORAGE),
+          new Blow(FaultKind.SLOW_FOLLOWER, Victim.FOLLOWER),
+          new Blow(FaultKind.THIN_FOLLOWER, Victim.FOLLOWER),
           new Blow(FaultKind.SITE, Victim.SITE),
           new Blow(FaultKind.ROLLING_RESTART, Victim.FOLLOWER),
           new Blow(FaultKind.QUICK_SUCCESSION, Victim.FOLLOWER),
@@ -161,14 +163,17 @@ public final class Schedule {
   Round next() {
     if (remaining != null) {
       Blow blow = remaining.remove();
-      boolean slows = blow.kind() == FaultKind.SLOW || blow.kind() == FaultKind.SLOW_LINK;
-      return slows
-          ? new Round(
-              EpochStep.TAKE,
-              USUAL_HOLD_MILLIS,
-              List.of(blow, new Blow(blow.kind(), Victim.LEADER)),
-              lone.nextLong())
-          : new Round(EpochStep.TAKE, ONCE_HOLD_MILLIS, List.of(blow), lone.nextLong());
+      return switch (blow.kind()) {
+        case SLOW, SLOW_LINK ->
+            new Round(
+                EpochStep.TAKE,
+                USUAL_HOLD_MILLIS,
+                List.of(blow, new Blow(blow.kind(), Victim.LEADER)),
+                lone.nextLong());
+        case SLOW_FOLLOWER, THIN_FOLLOWER ->
+            new Round(EpochStep.TAKE, USUAL_HOLD_MILLIS, List.of(blow), lone.nextLong());
+        default -> new Round(EpochStep.TAKE, ONCE_HOLD_MILLIS, List.of(blow), lone.nextLong());
+      };
     }
     if (!loneBlows.isEmpty() && lone.nextInt(LONE_ROUND_ONE_IN) == 0) {
       Blow blow = loneBlows.get(lone.nextInt(loneBlows.size()));

@@ -38,6 +38,7 @@ public final class Links implements AutoCloseable {
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
 
   private final Map<String, Long> delayMillis = new ConcurrentHashMap<>();
+  private final Map<String, Integer> bytesPerSecond = new ConcurrentHashMap<>();
 
   /** Opens a relay by which one caller reaches one port of a node, and returns its address. */
   public String relay(String caller, String node, InetSocketAddress target) {
@@ -62,10 +63,16 @@ public final class Links implements AutoCloseable {
     delayMillis.put(name, millis);
   }
 
-  /** Mends every cut, and ends every delay. */
+  /** Limits what each of a node's connections carries, each way. */
+  public void throttle(String name, int limit) {
+    bytesPerSecond.put(name, limit);
+  }
+
+  /** Mends every cut, and ends every delay and limit. */
   public void mend() {
     cuts.clear();
     delayMillis.clear();
+    bytesPerSecond.clear();
     pipes.forEach(Pipe::wake);
   }
 
@@ -85,6 +92,11 @@ public final class Links implements AutoCloseable {
 
   long delayMillis(String from, String to) {
     return Math.max(delayMillis.getOrDefault(from, 0L), delayMillis.getOrDefault(to, 0L));
+  }
+
+  /** It is 0 if there is no limit. */
+  int bytesPerSecond(String from, String to) {
+    return Math.max(bytesPerSecond.getOrDefault(from, 0), bytesPerSecond.getOrDefault(to, 0));
   }
 
   Set<Pipe> pipes() {

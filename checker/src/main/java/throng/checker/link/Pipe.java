@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,8 @@ import java.util.function.Consumer;
  * is slow, so it holds at most what one read brought.
  */
 final class Pipe extends ChannelInboundHandlerAdapter {
+  private static final int PIECES_A_SECOND = 20;
+
   private final Links links;
   private final Channel in;
   private final Channel out;
@@ -62,8 +65,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     long delay = links.delayMillis(from, to);
     if (delay > 0 && held.isEmpty()) {
-      delaying = true;
-      in.eventLoop().schedule(this::endDelay, delay, TimeUnit.MILLISECONDS);
+      delay(Duration.ofMillis(delay));
     }
     held.add((ByteBuf) bytes);
     pump();
@@ -88,6 +90,24 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     in.close();
   }
 
+  private void delay(Duration time) {
+    delaying = true;
+    in.eventLoop().schedule(this::endDelay, time.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Takes what may pass now. A thin link passes a little at a time, and so is never silent. */
+  private ByteBuf next() {
+    int limit = links.bytesPerSecond(from, to);
+    if (limit == 0) {
+      return held.remove();
+    }
+    int most = 1 + limit / PIECES_A_SECOND;
+    ByteBuf piece =
+        held.element().readableBytes() > most ? held.element().readBytes(most) : held.remove();
+    delay(Duration.ofSeconds(piece.readableBytes()).dividedBy(limit));
+    return piece;
+  }
+
   private void endDelay() {
     delaying = false;
     pump();
@@ -101,7 +121,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
       return;
     }
     while (!held.isEmpty() && !delaying && !links.isCut(from, to)) {
-      ByteBuf bytes = held.remove();
+      ByteBuf bytes = next();
       onPassing.accept(bytes);
       out.writeAndFlush(bytes);
     }
