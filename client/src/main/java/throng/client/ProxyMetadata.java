@@ -1,6 +1,7 @@
 package throng.client;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,16 @@ final class ProxyMetadata {
 
   private static final long CALL_MILLIS = 5000;
   private static final long REDIAL_MILLIS = 250;
+
+  /** A proxy that keeps being late with batches is picked last for this long. */
+  private static final long SLOW_MILLIS = 10_000;
+
+  /** Batches that are late within this time of each other had one cause, such as a pause. */
+  private static final long HICCUP_MILLIS = 1000;
+
+  /** The cluster follows a step of its clocks by one part in twenty, and this is a little more. */
+  private static final int DRIFT_ONE_IN = 18;
+
   private static final int MAX_SHED_EPOCHS = 128;
 
   private final Loop loop;
@@ -56,6 +67,7 @@ final class ProxyMetadata {
   private long published = Epochs.NONE;
   private long publishedAt;
   private long heardAt;
+  private long timeHeardAt;
   private volatile String lastFailure = "no answer";
   private boolean warned;
   private boolean closed;
@@ -83,7 +95,16 @@ final class ProxyMetadata {
     boolean failed;
     boolean tried;
     long avoidUntil = Long.MIN_VALUE;
+    long slowUntil = Long.MIN_VALUE;
+    long lateAt = Long.MIN_VALUE / 2;
     long boot;
+
+    void late(long now) {
+      if (now - lateAt >= HICCUP_MILLIS) {
+        slowUntil = now - lateAt < 2 * SLOW_MILLIS ? now + SLOW_MILLIS : slowUntil;
+        lateAt = now;
+      }
+    }
   }
 
   ProxyMetadata(
@@ -173,7 +194,7 @@ final class ProxyMetadata {
     return reached.isDone()
         ? shards.preference(shard).stream()
             .filter(proxy -> answers(proxy) && !except.contains(proxy))
-            .findFirst()
+            .min(Comparator.comparing(proxy -> loop.elapsedMillis() < link(proxy).slowUntil))
         : Optional.empty();
   }
 
@@ -200,8 +221,12 @@ final class ProxyMetadata {
         .call(proxy, method, request, CALL_MILLIS)
         .whenComplete(
             (response, failure) -> {
+              long now = loop.elapsedMillis();
+              if (method.equals(FeedProtocol.SUBMIT) && now - link.quietSince >= timeoutMillis) {
+                link.late(now);
+              }
               link.owed--;
-              link.quietSince = loop.elapsedMillis();
+              link.quietSince = now;
               link.failed |= failure != null;
             });
   }
@@ -270,9 +295,12 @@ final class ProxyMetadata {
     link.boot = view.boot();
     if (view.nowMillis() != View.NO_TIME) {
       // An answer that was held up makes the time look earlier than it is, so the latest wins.
-      // Each answer also takes a millisecond off, lest this machine's drift add up.
-      long reported = view.nowMillis() - (feedClock ? 0 : loop.elapsedMillis());
-      time = Math.max(feedClock || time == View.NO_TIME ? time : time - 1, reported);
+      // Its word fades as fast as the cluster's time can drift back.
+      long now = loop.elapsedMillis();
+      long reported = view.nowMillis() - (feedClock ? 0 : now);
+      long faded = feedClock || time == View.NO_TIME ? 0 : 1 + (now - timeHeardAt) / DRIFT_ONE_IN;
+      time = Math.max(time - faded, reported);
+      timeHeardAt = now;
     }
     if (view.rules() != null && view.published() >= published) {
       rules = view.rules();

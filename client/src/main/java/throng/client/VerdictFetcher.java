@@ -101,6 +101,11 @@ final class VerdictFetcher {
             question.proxy, FeedProtocol.ASK, new Ask(feed, account.epoch, question.shards)),
         answer -> {
           answer.rulings().forEach(ruling -> apply(account.shards.get(ruling.shard()), ruling));
+          if (!answer.rulings().isEmpty()) {
+            // Many verdicts come in pages, and each page is progress.
+            account.publishedSince = loop.elapsedMillis();
+            account.dueSince = account.publishedSince;
+          }
           if (answer.rulings().size() < question.shards.size()) {
             // It may be behind the ledger for long, as on a full disk, so another is asked next.
             account.stumped.add(question.proxy);

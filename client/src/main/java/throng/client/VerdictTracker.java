@@ -43,7 +43,7 @@ final class VerdictTracker {
     /** The last moment at which no verdict could be expected yet. */
     long dueSince;
 
-    /** The last moment at which the epoch was not known to be published. */
+    /** The last moment at which the epoch was not known to be published, or verdicts came. */
     long publishedSince;
 
     int overdueRounds;

@@ -39,6 +39,21 @@ class JsonFaultsTest {
     assertThat(cluster.archive.manifests()).as("a 503 adds nothing").allMatch(each -> each.gap());
   }
 
+  /** Its two proxies can tell each other the time, but not give a receipt. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 10_000})
+  void soDoesASiteThatIsCutOff(int sinceMillis) {
+    ProxyCluster sites = ProxyCluster.inRacks(1, "abcab", Long.MAX_VALUE);
+    sites.world.isolate(List.of("proxy-0", "proxy-3"));
+    sites.world.runFor(sinceMillis);
+
+    CompletableFuture<Response> response =
+        LateReportsTest.intake(sites.proxies.get(0))
+            .handle(LateReportsTest.request("x", "a", sites.world.nowMillis()));
+    sites.world.runUntil(response::isDone, 1100);
+    assertThat(response.join().status()).isEqualTo(503);
+  }
+
   @Test
   void soDoesTheOnlyProxyThatIsUp() {
     cluster.proxies.get(1).crash();

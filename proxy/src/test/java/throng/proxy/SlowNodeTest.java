@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.wire.FeedProtocol;
 import throng.model.Node;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -105,6 +106,24 @@ class SlowNodeTest {
     assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt < 20_000);
   }
 
+  /** A row that comes late in the grace has no time for a detour. */
+  @Test
+  void aFeedSendsLittleThroughAProxyThatWasSlow() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = cluster.feed("feed");
+    String slow = follower(cluster, "");
+    world.throttle(slow, LOAD_BYTES_PER_SECOND / 6);
+    int[] batches = {0};
+    world.tap(
+        call ->
+            batches[0] +=
+                call.to().equals(slow) && call.method().equals(FeedProtocol.SUBMIT) ? 1 : 0);
+    load(cluster, feed);
+
+    assertThat(batches[0]).as("in five epochs").isBetween(1, 15);
+  }
+
   @Test
   void aProxyThatStaysSlowIsAProblemUntilItIsMended() {
     ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
@@ -149,14 +168,7 @@ class SlowNodeTest {
             : world.random().nextInt(19_500, 21_500);
     world.schedule(onset, () -> fault.of(size).accept(cluster, name(cluster, victim)));
 
-    for (int report = 0; report < 5 * PHONES; report++) {
-      int phone = report % PHONES;
-      cluster.send(feed, new Report("p" + phone, world.nowMillis(), 45.0005, 10.0005, 0, 0));
-      if (phone % 20 == 19) {
-        world.runFor(10_000 * 20 / PHONES);
-      }
-    }
-    cluster.finish(feed);
+    load(cluster, feed);
 
     long slowest =
         cluster.sent.stream().mapToLong(each -> each.answeredAt - each.sentAt).max().orElseThrow();
@@ -168,6 +180,19 @@ class SlowNodeTest {
               .formatted(seed, size, onset, cluster.totals(), slowest));
     }
     return failures;
+  }
+
+  /** Five epochs of steady reports, and their verdicts. */
+  private static void load(ProxyCluster cluster, Feed feed) {
+    World world = cluster.world;
+    for (int report = 0; report < 5 * PHONES; report++) {
+      int phone = report % PHONES;
+      cluster.send(feed, new Report("p" + phone, world.nowMillis(), 45.0005, 10.0005, 0, 0));
+      if (phone % 20 == 19) {
+        world.runFor(10_000 * 20 / PHONES);
+      }
+    }
+    cluster.finish(feed);
   }
 
   private static void spreadSites(World world) {

@@ -181,6 +181,7 @@ public final class ReportHolder {
   /** Turns the reports of decided epochs into tables and verdicts, and forgets the reports. */
   public void onDecided(LedgerState ledgerState) {
     ledgerState.recent().forEach(this::apply);
+    rulings.onDecided(ledgerState);
     forgetThrough(ledgerState.lastEpoch());
   }
 

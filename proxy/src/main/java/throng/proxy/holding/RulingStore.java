@@ -3,10 +3,13 @@ package throng.proxy.holding;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -14,6 +17,7 @@ import throng.client.Verdict;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
+import throng.model.Digest;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.Decision;
@@ -24,22 +28,53 @@ import throng.proxy.wire.ProxyProtocol;
 
 /** Keeps the verdicts of what this proxy scanned, for a while after each epoch is decided. */
 public final class RulingStore {
+  /** An answer has about this many numbers, in at most 5 MB. The feed asks again for the rest. */
+  static final int PAGE_NUMBERS = 1_000_000;
+
   private static final long KEEP_MILLIS = 90_000;
 
   /** Feeds have asked for their verdicts this long after they are ready. */
   private static final long COLLECT_MILLIS = 3000;
 
+  /**
+   * A replay passes the ledger's recent epochs in seconds. Older ones are kept only for feeds that
+   * have fallen behind, and only so many.
+   */
+  private static final int MAX_OLD_EPOCHS = 512;
+
+  /** A feed asks oldest first, so one that asks this many epochs on has had its verdicts. */
+  private static final int PASSED_EPOCHS = LedgerState.RECENT / 2;
+
   private final String self;
   private final Loop loop;
   private final ProxyMetrics metrics;
   private final NavigableMap<Long, Ruled> ruled = new TreeMap<>();
+  private final NavigableMap<Long, Ruled> old = new TreeMap<>();
 
   /** Rulings by shard, then by feed. */
   private record ShardRulings(Map<Integer, Map<Long, Ruling>> byShard) {}
 
-  /** For each shard, the rulings that its own are among. */
-  private record Ruled(
-      long openedAt, long at, Map<Integer, CompletableFuture<ShardRulings>> shards) {}
+  /** One epoch's rulings. */
+  private static final class Ruled {
+    final Digest manifest;
+    final long openedAt;
+    final long at;
+
+    /** For each shard, the rulings that its own are among. */
+    final Map<Integer, CompletableFuture<ShardRulings>> shards = new HashMap<>();
+
+    /** The feeds with rulings here that may yet ask. */
+    final Set<Long> feeds = new HashSet<>();
+
+    /** A decision that is not published could yet be lost with the ledger. */
+    boolean published;
+
+    Ruled(Digest manifest, long openedAt, long at) {
+      this.manifest = manifest;
+      this.openedAt = openedAt;
+      this.at = at;
+    }
+  }
 
   public RulingStore(NodeContext context, ProxyMetrics metrics) {
     this.metrics = metrics;
@@ -53,7 +88,7 @@ public final class RulingStore {
    */
   void add(
       Decision decision, long openedAt, Map<Integer, CompletableFuture<RowOutcomes>> outcomes) {
-    Map<Integer, CompletableFuture<ShardRulings>> shards = new HashMap<>();
+    Ruled epoch = new Ruled(decision.manifest().id().digest(), openedAt, loop.elapsedMillis());
     for (boolean tallied : List.of(true, false)) {
       Map<Integer, CompletableFuture<RowOutcomes>> some =
           Map.copyOf(
@@ -65,18 +100,45 @@ public final class RulingStore {
             CompletableFuture.allOf(some.values().toArray(CompletableFuture[]::new))
                 .thenCompose(scanned -> loop.offload(() -> rule(decision, some, tallied)))
                 .exceptionally(failure -> new ShardRulings(Map.of()));
-        some.keySet().forEach(shard -> shards.put(shard, rules));
+        some.keySet().forEach(shard -> epoch.shards.put(shard, rules));
+        loop.when(
+            rules,
+            made -> made.byShard.values().forEach(byFeed -> epoch.feeds.addAll(byFeed.keySet())),
+            failure -> {});
       }
     }
-    ruled.put(decision.epoch(), new Ruled(openedAt, loop.elapsedMillis(), shards));
+    ruled.put(decision.epoch(), epoch);
+  }
+
+  /** Notes which epochs are published, and drops any that the ledger has settled otherwise. */
+  void onDecided(LedgerState ledgerState) {
+    ruled
+        .headMap(ledgerState.published(), true)
+        .entrySet()
+        .removeIf(
+            entry -> {
+              Ruled epoch = entry.getValue();
+              epoch.published =
+                  epoch.published
+                      || ledgerState
+                          .settling(entry.getKey())
+                          .filter(
+                              decision -> decision.manifest().id().digest().equals(epoch.manifest))
+                          .isPresent();
+              return !epoch.published;
+            });
   }
 
   void forgetOld() {
-    while (ruled.size() > LedgerState.RECENT
-        || (!ruled.isEmpty()
-            && loop.elapsedMillis() - ruled.firstEntry().getValue().at > KEEP_MILLIS)) {
-      ruled.pollFirstEntry();
+    while (ruled.size() > LedgerState.RECENT) {
+      Map.Entry<Long, Ruled> oldest = ruled.pollFirstEntry();
+      if (oldest.getValue().published && old.size() < MAX_OLD_EPOCHS) {
+        old.put(oldest.getKey(), oldest.getValue());
+      }
     }
+    long expired = loop.elapsedMillis() - KEEP_MILLIS;
+    old.values().removeIf(epoch -> epoch.at < expired || epoch.feeds.isEmpty());
+    ruled.values().removeIf(epoch -> epoch.at < expired);
   }
 
   /** Whether feeds may yet ask about an epoch that was opened by some moment. */
@@ -88,7 +150,13 @@ public final class RulingStore {
 
   /** The rulings that this proxy can prove from what it held. */
   public CompletableFuture<Rulings> rule(Ask ask) {
-    Ruled epoch = ruled.get(ask.epoch());
+    for (NavigableMap<Long, Ruled> epochs : List.of(old, ruled)) {
+      epochs
+          .headMap(ask.epoch() - PASSED_EPOCHS)
+          .values()
+          .forEach(each -> each.feeds.remove(ask.feed()));
+    }
+    Ruled epoch = ruled.getOrDefault(ask.epoch(), old.get(ask.epoch()));
     List<CompletableFuture<ShardRulings>> needed =
         epoch == null
             ? List.of()
@@ -108,8 +176,22 @@ public final class RulingStore {
                   }
                 }
               }
-              return new Rulings(rulings);
+              return page(rulings);
             });
+  }
+
+  /** As many of some rulings as fit one answer, and at least one. */
+  public static Rulings page(Collection<Ruling> rulings) {
+    List<Ruling> page = new ArrayList<>();
+    long numbers = 0;
+    for (Ruling ruling : rulings) {
+      numbers += ruling.included().length + ruling.exceptions().length;
+      if (numbers > PAGE_NUMBERS && !page.isEmpty()) {
+        break;
+      }
+      page.add(ruling);
+    }
+    return new Rulings(page);
   }
 
   private ShardRulings rule(

@@ -11,9 +11,12 @@ final class SlowLeaderDetector {
 
   private static final int TIMES_SLOWER = 3;
 
+  /** Round trips over this weigh by their square, since they soon make an epoch late. */
+  private static final long GRAVE_MILLIS = 200;
+
   /**
-   * The slower it is, the sooner it goes: round trips times how long they last, in square
-   * milliseconds. So 200 ms are borne for about 3 s, and 600 ms for 1 s.
+   * The slower it is, the sooner it goes: the weight of its round trips times how long they last.
+   * So 200 ms are borne for about 3 s, and 500 ms for half a second.
    */
   private static final long BORNE = 650_000;
 
@@ -43,7 +46,8 @@ final class SlowLeaderDetector {
     boolean slow = ownMillis >= SLOW_MILLIS && ownMillis / TIMES_SLOWER > bestMillis;
     long passed = Math.min(now - lookedAt, LOOK_MILLIS);
     lookedAt = now;
-    burden = Math.min(BORNE, Math.max(0, burden + passed * (slow ? ownMillis : -RELIEF_MILLIS)));
+    long weight = ownMillis * Math.max(ownMillis, GRAVE_MILLIS) / GRAVE_MILLIS;
+    burden = Math.min(BORNE, Math.max(0, burden + passed * (slow ? weight : -RELIEF_MILLIS)));
     boolean due = leading && (passedOver || burden == BORNE) && now - handedOverAt >= AGAIN_MILLIS;
     handedOverAt = due ? now : handedOverAt;
     return due;

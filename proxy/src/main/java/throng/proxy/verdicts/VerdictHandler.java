@@ -1,10 +1,11 @@
 package throng.proxy.verdicts;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Ruling;
@@ -93,25 +94,30 @@ public final class VerdictHandler {
     return ledgerClient
         .await(now -> now.published() >= ask.epoch(), CATCH_UP_MILLIS)
         .thenCompose(
-            now ->
-                now.settling(ask.epoch())
-                    .filter(decision -> decision.epoch() <= now.published())
-                    .map(decision -> new Inquiry(ask, decision).start())
-                    .orElseGet(() -> CompletableFuture.completedFuture(new Rulings(List.of()))));
+            now -> {
+              Optional<Decision> decision = now.settling(ask.epoch());
+              return decision.map(Decision::epoch).orElse(ask.epoch()) <= now.published()
+                  ? new Inquiry(ask, decision.orElse(null)).start()
+                  : CompletableFuture.completedFuture(new Rulings(List.of()));
+            });
   }
 
-  /** Finds rulings in the decision itself, then here, then on the other proxies. */
+  /**
+   * Finds rulings in the decision itself, if the ledger still has it, then here, then on the other
+   * proxies.
+   */
   private final class Inquiry {
     private final Ask ask;
     private final Map<Integer, Ruling> found = new TreeMap<>();
     private final CompletableFuture<Rulings> done = new CompletableFuture<>();
     private int calls;
 
-    Inquiry(Ask ask, Decision decision) {
+    Inquiry(Ask ask, @Nullable Decision decision) {
       this.ask = ask;
       for (int shard : ask.shards()) {
-        if (decision.epoch() != ask.epoch()
-            || decision.shards().get(shard).parcels() == Decision.NONE) {
+        if (decision != null
+            && (decision.epoch() != ask.epoch()
+                || decision.shards().get(shard).parcels() == Decision.NONE)) {
           found.put(shard, Ruling.nothing(shard));
         }
       }
@@ -141,7 +147,7 @@ public final class VerdictHandler {
     private void heard(List<Ruling> rulings) {
       rulings.forEach(ruling -> found.put(ruling.shard(), ruling));
       if (--calls == 0 || unanswered().shards().isEmpty()) {
-        done.complete(new Rulings(new ArrayList<>(found.values())));
+        done.complete(RulingStore.page(found.values()));
       }
     }
 

@@ -1,0 +1,33 @@
+# core-6: A slow leader, or a rolling restart, makes counts late
+
+**Found by** `chaos`, and at default settings by the `record` tester, a model.
+
+## How it showed
+
+With the leader's links 100 ms slower, a report took 22.8 s to count. With 2 s epochs, three fault runs took 8.6 to 9.5 s of the 7 allowed: a slow leader, a rolling restart, and a leader that was cut off.
+
+## Cause
+
+It was put down to the late hand-over, but most of it was [core-2](bug-core-2-a-distant-follower-makes-counts-late.md). Any slow, cut-off or restarted proxy scatters parcels, and they were fetched a shard to a round trip. `SlowLeaderTest` missed it, since it sent each epoch in one burst.
+
+The sweeps found two more. A leader whose peers all seemed down compared itself with nobody, and stayed. And a thin link is slow only on and off, so it was never slow for 1.5 s on end.
+
+## Fix
+
+- Paged pulls.
+- The leader's round trips now count peers that it only hears late, and both of its connections to each.
+- Slowness adds up, and faster the worse it is: 200 ms are borne for about 3 s, and 500 ms for half a second. It also hands over as soon as most peers find it [slow](bug-core-1-a-thin-link-stops-counting.md).
+- It may do so again after 10 s, where it waited a minute, and the hand-over [starts at once](bug-core-17-a-slow-disk-on-the-leader.md).
+
+## Tests
+
+`SlowNodeTest` sweeps the leader's delay and bandwidth in virtual time. `SlowLeaderTest` is stricter than it has been: it sends from the moment that the links slow, and a leader must sit out 2 s of slowness.
+A `chaos` run with 10 s epochs, through slow and thin links, a rolling restart and faults in quick succession, kept to 15 s. That was one run, so it is not yet a test in CI.
+
+## Costs
+
+A leader that is often busy for a moment now hands over from time to time, since its moments add up.
+
+## What did not work
+
+Weighing round trips by their length alone. A leader on a thin link then took 14.3 s in virtual time, where the ledger's own links cost nothing.
