@@ -65,6 +65,56 @@ class AreaEstimateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2600, 1_000_000})
+  void aCrowdThatHasWalkedInDoesNotComeAgainAndAgain(int elsewhere) {
+    long cell = grid.region(tile, 0, 0);
+    weights.put(CloakedObjects.key(grid.region(0, 0, 255), Motions.STILL), elsewhere);
+    for (int epoch = -31; epoch <= 0; epoch++) {
+      int walked = Math.min(25, epoch + 31);
+      weights.put(CloakedObjects.key(cell, Motions.STILL), 600 + 160 * walked);
+      weights.put(walkingInto(cell), 2000);
+      if (walked == 25) {
+        weights.remove(walkingInto(cell));
+      }
+      publish(epoch, epoch + 1);
+    }
+
+    JsonNode answer = nextHour(cell);
+
+    assertHolds(answer.get("people"), 4600 + LEFT_OVER);
+    assertThat(answer.at("/people/estimate/value").asDouble())
+        .isLessThanOrEqualTo(1.1 * answer.at("/peak/estimate/value").asInt())
+        .isLessThanOrEqualTo(4600 + elsewhere + 2 * LEFT_OVER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2600, 1_000_000})
+  void aSteadyStreamGoesOnWhileThereArePhonesAndMayStop(int elsewhere) {
+    long cell = grid.region(tile, 0, 0);
+    weights.put(CloakedObjects.key(grid.region(0, 0, 255), Motions.STILL), elsewhere);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 4600);
+    weights.put(walkingInto(cell), 2000);
+    publish(-31, 1);
+
+    JsonNode people = nextHour(cell).get("people");
+
+    int all = 6600 + elsewhere + 3 * LEFT_OVER;
+    assertHolds(people, ask(circle(cell, 500), 0, 1).at("/people/estimate/low").asInt());
+    assertThat(people.at("/estimate/value").asInt()).isBetween(Math.min(20_000, all - 300), all);
+  }
+
+  /** The key of walkers who are crossing the western edge of 500 m around a cell. */
+  private long walkingInto(long cell) {
+    Box box = grid.box(cell);
+    long edge = grid.nearestCell(box.west() - 5 * grid.cellWidth(tile), box.south());
+    return CloakedObjects.key(grid.regionOfCell(edge, 1), parameters.motions().classify(140, 9000));
+  }
+
+  private JsonNode nextHour(long cell) {
+    return cluster.count("{'area':%s,'from':'now','to':'+1h'}".formatted(circle(cell, 500))).json();
+  }
+
   @Test
   void aFeedThatStartsIsNoTrend() {
     long cell = grid.region(tile, 0, 0);

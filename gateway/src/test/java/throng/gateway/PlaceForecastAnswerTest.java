@@ -95,6 +95,37 @@ class PlaceForecastAnswerTest {
     assertNear(station.nextQuarter().get("people"), 600, 0.1);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000})
+  void passersByArePresentOnlyWithoutAMinStay(long minStayMillis) {
+    StationCrowds station = new StationCrowds(1, minStayMillis).stay("staff", 600, 0, ALWAYS);
+    station.driving = 2000;
+    station.publish(0, 100);
+
+    JsonNode answer = station.nextQuarter();
+
+    for (String field : new String[] {"peak", "people"}) {
+      assertNear(answer.get(field), minStayMillis == 0 ? 2600 : 600, 0.2);
+      // They may yet stop there.
+      assertHolds(answer.get(field), 2600);
+    }
+  }
+
+  @Test
+  void arrivalsMayStopAndEndWithThePhonesThereAre() {
+    StationCrowds station = new StationCrowds(1, 0);
+    for (int epoch = 0; epoch < 120; epoch++) {
+      station.stay("at " + epoch, 100, epoch, epoch + 10);
+    }
+    station.phones = 4000;
+    station.publish(0, 120);
+
+    JsonNode people = station.nextQuarter().get("people");
+
+    assertHolds(people, 1000);
+    assertNear(people, 4000, 0);
+  }
+
   @Test
   void aRealTrendStopsAtAllThePhonesThereAre() {
     StationCrowds station = new StationCrowds(1, 0);

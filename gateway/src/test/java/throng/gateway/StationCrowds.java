@@ -47,6 +47,9 @@ final class StationCrowds {
 
   int place = 1;
 
+  /** Those of the phones who are 2 km west of the station, and drive at it at 15 m/s. */
+  int driving;
+
   StationCrowds(long seed, long minStayMillis) {
     random = new SplittableRandom(seed);
     String shape = GatewayCluster.wkt(GatewayCluster.STATION);
@@ -63,11 +66,16 @@ final class StationCrowds {
     return this;
   }
 
-  /** All phones are stored in a far corner, so no vector has a say. */
+  /** All who are not driving are stored in a far corner, so that they have no say. */
   void publish(long first, long end) {
     Grid grid = cluster.world.parameters().grid(cluster.world.parameters().initialRules());
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
-    objects.add(CloakedObjects.key(grid.regionAt(0, 1, 1), Motions.STILL), phones - 100);
+    objects.add(CloakedObjects.key(grid.regionAt(0, 1, 1), Motions.STILL), phones - driving - 100);
+    if (driving > 0) {
+      long road = grid.regionOfCell(grid.nearestCell((int) grid.x(10.05), (int) grid.y(45.057)), 1);
+      int east = cluster.world.parameters().motions().classify(1500, 9000);
+      objects.add(CloakedObjects.key(road, east), driving);
+    }
     for (long epoch = first; epoch < end; epoch++) {
       cluster.publisher.publish(START + epoch, objects.build(), () -> new Rest(grid.extent(), 100));
     }

@@ -62,14 +62,19 @@ record Forecaster(
         new Forecast(
             now.present(),
             earlier -> stored.getOrDefault(earlier, Double.NaN),
-            entries.carriedOn(epoch - recently, 0).value(),
+            entries.atThisRate(epoch - recently).value(),
             straightLines(now),
             plan.window().end());
+    List<EpochEstimate> later = later(now, forecast::estimate);
+    double atFirst = atFirst(now, later);
+    double most =
+        later.stream().mapToDouble(each -> each.present().value()).reduce(atFirst, Math::max);
     return new Projection(
-        later(now, forecast::estimate),
+        later,
         forecast.hasTrend(),
         forecast.earlierDays(),
-        entries.carriedOn(ahead(), (epoch - recently) / 2),
+        entries.carriedOn(ahead(), (epoch - recently) / 2, most - atFirst),
+        elsewhere(now, later),
         false);
   }
 
@@ -93,11 +98,13 @@ record Forecaster(
             stored, epoch -> reached.getOrDefault(epoch, Double.NaN), newest.epoch(), until);
     PlaceForecast forecast =
         new PlaceForecast(history, sample, now.present(), straightLines(now), until);
+    List<EpochEstimate> later = later(now, forecast::estimate);
     return new Projection(
-        later(now, forecast::estimate),
+        later,
         forecast.hasTrend(),
         forecast.earlierDays(),
         forecast.arrivals(ahead()),
+        elsewhere(now, later),
         true);
   }
 
@@ -116,6 +123,15 @@ record Forecaster(
         .mapToObj(forecast)
         .map(now::later)
         .toList();
+  }
+
+  /** Those present before the epochs in which people may come. */
+  private double atFirst(EpochEstimate now, List<EpochEstimate> later) {
+    return (plan.window().first() <= plan.window().newest() ? now : later.get(0)).present().value();
+  }
+
+  private double elsewhere(EpochEstimate now, List<EpochEstimate> later) {
+    return Math.max(0, straightLines(now).total() - atFirst(now, later));
   }
 
   /** The epochs in which people may come. */

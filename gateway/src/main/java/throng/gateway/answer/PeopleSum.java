@@ -100,14 +100,7 @@ final class PeopleSum {
     brought = passing.count() - (followsCells ? lastCells : atFirst).count();
     predictedMax = max;
     Approximation byVectors = EntryEstimator.coming(brought / admitted);
-    coming =
-        forecast
-            .map(
-                lately ->
-                    lately.ofPlace()
-                        ? lately.coming().holding(byVectors.value())
-                        : lately.coming().max(byVectors))
-            .orElse(byVectors);
+    coming = forecast.map(lately -> lately.coming(byVectors)).orElse(byVectors);
   }
 
   boolean hasPlace() {
@@ -163,7 +156,8 @@ final class PeopleSum {
     if (coming.low() >= grounds.k()) {
       grounds = grounds.or(Basis.RELEASED);
     }
-    visits = visits.plus(coming).max(least).ofShare(whole.estimates().reached());
+    // However many have lately come, it may be that nobody else does.
+    visits = visits.plus(coming).holding(visits).max(least).ofShare(whole.estimates().reached());
     return grounds.state(visits, (double) min, (double) max);
   }
 

@@ -11,6 +11,7 @@ import throng.index.counts.Approximation;
  * @param hasTrend whether there was a recent past to go on
  * @param coming those who will come after the newest epoch, or after the window's first if that is
  *     later, if they come as they lately have
+ * @param elsewhere the phones of the service area that are not there then, and so could come
  * @param ofPlace whether that is by a place's own counts, which see every arrival
  */
 public record Projection(
@@ -18,4 +19,11 @@ public record Projection(
     boolean hasTrend,
     int earlierDays,
     Approximation coming,
-    boolean ofPlace) {}
+    double elsewhere,
+    boolean ofPlace) {
+  /** With those whom vectors bring. Only the range can pass the phones that there are. */
+  Approximation coming(Approximation byVectors) {
+    Approximation all = ofPlace ? coming.holding(byVectors.value()) : coming.max(byVectors);
+    return all.at(Math.min(all.value(), elsewhere));
+  }
+}

@@ -44,6 +44,8 @@ public final class EntryEstimator {
   private static final double RULED_OUT = 10;
 
   private long epochs;
+  private double firstPresent;
+  private double lastPresent;
 
   /** The entries if all those who are present were walking. */
   private double ifWalking;
@@ -62,7 +64,10 @@ public final class EntryEstimator {
   /** Adds an epoch, in which so many were estimated to be present. */
   public void add(Area area, Counts counts, long epoch, EpochTotals totals, double present) {
     ReferenceFrame frame = area.frame();
-    if (epochs++ > 0) {
+    lastPresent = present;
+    if (epochs++ == 0) {
+      firstPresent = present;
+    } else {
       Figure figure = area.figure();
       double metres = WALKING / Math.PI * frame.epochs().lengthMillis() / 1000;
       ifWalking += present / figure.squareMetres() * figure.outlineMetres() * metres;
@@ -97,13 +102,22 @@ public final class EntryEstimator {
         .holding(Math.max(all, ifWalking - RULED_OUT * all));
   }
 
+  /** The entries in so many epochs, at the rate of those that were added. */
+  public Approximation atThisRate(long length) {
+    return entries().times((double) length / Math.max(1, epochs - 1));
+  }
+
   /**
-   * The entries in so many more epochs, at the rate of those that were added. With fewer than
-   * {@code enough}, that rate is mostly noise, and only widens the range.
+   * The entries in so many more epochs. Only those that made up for people who left are carried on:
+   * whether a crowd goes on growing is for a forecast to say. With fewer than {@code enough}
+   * epochs, the rate is mostly noise, and only widens the range.
+   *
+   * @param growth by how many those present are forecast to grow
    */
-  public Approximation carriedOn(long ahead, long enough) {
-    Approximation all = entries().times((double) ahead / Math.max(1, epochs - 1));
-    return epochs < enough ? all.at(0) : all;
+  public Approximation carriedOn(long ahead, long enough, double growth) {
+    Approximation all = atThisRate(ahead);
+    double grown = Math.max(0, lastPresent - firstPresent) * ahead / Math.max(1, epochs - 1);
+    return all.at(epochs < enough ? 0 : Math.max(0, all.value() - grown) + growth);
   }
 
   /** Future entries, from those whom straight lines bring. Many will turn or stop. */

@@ -75,7 +75,7 @@ public final class PlaceForecast {
   private record Day(long epochsAgo, double likeness, double level, long firstStep) {}
 
   private final Epochs epochs;
-  private final PlaceHistory history;
+  private final SettledHistory history;
   private final StraightLines straight;
   private final Course course;
   private final PlaceSample sample;
@@ -217,7 +217,11 @@ public final class PlaceForecast {
       }
     }
     double value = Math.max(0, weight >= 1 ? sum / weight : sum + (1 - weight) * byTrend);
-    return straight.applyTo(Course.changed(range, value - now, ERROR_OF_CHANGE), epoch);
+    Approximation expected = Course.changed(range, value - now, ERROR_OF_CHANGE);
+    // Vectors show who will come, but not who will stay.
+    return history.hasMinStay()
+        ? straight.widen(expected, epoch)
+        : straight.applyTo(expected, epoch);
   }
 
   /**

@@ -25,6 +25,7 @@ public final class SettledHistory implements PlaceHistory {
   private final PlaceHistory settled = PlaceHistory.of(samples);
   private final LongToDoubleFunction reached;
   private final long newest;
+  private final long minStayMillis;
 
   /**
    * Those that a forecast of the epochs before {@code until} reads.
@@ -35,11 +36,11 @@ public final class SettledHistory implements PlaceHistory {
       PlaceAnswers stored, LongToDoubleFunction reached, long newest, long until) {
     this.reached = reached;
     this.newest = newest;
+    minStayMillis = stored.errors().minStayMillis();
     if (!Forecast.isWhole(reached.applyAsDouble(newest))) {
       return;
     }
     Epochs epochs = stored.epochs();
-    long minStayMillis = stored.errors().minStayMillis();
     long settling = settlingEpochs(epochs, minStayMillis);
     for (Range<Long> run : PlaceForecast.reads(epochs, minStayMillis, newest, until).asRanges()) {
       PlaceSample before = null;
@@ -75,6 +76,10 @@ public final class SettledHistory implements PlaceHistory {
   @Override
   public @Nullable PlaceSample last(long from, long to) {
     return settled.last(from, to);
+  }
+
+  boolean hasMinStay() {
+    return minStayMillis > 0;
   }
 
   /** The phones present in an epoch, had it lost as many as the newest did, or NaN. */

@@ -33,6 +33,12 @@ public record StraightLines(
 
   /** Takes what the past alone would lead one to expect. */
   public Approximation applyTo(Approximation expected, long epoch) {
+    double value = expected.value() + Math.max(0, arriving(epoch) - rise(expected));
+    return widen(expected, epoch).at(Math.min(total, value));
+  }
+
+  /** As {@link #applyTo}, but a crowd that is on its way in leaves the value as it is. */
+  public Approximation widen(Approximation expected, long epoch) {
     Approximation forecast = expected.holding(Math.min(total, now + change(epoch)));
     double most = arriving(epoch);
     // Those who have come may stay.
@@ -41,8 +47,7 @@ public record StraightLines(
       most = earlier < epoch ? Math.max(most, arriving(earlier)) : most;
     }
     forecast = forecast.holding(Math.min(total, now + MOST_ARRIVING * most));
-    double value = expected.value() + Math.max(0, arriving(epoch) - rise(expected));
-    return forecast.at(Math.min(total, value));
+    return forecast.at(Math.min(total, expected.value()));
   }
 
   private double rise(Approximation expected) {
