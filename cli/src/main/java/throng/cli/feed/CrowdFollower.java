@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import throng.model.Epochs;
 import throng.model.Parameters;
 
@@ -14,10 +15,11 @@ import throng.model.Parameters;
  * only to an epoch that a crowd has reached:
  *
  * <ul>
- *   <li>At least k phones are in the service area in it, or in the five minutes after. So no fewer
- *       can move time, whatever their clocks say and however much they send.
+ *   <li>At least k phones are in the service area in it, or in the five minutes after. Only a
+ *       recording's {@linkplain #ending last epochs} can do with fewer.
  *   <li>It has a tenth as many phones as the recording had of late, since a large city has k phones
- *       in a wrong time zone. Or the recording has gone on so thinly for a tenth of its rows.
+ *       in a wrong time zone. Or its k phones were there when the recording began, as fast clocks
+ *       are not. Or the recording has gone on so thinly for a tenth of its rows.
  *   <li>It is at most a day on, unless the user names the end. A longer hole inside a recording is
  *       crossed to over a tenth of the rows, if that expires nothing.
  * </ul>
@@ -26,6 +28,9 @@ final class CrowdFollower {
   private static final long NEAR_MILLIS = 300_000;
   private static final long FAR_MILLIS = 86_400_000;
   private static final int MINORITY = 10;
+
+  /** An ending may be this many times thinner than what came just before it. */
+  private static final int MAX_THINNING = 4;
 
   private final int k;
   private final int capacity;
@@ -39,6 +44,9 @@ final class CrowdFollower {
 
   /** As {@link #passed}, but going on to what {@link #reach} last found. */
   private NavigableMap<Long, Integer> borneOut = new TreeMap<>();
+
+  /** The phones of the recording's first epoch, or of as many epochs as it took to have k. */
+  private LongSet firstPhones = new LongOpenHashSet();
 
   private LongSet phonesAtClock = new LongOpenHashSet();
 
@@ -62,6 +70,10 @@ final class CrowdFollower {
   long reach(NavigableMap<Long, EpochBuffer> waiting, long clock, long sent, boolean full) {
     passed.computeIfPresent(clock, (epoch, phones) -> Math.max(phones, phonesAtClock.size()));
     borneOut = new TreeMap<>(passed);
+    boolean beginning = passed.isEmpty();
+    if (beginning) {
+      firstPhones = new LongOpenHashSet();
+    }
     long ahead = waiting.values().stream().mapToLong(EpochBuffer::size).sum();
     long manyFar = Math.min(sent + ahead, capacity) / MINORITY;
     long manyThin = full ? manyFar : (sent + ahead) / MINORITY;
@@ -78,7 +90,13 @@ final class CrowdFollower {
       if (!isCrowded(waiting, buffer)) {
         continue;
       }
-      doubted = buffer.phoneCount() * MINORITY >= usualPhones() ? 0 : doubted + buffer.size();
+      if (beginning && firstPhones.size() < k) {
+        firstPhones.addAll(buffer.phones());
+      }
+      boolean believed =
+          buffer.phoneCount() * MINORITY >= usualPhones()
+              || isCrowded(waiting, buffer, firstPhones::contains);
+      doubted = believed ? 0 : doubted + buffer.size();
       if (doubted == 0 || doubted > manyThin) {
         borneOut.put(buffer.epoch, buffer.phoneCount());
         end = buffer.epoch;
@@ -95,10 +113,43 @@ final class CrowdFollower {
     return hasCrowd(waiting, end + 1) && !hasCrowd(waiting, end + 2);
   }
 
+  /**
+   * The last epoch of a recording that goes on past {@code clock} in order and at its own pace. A
+   * small town's last epochs have no k phones after them, but each brings its share of further
+   * phones. Fast clocks bring the same ones again, or come before their turn.
+   *
+   * @param lastRowSent the highest number of a row that time has passed
+   */
+  long ending(NavigableMap<Long, EpochBuffer> waiting, long clock, long lastRowSent) {
+    NavigableMap<Long, Integer> before = new TreeMap<>(passed);
+    LongSet phones = new LongOpenHashSet();
+    long end = clock;
+    int followed = 0;
+    for (EpochBuffer buffer : waiting.subMap(clock, false, clock + near, true).values()) {
+      if (!buffer.anyPlaced()) {
+        continue;
+      }
+      if (buffer.firstNumber() < lastRowSent || !passed.containsKey(clock)) {
+        break;
+      }
+      phones.addAll(buffer.phones());
+      before.put(buffer.epoch, buffer.phoneCount());
+      long usual =
+          before.subMap(end - (buffer.epoch - end), false, end, true).values().stream()
+              .mapToLong(Integer::longValue)
+              .sum();
+      if ((long) (phones.size() - followed) * MAX_THINNING >= usual) {
+        end = buffer.epoch;
+        followed = phones.size();
+      }
+    }
+    return end;
+  }
+
   /** Whether an epoch has k phones in the service area by itself. */
   boolean hasCrowd(NavigableMap<Long, EpochBuffer> waiting, long epoch) {
     EpochBuffer buffer = waiting.get(epoch);
-    return buffer != null && EpochBuffer.havePhones(List.of(buffer), k);
+    return buffer != null && EpochBuffer.havePhones(List.of(buffer), k, phone -> true);
   }
 
   /**
@@ -147,9 +198,14 @@ final class CrowdFollower {
   }
 
   private boolean isCrowded(NavigableMap<Long, EpochBuffer> waiting, EpochBuffer buffer) {
+    return isCrowded(waiting, buffer, phone -> true);
+  }
+
+  private boolean isCrowded(
+      NavigableMap<Long, EpochBuffer> waiting, EpochBuffer buffer, LongPredicate counts) {
     return buffer.anyPlaced()
         && EpochBuffer.havePhones(
-            waiting.subMap(buffer.epoch, true, buffer.epoch + near, true).values(), k);
+            waiting.subMap(buffer.epoch, true, buffer.epoch + near, true).values(), k, counts);
   }
 
   private int usualPhones() {

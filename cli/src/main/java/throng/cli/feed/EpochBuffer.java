@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** One epoch's rows in the input's order, packed, so that millions cost the collector nothing. */
 final class EpochBuffer {
@@ -60,11 +61,13 @@ final class EpochBuffer {
   }
 
   /** Whether these epochs together have at least so many different phones in the service area. */
-  static boolean havePhones(Iterable<EpochBuffer> buffers, int wanted) {
+  static boolean havePhones(Iterable<EpochBuffer> buffers, int wanted, LongPredicate counts) {
     LongSet phones = new LongOpenHashSet();
     for (EpochBuffer buffer : buffers) {
       for (int i = buffer.placed.nextSetBit(0); i >= 0; i = buffer.placed.nextSetBit(i + 1)) {
-        if (phones.add(buffer.phone(i)) && phones.size() == wanted) {
+        if (counts.test(buffer.phone(i))
+            && phones.add(buffer.phone(i))
+            && phones.size() == wanted) {
           return true;
         }
       }

@@ -158,7 +158,9 @@ final class Feeder {
       replay.abandon();
       throw e;
     }
-    replay.finish();
+    if (replay.finish()) {
+      target.losses.noteCutOff();
+    }
     if (target.unreached > 0 && options.to == null) {
       notes.accept(
           ("time did not follow %s rows: they are of too few phones, or over a day ahead. If their"

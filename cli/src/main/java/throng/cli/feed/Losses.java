@@ -18,6 +18,7 @@ final class Losses {
   private long late;
   private long future;
   private long unwanted;
+  private boolean cutOff;
 
   /** Takes how many phones make a crowd. */
   Losses(int crowd) {
@@ -27,6 +28,11 @@ final class Losses {
   /** Notes a row that is late or future by the user's choice, and so no loss. */
   void noteUnwanted() {
     unwanted++;
+  }
+
+  /** Notes that the last epoch's rows were refused only for being few. */
+  void noteCutOff() {
+    cutOff = true;
   }
 
   /** Notes a row that was refused without being sent. */
@@ -56,6 +62,12 @@ final class Losses {
       throw new IOException("the cluster took no report; see 'throng status'");
     }
     long rows = totals.rows() - unwanted;
+    long inaccurate = totals.of(Verdict.INACCURATE);
+    if (inaccurate > 0 && rows == inaccurate + totals.of(Verdict.INVALID)) {
+      throw new IllegalArgumentException(
+          "no row has a usable position: each has an accuracy that is negative or over the limit,"
+              + " or is at 0,0. If the accuracy is unknown, leave it empty");
+    }
     long lost =
         totals.sum(Verdict.LATE, Verdict.FUTURE)
             + totals.sum(Verdict.OVERLOADED, Verdict.UNAVAILABLE, Verdict.UNKNOWN)
@@ -63,6 +75,9 @@ final class Losses {
             - future;
     if (lost > late || latePhones.size() == crowd || 100 * late > MAX_LATE_PERCENT * rows) {
       throw new IOException("faults or lateness cost %s of %s rows".formatted(lost, rows));
+    }
+    if (cutOff) {
+      throw new IOException("the last epoch has too few phones to move time, so its rows are lost");
     }
     boolean noneTaken = totals.sum(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE) == 0;
     if (futurePhones.size() == crowd || (future > 0 && noneTaken)) {

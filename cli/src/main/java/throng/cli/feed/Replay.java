@@ -104,8 +104,13 @@ final class Replay {
     releaseThrough(reach());
   }
 
-  /** Ends an input that was read to its end. */
-  void finish() {
+  /**
+   * Ends an input that was read to its end.
+   *
+   * @return whether it was cut off too early in its last epoch for time to follow. The rows of that
+   *     epoch are refused, though nothing says that their clocks are wrong.
+   */
+  boolean finish() {
     long end = reach();
     if (known.end) {
       end = Long.MAX_VALUE;
@@ -114,7 +119,17 @@ final class Replay {
       end += crowd.endsJustAfter(waiting, end) ? 1 : 0;
     }
     releaseThrough(end);
-    refuseTheRest();
+    if (advanced) {
+      releaseThrough(crowd.ending(waiting, clock, lastRowSent));
+    }
+    List<EpochBuffer> rest = waiting.values().stream().filter(EpochBuffer::anyPlaced).toList();
+    boolean cutOff =
+        advanced
+            && rest.size() == 1
+            && rest.get(0).epoch == clock + 1
+            && rest.get(0).firstNumber() > lastRowSent;
+    refuseTheRest(rest);
+    return cutOff;
   }
 
   /** Ends an input that broke off. Any epoch that waits may lack rows, so none goes out. */
@@ -126,8 +141,7 @@ final class Replay {
    * Time does not follow the rows that are left. Those that go on from the recording in order, but
    * are too few to count, are sparse. So are all such, if there is no clock to be ahead of.
    */
-  private void refuseTheRest() {
-    List<EpochBuffer> rest = waiting.values().stream().filter(EpochBuffer::anyPlaced).toList();
+  private void refuseTheRest(List<EpochBuffer> rest) {
     // Beside a crowd that is still carried, even one phone would count.
     long carried = advanced ? clock + 1 + carryMillis / parameters.epochMillis() : Epochs.NONE;
     boolean goesOn = held > 1 && !evicted && rest.stream().allMatch(each -> each.epoch > carried);

@@ -1,9 +1,11 @@
 package throng.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import throng.client.Verdict;
@@ -37,6 +39,25 @@ class LossesTest {
     assertThatNoException().isThrownBy(() -> losses.check(totals));
     refuse(K, verdict);
     assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("501 of");
+  }
+
+  @Test
+  void anInputWithNoUsablePositionFailsAndNamesTheCause() {
+    Totals none = new Totals();
+    none.add(Verdict.INACCURATE);
+    none.add(Verdict.INVALID);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> losses.check(none))
+        .withMessageContaining("accuracy");
+    none.add(Verdict.COUNTED);
+    assertThatNoException().isThrownBy(() -> losses.check(none));
+  }
+
+  @Test
+  void aLastEpochThatWasCutOffFailsTheRun() {
+    refuse(1, Verdict.FUTURE);
+    losses.noteCutOff();
+    assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("last");
   }
 
   private void refuse(long phone, Verdict verdict) {
