@@ -38,6 +38,9 @@ class SavedDataIT {
   /** Enough to be released under the default holdback. */
   private static final int NEW_PHONES = 600;
 
+  /** Of the phones that are present in a named place. */
+  private static final int MOST_HELD_BACK = 132;
+
   @TempDir Path home;
 
   static Stream<Fixture> fixtures() throws IOException {
@@ -106,6 +109,12 @@ class SavedDataIT {
     JsonNode across = partner.count(around(Crowd.epoch(5), Crowd.epoch(7)));
     assertThat(across.at("/series/0/count")).isEqualTo(old.get("count"));
     assertThat(across.at("/series/1/count").asDouble()).isEqualTo(NEW_PHONES);
+    JsonNode square =
+        Json.MAPPER.valueToTree(Map.of("place", "Café Square", "from", "" + Fixture.TO));
+    JsonNode present = partner.count(square).get("people");
+    assertThat(present.get("count").asDouble()).isEqualTo(present.get("min").asDouble());
+    assertThat(present.get("min").asInt()).isBetween(NEW_PHONES - MOST_HELD_BACK, NEW_PHONES);
+    assertThat(present.get("max").asInt()).isBetween(NEW_PHONES, NEW_PHONES + MOST_HELD_BACK);
 
     throng.ok("feed", "--dir", dir, Crowd.write(home, Crowd.rows(360, 361)));
     Path log = Path.of(NodeServer.DATA, Fixture.TO.getEpochSecond() / 3600 + ".block-log");

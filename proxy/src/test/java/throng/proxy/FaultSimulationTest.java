@@ -57,7 +57,7 @@ class FaultSimulationTest {
   @Test
   void aSiteOfThreeFailingCostsNoReportAndLittleTime() {
     forSeeds(
-        200,
+        500,
         seed -> {
           ProxyCluster cluster =
               ProxyCluster.inRacks(seed, seed % 2 == 0 ? "aabbc" : "abcab", Long.MAX_VALUE);
