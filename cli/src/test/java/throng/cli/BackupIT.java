@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Digest;
 
 /** {@code backup} and {@code restore}, on hours of twelve epochs. */
@@ -158,8 +160,9 @@ class BackupIT {
     assertThat(dump(36, 66)).isEqualTo(dump);
   }
 
-  @Test
-  void threeLostDisksAreMadeGoodWhileTheClusterGoesOn() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void threeLostDisksAreMadeGoodWhileTheClusterGoesOn(boolean damagedBackup) throws Exception {
     feed(0, 26);
     throng.ok("backup", BACKUP, "--dir", DIR);
     JsonNode answer = count(0, 26);
@@ -175,13 +178,17 @@ class BackupIT {
     feed(26, 28);
     assertThat(failed("backup", "second", "--dir", DIR)).contains("can't copy the hour of");
 
-    // Only storage still has the manifests that vouch for the rest.
-    flipABit((FIRST_HOUR + 2) + ".manifests", (FIRST_HOUR + 2) + ".manifests-copy");
-    assertThat(failed("restore", BACKUP, "--dir", OPERATOR))
-        .contains("the manifests of 2027-01-05T19", "all of 2027-01-05T18", "all of 2027-01-05T17");
-
-    assertThat(failed("restore", BACKUP, "--partial", "--dir", OPERATOR))
-        .contains("all is restored");
+    if (damagedBackup) {
+      // Only storage still has the manifests that vouch for the rest.
+      flipABit((FIRST_HOUR + 2) + ".manifests", (FIRST_HOUR + 2) + ".manifests-copy");
+      assertThat(failed("restore", BACKUP, "--dir", OPERATOR))
+          .contains(
+              "the manifests of 2027-01-05T19", "all of 2027-01-05T18", "all of 2027-01-05T17");
+      assertThat(failed("restore", BACKUP, "--partial", "--dir", OPERATOR))
+          .contains("all is restored");
+    } else {
+      throng.ok("restore", BACKUP, "--dir", OPERATOR);
+    }
 
     throng.ok("backup", "second", "--dir", DIR);
     assertThat(count(0, 26)).isEqualTo(answer);
