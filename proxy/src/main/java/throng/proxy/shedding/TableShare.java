@@ -34,7 +34,7 @@ final class TableShare {
   void observe(long phones, int admitted) {
     double kept = lastPhones * Math.min(1, (double) admitted / lastAdmitted);
     double growth = lastPhones == 0 ? 0 : Math.max(0, phones - kept);
-    double fullness = Math.max(phones, (phones + growth) / FORECAST_ROOM) / mostPhones;
+    double fullness = Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones;
     lastPhones = phones;
     lastAdmitted = admitted;
     if (fullness > 1) {
