@@ -1,6 +1,6 @@
 # The journal
 
-One entry for each design decision: the problem, the options with their figures, and the choice. The figures are those
+One entry for each design decision: the problem, the options with their figures, and the choice. And one for each [bug](#bugs). The figures are those
 of the time. [The manual](../README.md#docs) has today's.
 
 ## Privacy and accuracy
@@ -74,3 +74,141 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
 - [Checking every answer of a benchmark](checking-every-answer.md)
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The README lists [those that are open](../README.md#known-issues).
+
+### The core
+
+- [core-1: One proxy on a thin link stops all counting](bug-core-1-a-thin-link-stops-counting.md)
+- [core-2: A follower 100 to 190 ms away makes every count late](bug-core-2-a-distant-follower-makes-counts-late.md)
+- [core-3: an hour with large manifests ended every storage server](bug-core-3-large-hour-ends-storage.md)
+- [core-4: full phone tables refused every report, for good](bug-core-4-full-tables-refuse-every-report.md)
+- [core-5: A proxy that is cut off from its peers never answers JSON](bug-core-5-a-cut-off-proxy-never-answers-json.md)
+- [core-6: A slow leader, or a rolling restart, makes counts late](bug-core-6-a-slow-leader-makes-counts-late.md)
+- [core-7: a damaged length in a segment ended its server](bug-core-7-damaged-length-ends-a-server.md)
+- [core-8: a server whose history filled its disk never expired any of it](bug-core-8-full-disk-never-expires.md)
+- [core-9: the places' visitors are in no memory budget](bug-core-9-visitors-in-no-budget.md)
+- [core-10: Many verdicts, and a paused replay's, are `unknown`](bug-core-10-large-and-old-verdicts-are-unknown.md)
+- [core-11: a passing read error deleted the ledger's open segment](bug-core-11-read-error-deletes-the-ledgers-log.md)
+- [core-12: Slow name look-ups block disk writes and sealing](bug-core-12-slow-name-look-ups.md)
+- [core-13: A feed or a phone whose clock is ahead of the cluster's](bug-core-13-clocks-ahead-of-the-cluster.md)
+- [core-14: A gateway on slow links answers an acknowledged epoch with a prediction](bug-core-14-a-slow-gateway-predicts-an-acknowledged-epoch.md)
+- [core-15: a shed share could be lost with its proxy](bug-core-15-a-shed-share-lost-with-its-proxy.md)
+- [core-16: Four failures that were not shown again](bug-core-16-four-failures-not-shown-again.md)
+- [core-17: A slow disk on the leader stops counting](bug-core-17-a-slow-disk-on-the-leader.md)
+- [core-18: a rolling restart loses rulings within their minute](bug-core-18-rolling-restart-loses-rulings.md)
+- [core-19: a feed that sends every 20 s makes every other epoch a gap](bug-core-19-batches-leave-gaps.md)
+- [core-20: an epoch that committed late had lost its reports and tables](bug-core-20-late-commit-loses-its-tables.md)
+- [core-21: an epoch was decided while one proxy alone could make its tables](bug-core-21-decided-with-one-holder.md)
+- [core-22: JSON that is sent to a cut-off site hangs, and is lost](bug-core-22-json-to-a-cut-off-site.md)
+- [core-23: a gateway whose disk hangs never answers about old hours](bug-core-23-gateways-hung-disk.md)
+- [core-24: a bad sector in an open block log was refetched without end](bug-core-24-bad-sector-refetched-without-end.md)
+- [core-25: a leader that was cut off from two followers dropped their reports](bug-core-25-leader-cut-from-two-holders.md)
+- [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
+- [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
+
+### Feeds
+
+- [feed-1: One fast phone made a replay refuse millions of good rows](bug-feed-1-eviction-refuses-crowd.md)
+- [feed-2: One phone, or a file with wrong dates, moved the feed clock for good](bug-feed-2-few-phones-move-time.md)
+- [feed-3: Rows vanished with no verdict, and exit 0](bug-feed-3-rows-vanish.md)
+- [feed-4: A phone's older report beat its newer one](bug-feed-4-fractions-cut.md)
+- [feed-5: A report that says "no fix" replaced a good position](bug-feed-5-no-fix-is-a-position.md)
+- [feed-6: Input that was cut short closed its epochs for good](bug-feed-6-cut-input-closes-epochs.md)
+- [feed-7: One phone counted as two, so 9 phones were released as 20](bug-feed-7-one-phone-two-names.md)
+- [feed-8: Units, hemispheres and a second header were misread in silence](bug-feed-8-units-misread.md)
+- [feed-9: Rows from outside were dropped, or judged by the wrong area](bug-feed-9-outside-rows.md)
+- [feed-10: `close()` hung on one future report, or on a listener that threw an `Error`](bug-feed-10-library-hangs.md)
+- [feed-11: Two pauses in turn let the feed clock pass a connected feed](bug-feed-11-pauses-pass-a-feed.md)
+- [feed-12: With long epochs, a JSON request is closed before its verdicts](bug-feed-12-json-closed-before-its-verdicts.md)
+- [feed-13: Phones 400 km away were counted in the service area if their fixes were poor](bug-feed-13-far-poor-fixes.md)
+- [feed-14: One early row made a replay drop an epoch's `outside` rows unsent](bug-feed-14-early-row-evicts-outside.md)
+- [feed-15: With no limit on the error, `sendWithoutPosition` erased the phone](bug-feed-15-no-position-at-zero.md)
+- [feed-16: Four small ways in which a feed was refused wrongly](bug-feed-16-small-refusals.md)
+- [feed-17: One fast report made `close()` close the next recording's first epoch](bug-feed-17-close-takes-next-epoch.md)
+- [feed-18: `outside` and `inaccurate` reports get `late` or `unavailable` after a fault](bug-feed-18-outside-gets-late.md)
+- [feed-19: a late report that was shed named an epoch that had not shed it](bug-feed-19-shed-report-names-the-wrong-epoch.md)
+- [feed-20: A small town lost each file's last epoch, with exit 0](bug-feed-20-small-town-loses-last-epoch.md)
+- [feed-21: A file that ended in a quieter stretch lost it](bug-feed-21-quiet-ending-refused.md)
+- [feed-22: A file whose every row was `inaccurate` passed for a success](bug-feed-22-all-rows-inaccurate-exit-0.md)
+
+### The operator's tools
+
+- [ops-1: `backup` deleted a good hour, and never copied it again](bug-ops-1-backup-deletes-a-good-hour.md)
+- [ops-2: `node remove` of proxies stopped the ledger for good](bug-ops-2-removing-proxies-stops-the-ledger.md)
+- [ops-3: a server returned before `reopen`, and the cluster never counted again](bug-ops-3-server-returns-before-reopen.md)
+- [ops-4: after restoring a backup that is older than a gap, no emptied server refilled](bug-ops-4-gap-newer-than-the-backup.md)
+- [ops-5: `restore --partial` restored none of the sound hours](bug-ops-5-partial-restore-drops-sound-hours.md)
+- [ops-6: "All is well" when the next fault would stop the cluster](bug-ops-6-well-when-the-next-fault-stops-it.md)
+- [ops-7: `set bbox` and the upgrade change closed answers](bug-ops-7-wider-area-changes-closed-answers.md)
+- [ops-8: a shorter retention deleted nothing for two weeks](bug-ops-8-shorter-retention-deletes-nothing.md)
+- [ops-9: a gateway never took another epoch, and a backup's files jammed a server](bug-ops-9-stuck-gateway-and-jammed-server.md)
+- [ops-10: four `node add storage` stopped publishing, and could not be undone](bug-ops-10-added-servers-stop-the-cluster.md)
+- [ops-11: after a timely renewal, one dead leader stopped the cluster](bug-ops-11-renewal-leaves-old-connections.md)
+- [ops-12: after the upgrade, 0.3.0 could not read its own folders](bug-ops-12-no-way-back-from-an-upgrade.md)
+- [ops-13: after a lost ledger, sealing waited for an operator](bug-ops-13-waiting-after-a-lost-ledger.md)
+- [ops-14: small faults of the commands](bug-ops-14-small-faults-of-the-commands.md)
+- [ops-15: lost epochs were answered as predictions, while all was well](bug-ops-15-lost-epochs-read-as-predictions.md)
+- [ops-16: one bad sector made a backup useless](bug-ops-16-bad-sector-in-a-backup.md)
+- [ops-17: a node whose disk had failed could not be removed, even with `--force`](bug-ops-17-failed-disk-blocks-removal.md)
+- [ops-18: under the feed clock, a recovery made a gap of the next epoch that was fed](bug-ops-18-recovery-costs-the-next-epoch.md)
+- [ops-19: `status` was ready while feeds were refused](bug-ops-19-ready-while-feeds-are-refused.md)
+
+### Coverage
+
+- [cover-1: coverage was 1 in the epoch in which a failed source returned](bug-cover-1-a-returning-source-reads-whole.md)
+- [cover-2: a feed that ran behind, or died of an error, showed an empty town at coverage 1](bug-cover-2-a-lagging-feed-reads-empty.md)
+- [cover-3: after proxies restarted, coverage was a guess](bug-cover-3-coverage-guessed-after-restarts.md)
+- [cover-4: one town's loss was spread over its district](bug-cover-4-a-loss-spread-over-its-district.md)
+- [cover-5: coverage was 0.5 to 0.9 with nobody missing](bug-cover-5-coverage-low-with-nobody-missing.md)
+- [cover-6: a wide heat map got 400 while any phone was missing](bug-cover-6-wide-heat-map-refused.md)
+- [cover-7: raising `carry` made a dead feed's town read empty at coverage 1](bug-cover-7-raising-the-carry-forgets-the-missing.md)
+- [cover-8: a phone whose last report was `inaccurate` was never missed](bug-cover-8-poor-fixes-never-missed.md)
+- [cover-9: a live feed whose rows were all `future` or `invalid` read as an empty town at coverage 1](bug-cover-9-a-feed-of-refused-rows-reads-empty.md)
+- [cover-10: an overload made the proxies forget a dead feed's phones](bug-cover-10-an-overload-forgets-the-missing.md)
+- [cover-11: coverage climbed to 1 while a tenth of the shards stayed cut off](bug-cover-11-cut-off-shards-fade-from-coverage.md)
+- [cover-12: five regressions, and a near one, of the new coverage](bug-cover-12-regressions-of-the-new-coverage.md)
+
+### Leaks and ways in
+
+- [leak-1: a place's `visits` left blank at an exact, constant threshold](bug-leak-1-fixed-gate-of-visits.md)
+- [leak-2: a revoked key worked again](bug-leak-2-revoked-key-works-again.md)
+- [leak-3: one key within its limits stalled or ended a gateway](bug-leak-3-one-key-stalls-a-gateway.md)
+- [leak-4: coverage listed a lone phone's tile, and gave away a total under k](bug-leak-4-coverage-showed-fewer-than-k.md)
+- [leak-5: a revoked feed's JSON reports were counted](bug-leak-5-revoked-feed-is-counted.md)
+- [leak-6: regions and places with less than the minimum area](bug-leak-6-less-than-the-minimum-area.md)
+- [leak-7: positions that were refused as `sparse` are still used](bug-leak-7-sparse-positions-are-still-used.md)
+- [leak-8: storage received two cloaks of one epoch](bug-leak-8-two-cloaks-of-one-epoch.md)
+- [leak-9: a token gave away its key, and Prometheus could create keys](bug-leak-9-token-and-scraper-give-too-much.md)
+- [leak-10: limits of privacy, keys and the audit log](bug-leak-10-limits-of-privacy-and-keys.md)
+- [leak-11: a full disk tore a line of the audit log, and a callback's secret could get in](bug-leak-11-audit-log-torn-line.md)
+- [leak-12: `node recover` sent a second cloak, and jammed the cluster](bug-leak-12-recovery-sends-a-second-cloak.md)
+
+### Estimates, forecasts and the map
+
+- [est-1: the forecast ignored a crowd that was walking in](bug-est-1-forecast-ignores-an-arriving-crowd.md)
+- [est-2: a named place's visitors left out those who had just come](bug-est-2-recent-arrivals-dropped.md)
+- [est-3: a named place's forecast took any step for a trend](bug-est-3-a-step-read-as-a-trend.md)
+- [est-4: a restart doubled a place's visitors, a move dropped them, and a gap counted as a stay](bug-est-4-restart-move-and-silence-at-a-place.md)
+- [est-5: under shedding, a named place's phones were scaled up though none had been taken off](bug-est-5-shed-phones-scaled-twice.md)
+- [est-6: narrow ranges for what was not seen](bug-est-6-narrow-ranges-for-what-was-not-seen.md)
+- [est-7: the 90% range missed far more often in many rows of the studies](bug-est-7-ranges-that-miss.md)
+- [est-8: CAMARA said "no data" for a period that ends at the caller's clock](bug-est-8-camara-has-no-data-until-now.md)
+- [est-9: the map showed withheld counts as numbers, and misnamed others](bug-est-9-the-map-misnames-its-numbers.md)
+- [est-10: the end of a blank was read as arrivals](bug-est-10-a-blanks-end-read-as-arrivals.md)
+- [est-11: an area's forecast was 3.7 times all the phones there are](bug-est-11-area-forecast-over-the-total.md)
+- [est-12: overload at a window's end multiplied visitors who had left before it](bug-est-12-visitors-scaled-by-a-windows-ends.md)
+- [est-13: CAMARA's 413, 415 and some 405s were not CAMARA's](bug-est-13-camara-errors-without-correlator.md)
+- [est-14: a thin city got "no data" in place of "below threshold"](bug-est-14-thin-city-has-no-data.md)
+- [est-15: an area's forecast `people` was seven times all the phones there are](bug-est-15-a-crowd-that-comes-again-and-again.md)
+- [est-16: passers-by were forecast as present at a place with a `min_stay`](bug-est-16-passers-by-forecast-as-present.md)
+
+### Tests and the release
+
+- [test-1: the run with mixed faults failed on coverage now and then](bug-test-1-coverage-failed-ci.md)
+- [test-2: `gap declare` raced servers that were starting](bug-test-2-gap-declare-races-starting-servers.md)
+- [test-3: the check of availability could get no epoch to check](bug-test-3-availability-check-had-no-epoch.md)
+- [test-5: tests that had been loosened](bug-test-5-loosened-tests.md)
+- [test-6: the build still called itself 0.3.0](bug-test-6-build-called-itself-0.3.0.md)

@@ -191,3 +191,22 @@ traffic or the servers' files, so P5 and P6 rest on what storage serves.
 | P5 | Every frame that storage received on one machine was a release and nothing else, with k users in each region. Nothing about a phone is in 910 MB of frames, files, logs and metrics. |
 | P6 | Each of 49,776 blocks was the only one of its partition and epoch, and followed its notice, through twelve losses of the whole ledger. |
 | P7 | Each of 9.5 million sparse reports was refused after its epoch's end, and no tile under k was counted. |
+
+## The runs of version 2
+
+Each run had four cores of a shared machine, and 30,000 phones unless it says otherwise. In none was an acknowledged report lost, a count unlike the scan,
+a closed answer changed, or P5 to P7 broken. Within the budget, every report was served, and 99.8% or more of the phones that were on were counted.
+`coverage` and freshness each had failures, which became cover-3 and core-6.
+
+| `chaos` | Commit | Slowest from sending to counting | Result |
+|---|---|---|---|
+| The six runs of `PromisesIT`, on eight cores | `ca57cda` | Within 15 s | Pass |
+| `--seed 11 --duration 2m` | `b7d9975` | 3.7 s of 7 | Passes |
+| `--seed 5 --phones 1000000 --epoch 10s --duration 30s --faults kill,pause --within-budget` | `b7d9975` | 13.8 s of 15 | Passes |
+| `--seed 1 --once-each --scenario rush`, with `slow`, `slow-link` and the faults from `site` on | `b7d9975` | **9.5 s** of 7 | Fails P2: 9.5 s before a leader with slow links hands over, and 8.7 s in a rolling restart. One area's `coverage` was 0.04 too high, which `PromisesIT` no longer finds. |
+| `--seed 4 --duration 60s --proxies 5 --holdback 0 --faults kill,empty-disk,isolate,mute,deafen,split` | `b7d9975` | **8.6 s** of 7 | Fails P2, for four epochs with the leader cut off and a storage server deaf. The cause is not known. |
+| `--seed 21 --duration 70s --faults kill,split,empty-disk,old-disk,mute,isolate,flipped-bit,torn-write,full-disk` | `f7c8047` | | Passes, but it depends on timing. With every node down, a feed that came back late has made an area's `coverage` 0.69 for a true 0.98. |
+| `--seed 22 --duration 2m` | `ca57cda` | 4.3 s of 7 | Fails P3. After every proxy returned with an old disk, `coverage` was up to 0.12 too low, for four epochs. |
+
+All 26 planted bugs were caught. The two of P2 were caught by under a second, so a starved machine could pass for them.
+`--full-size` and separate machines were not run.
