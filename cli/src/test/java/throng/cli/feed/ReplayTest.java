@@ -5,100 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Verdict;
-import throng.cluster.folder.ClusterSpec;
-import throng.model.ClockSource;
 import throng.model.Epochs;
-import throng.model.Parameters;
 
-class ReplayTest {
-  private static final Parameters PARAMETERS =
-      Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
-  private static final long NOW = 179_916_840;
-  private static final long HOUR = 360;
-  private static final long DAY = 24 * HOUR;
-  private static final int ROOMY = 100_000;
-
-  /** Stands for the cluster: it takes a row for its current epoch or the next. */
-  private static final class Cluster implements Replay.Target {
-    final Map<Long, Verdict> refused = new HashMap<>();
-    final List<Long> visited = new ArrayList<>();
-    final Map<Long, Integer> phones = new HashMap<>();
-    final Replay replay;
-    long clock;
-    long rows;
-    long taken;
-
-    Cluster(long clock, int capacity) {
-      this(clock, capacity, new Replay.Known(false, false));
-    }
-
-    Cluster(long clock, int capacity, Replay.Known known) {
-      this.clock = clock;
-      replay = new Replay(PARAMETERS, PARAMETERS.initialRules(), clock, capacity, known, this);
-    }
-
-    /** An epoch's first row is of phone 1, its second of phone 2, and so on. */
-    Cluster add(List<Long> epochs) {
-      epochs.forEach(epoch -> add(phones.merge(epoch, 1, Integer::sum), epoch));
-      return this;
-    }
-
-    void add(long phone, long epoch) {
-      replay.add(new Row(++rows, phone, epoch * 10_000, true, 45, 10, 0, 0));
-    }
-
-    void addUnplaced(long phone, long epoch, double latitude) {
-      replay.add(new Row(++rows, phone, epoch * 10_000, false, latitude, 45, 0, 0));
-    }
-
-    Cluster replay(List<Long> epochs) {
-      add(epochs).replay.finish();
-      assertThat(taken + refused.size()).as("rows accounted for").isEqualTo(rows);
-      return this;
-    }
-
-    @Override
-    public void advanceTo(long epoch) {
-      assertThat(epoch).isGreaterThanOrEqualTo(clock);
-      clock = epoch;
-      visited.add(epoch);
-    }
-
-    @Override
-    public void send(Row row) {
-      long epoch = row.timeMillis() / 10_000;
-      assertThat(epoch).isLessThanOrEqualTo(clock + 1);
-      if (epoch < clock) {
-        refuse(row, Verdict.LATE);
-      } else {
-        taken++;
-      }
-    }
-
-    @Override
-    public void refuse(Row row, Verdict verdict) {
-      assertThat(refused.put(row.number(), verdict)).isNull();
-    }
-  }
-
-  private static List<Long> recording(long first, int epochs, int rowsEach) {
-    List<Long> rows = new ArrayList<>();
-    LongStream.range(first, first + epochs)
-        .forEach(epoch -> rows.addAll(Collections.nCopies(rowsEach, epoch)));
-    return rows;
-  }
-
+class ReplayTest extends Recordings {
   @ParameterizedTest
   @ValueSource(ints = {100, ROOMY})
   void rowsWithNoPositionInTheAreaNeverMoveTime(int capacity) {
@@ -213,67 +131,6 @@ class ReplayTest {
     stream.replay.pause();
     assertThat(stream.clock).isEqualTo(NOW + 12);
     assertThat(new Cluster(Epochs.NONE, ROOMY).replay(rows).refused).isEmpty();
-  }
-
-  @Test
-  void followsARecordingThatStopsEarlyInItsLastEpoch() {
-    List<Long> rows = recording(NOW, 10, 1000);
-    rows.addAll(recording(NOW + 10, 1, 30));
-    assertThat(new Cluster(Epochs.NONE, ROOMY).replay(rows).refused).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {20, 25, 57, 110})
-  void aSmallTownLosesNoRowAtTheEndOfAFile(int town) {
-    for (int pace : List.of(2, 3, 6)) {
-      for (int length : List.of(6, 7, 60)) {
-        Cluster cluster = new Cluster(NOW - 1, ROOMY);
-        for (int epoch = 0; epoch < length; epoch++) {
-          for (int phone = epoch % pace; phone < town; phone += pace) {
-            cluster.add(phone, NOW + epoch);
-          }
-        }
-        assertThat(cluster.replay(List.of()).refused).as("%d, %d", pace, length).isEmpty();
-      }
-    }
-  }
-
-  @Test
-  void aQuietEndingOfPhonesThatWereThereFromTheStartIsFollowed() {
-    for (int pace : List.of(1, 6)) {
-      List<Long> rows = new ArrayList<>();
-      for (int epoch = 0; epoch < 30; epoch++) {
-        rows.addAll(recording(NOW + epoch, 1, epoch % pace == 0 && epoch < 25 ? 5300 : 300));
-      }
-      assertThat(new Cluster(NOW, 2 * ROOMY).replay(rows).refused).isEmpty();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3, 12, 40, 120})
-  void sortingAFileDoesNotLetItsFastPhonesMoveTime(int skew) {
-    // The crowd, the epochs between its reports, and the fast phones.
-    for (int[] mix : new int[][] {{500, 1, 1}, {500, 1, 40}, {500, 6, 1}, {57, 3, 3}, {24, 6, 1}}) {
-      Cluster cluster = new Cluster(NOW, ROOMY);
-      for (int epoch = 0; epoch < 60 + skew; epoch++) {
-        for (int phone = epoch % mix[1]; epoch < 60 && phone < mix[0]; phone += mix[1]) {
-          cluster.add(phone, NOW + epoch);
-        }
-        for (int phone = 0; epoch >= skew && phone < mix[2]; phone++) {
-          cluster.add(-1 - phone, NOW + epoch);
-        }
-      }
-      assertThat(cluster.replay(List.of()).clock).as(Arrays.toString(mix)).isEqualTo(NOW + 59);
-    }
-  }
-
-  @Test
-  void aLastEpochThatIsTooThinToFollowIsALossButAFastClockIsNot() {
-    for (int more : List.of(1, 5)) {
-      Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 10, 100));
-      assertThat(cluster.add(recording(NOW + 10, more, 2)).replay.finish()).isEqualTo(more == 1);
-      assertThat(cluster.clock).isEqualTo(NOW + 9);
-    }
   }
 
   @Test

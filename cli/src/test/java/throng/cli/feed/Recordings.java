@@ -1,0 +1,93 @@
+package throng.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import throng.client.Verdict;
+import throng.cluster.folder.ClusterSpec;
+import throng.model.ClockSource;
+import throng.model.Parameters;
+
+/** Recordings, and a cluster to replay them into. */
+abstract class Recordings {
+  static final Parameters PARAMETERS = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
+  static final long NOW = 179_916_840;
+  static final long HOUR = 360;
+  static final long DAY = 24 * HOUR;
+  static final int ROOMY = 100_000;
+
+  /** Stands for the cluster: it takes a row for its current epoch or the next. */
+  static final class Cluster implements Replay.Target {
+    final Map<Long, Verdict> refused = new HashMap<>();
+    final List<Long> visited = new ArrayList<>();
+    final Map<Long, Integer> phones = new HashMap<>();
+    final Replay replay;
+    long clock;
+    long rows;
+    long taken;
+
+    Cluster(long clock, int capacity) {
+      this(clock, capacity, new Replay.Known(false, false));
+    }
+
+    Cluster(long clock, int capacity, Replay.Known known) {
+      this.clock = clock;
+      replay = new Replay(PARAMETERS, PARAMETERS.initialRules(), clock, capacity, known, this);
+    }
+
+    /** An epoch's first row is of phone 1, its second of phone 2, and so on. */
+    Cluster add(List<Long> epochs) {
+      epochs.forEach(epoch -> add(phones.merge(epoch, 1, Integer::sum), epoch));
+      return this;
+    }
+
+    void add(long phone, long epoch) {
+      replay.add(new Row(++rows, phone, epoch * 10_000, true, 45, 10, 0, 0));
+    }
+
+    void addUnplaced(long phone, long epoch, double latitude) {
+      replay.add(new Row(++rows, phone, epoch * 10_000, false, latitude, 45, 0, 0));
+    }
+
+    Cluster replay(List<Long> epochs) {
+      add(epochs).replay.finish();
+      assertThat(taken + refused.size()).as("rows accounted for").isEqualTo(rows);
+      return this;
+    }
+
+    @Override
+    public void advanceTo(long epoch) {
+      assertThat(epoch).isGreaterThanOrEqualTo(clock);
+      clock = epoch;
+      visited.add(epoch);
+    }
+
+    @Override
+    public void send(Row row) {
+      long epoch = row.timeMillis() / 10_000;
+      assertThat(epoch).isLessThanOrEqualTo(clock + 1);
+      if (epoch < clock) {
+        refuse(row, Verdict.LATE);
+      } else {
+        taken++;
+      }
+    }
+
+    @Override
+    public void refuse(Row row, Verdict verdict) {
+      assertThat(refused.put(row.number(), verdict)).isNull();
+    }
+  }
+
+  static List<Long> recording(long first, int epochs, int rowsEach) {
+    List<Long> rows = new ArrayList<>();
+    LongStream.range(first, first + epochs)
+        .forEach(epoch -> rows.addAll(Collections.nCopies(rowsEach, epoch)));
+    return rows;
+  }
+}
