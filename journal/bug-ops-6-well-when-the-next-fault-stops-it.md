@@ -1,6 +1,6 @@
 # ops-6: "All is well" when the next fault would stop the cluster
 
-**Found by** the `nodes` tester, a model. Fixed, but for the last case.
+**Found by** the `nodes` tester, a model. Fixed.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -8,11 +8,12 @@
 | (From reading.) The ledger's voters can lag the catalog's. | `status` knew only the catalog's. | The leader reports a difference. | `NextFaultTest` |
 | A follower's disk was full for a minute. The leader was killed, and none was elected. | Ratis writes into room that it has claimed, and needs more only for a vote or a segment. | A proxy reports less than 16 MB free. | `NextFaultTest`, for the rule alone |
 | One storage server's clock was 300 s ahead, and then a second. Every count of `now` got 503. | Gateways go by the median of those clocks, and nobody compared them. | On the wall clock, a gateway reports two that are over 10 s apart. | `StorageClocksTest` |
+| Every storage server's clock jumped ahead alike. Counts of `now` got 503, although the proxies went on. | The same median. | `ClusterTime` follows no jump ahead, and is never before the newest epoch's close, so a jump back hides no staleness either. A gateway that starts after the jump goes by its own clock, once an epoch arrives on time by that. | `StorageClocksTest`, four cases |
 
 **Not chosen.** Spreading the votes at every change of the catalog: `node add` would give one to a proxy that has yet to start.
 `status` is silent where no single move of a vote helps, as with only two racks.
 
-**Still open.** When every storage server's clock jumps ahead alike, counts of `now` get 503, although the proxies go on as if it had not. No fix was tried. A gateway would need the
-cluster's time, which only proxies have. `StorageClocksTest.countsGoOnWhenEveryClockJumps` is expected to fail.
+**What can't be told.** A gateway that starts while its own clock and most of storage's are ahead alike gives 503 until they are mended: it sees just what it would if the proxies were that far behind.
+Steady arrivals are no proof of freshness for the same reason. A gateway whose machine was suspended takes that for a jump; if the cluster also stopped meanwhile, it refuses stale data up to `max_staleness` late.
 
 **Cost.** `status --check` fails in more cases, and for some seconds after a change of voters.

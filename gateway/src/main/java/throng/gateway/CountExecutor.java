@@ -3,6 +3,7 @@ package throng.gateway;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Where;
 import throng.gateway.question.Window;
+import throng.gateway.read.EpochFrames;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.StorageReaders;
@@ -57,11 +59,20 @@ public final class CountExecutor {
   }
 
   /** Looks up a question's place and epochs, or refuses it. It reads no counts. */
-  public CompletableFuture<QuestionPlan> plan(Question question) {
+  public CompletableFuture<QuestionPlan> plan(Caller caller, Question question) {
     return readers
         .resolver()
         .window(question.when(), "from", "to")
-        .thenApply(window -> plan(question, window).withForecast(question.forecast()));
+        .thenCompose(
+            window ->
+                readers
+                    .frames()
+                    .of(window)
+                    .thenCompose(in -> parts(caller, question, window, in))
+                    .thenApply(
+                        parts ->
+                            QuestionPlan.of(frames.epochs(), parts, window, question.stepMillis())
+                                .withForecast(question.forecast())));
   }
 
   /** The highest k of a window's epochs. */
@@ -117,15 +128,20 @@ public final class CountExecutor {
             });
   }
 
-  private QuestionPlan plan(Question question, Window window) {
+  private CompletableFuture<List<QuestionPlan.Part>> parts(
+      Caller caller, Question question, Window window, EpochFrames.Choice in) {
     if (question.where() instanceof Where.Drawn drawn) {
-      // A question that is asked again may have been read before the rules changed.
-      Area area = drawn.area().in(readers.follower().frame()).orElse(drawn.area());
-      return QuestionPlan.of(frames.epochs(), area, null, window, question.stepMillis());
+      Supplier<List<QuestionPlan.Part>> whole =
+          () ->
+              List.of(
+                  new QuestionPlan.Part(
+                      window.first(),
+                      window.end(),
+                      in.firstServing(drawn.area()::within).limited("area"),
+                      null));
+      return drawn.area().isIn(in.own()) ? completedFuture(whole.get()) : caller.readOn(whole);
     }
-    String name = ((Where.Named) question.where()).name();
-    return QuestionPlan.of(
-        frames.epochs(), places.parts(name, window), window, question.stepMillis());
+    return completedFuture(places.parts(((Where.Named) question.where()).name(), window, in));
   }
 
   /** A heavy question is slow on any server, and asking a second would only double the work. */

@@ -51,11 +51,11 @@ final class CountRoute implements RequestPipeline.Handler {
           Question::vertices,
           question ->
               countExecutor
-                  .plan(question)
+                  .plan(caller, question)
                   .thenCompose(plan -> count(caller, asking, question, plan)));
     }
     return countExecutor
-        .plan(last.question())
+        .plan(caller, last.question())
         .thenCompose(
             plan ->
                 plan.hasTheAnswerOf(last.plan())

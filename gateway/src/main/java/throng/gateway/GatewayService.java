@@ -58,7 +58,7 @@ public final class GatewayService implements Service {
             completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller.key()))));
     pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list()));
     new Camara(context, credentials, pipeline, http, partners)
-        .addRoutes(follower::frame, readers.resolver(), countExecutor);
+        .addRoutes(readers.frames(), readers.resolver(), countExecutor);
     Response openApi =
         Response.of(
             200,

@@ -34,18 +34,27 @@ final class GridRoute implements RequestPipeline.Handler {
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
-        .read(
-            request.body(), body -> GridQuestion.read(parameters, readers.follower().frame(), body))
-        .thenCompose(question -> ask(caller, question));
+        .read(request.body(), body -> GridQuestion.Body.read(parameters, body))
+        .thenCompose(
+            body ->
+                readers
+                    .resolver()
+                    .window(body.when(), "time", "time")
+                    .thenCompose(window -> ask(caller, body, window)));
   }
 
-  private CompletableFuture<Response> ask(Caller caller, GridQuestion question) {
-    int partitions = DualSpaceIndex.reach(question.frame(), question.raster().served(), 0).size();
-    double cost = Cost.ofGrid(partitions, question.cells(), question.regions());
+  private CompletableFuture<Response> ask(Caller caller, GridQuestion.Body body, Window window) {
     return readers
-        .resolver()
-        .window(question.when(), "time", "time")
-        .thenCompose(window -> caller.spend(cost, worker -> answer(question, window, worker)));
+        .frames()
+        .of(window)
+        .thenCompose(in -> caller.readOn(() -> in.firstServing(body::in)))
+        .thenCompose(
+            question -> caller.spend(cost(question), worker -> answer(question, window, worker)));
+  }
+
+  private static double cost(GridQuestion question) {
+    int partitions = DualSpaceIndex.reach(question.frame(), question.raster().served(), 0).size();
+    return Cost.ofGrid(partitions, question.cells(), question.regions());
   }
 
   private CompletableFuture<Response> answer(
@@ -55,7 +64,7 @@ final class GridRoute implements RequestPipeline.Handler {
         .find(Math.min(window.first(), window.newest()))
         .thenCompose(
             source ->
-                source.isEmpty()
+                source.isEmpty() || !question.isIn(source.get().frame())
                     ? worker.compute(() -> AnswerJson.response(GridAnswer.ofGap(question, window)))
                     : answer(question, window, source.get(), worker));
   }

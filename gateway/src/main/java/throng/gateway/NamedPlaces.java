@@ -18,6 +18,7 @@ import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
+import throng.gateway.read.EpochFrames;
 import throng.gateway.read.ManifestFollower;
 import throng.index.area.Area;
 import throng.index.area.GeoJson;
@@ -26,6 +27,7 @@ import throng.model.Catalog;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Place;
+import throng.model.Rules;
 import throng.net.MemoryBudget;
 import throng.net.http.Response;
 
@@ -46,14 +48,16 @@ final class NamedPlaces {
       @JsonProperty("distinct_from") @Nullable Instant from,
       @JsonProperty("distinct_until") @Nullable Instant until) {}
 
+  /** By shape, since a restore can give an id to another place. */
+  private record Drawing(String shape, Rules rules) {}
+
   private final ManifestFollower follower;
 
-  /** By shape, since a restore can give an id to another place. */
-  private final Cache<String, Area> areas =
+  private final Cache<Drawing, Area> areas =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_CACHED_BYTES)
-          .weigher((String shape, Area area) -> area.heapBytes())
+          .weigher((Drawing drawing, Area area) -> area.heapBytes())
           .build();
 
   /** Megabytes with many places, so it is written once for each catalog. */
@@ -77,7 +81,7 @@ final class NamedPlaces {
    * again only from a future slot, so that never changes. Predicted epochs belong to the newest
    * place.
    */
-  List<QuestionPlan.Part> parts(String name, Window window) {
+  List<QuestionPlan.Part> parts(String name, Window window, EpochFrames.Choice in) {
     List<Place> alike = byName().get(Place.normalName(name));
     String spelled = Place.spelling(name, alike);
     List<Place> named = alike.stream().filter(place -> place.name().equals(spelled)).toList();
@@ -94,7 +98,9 @@ final class NamedPlaces {
                   window.split(),
                   named.get(i + 1).fromSlot() * follower.frames().epochs().perSlot());
       if (first < end) {
-        parts.add(new QuestionPlan.Part(first, end, area(named.get(i)), named.get(i)));
+        Place place = named.get(i);
+        Area area = in.firstServing(frame -> area(place, frame));
+        parts.add(new QuestionPlan.Part(first, end, area, place));
         first = end;
       }
     }
@@ -109,13 +115,10 @@ final class NamedPlaces {
     return byName;
   }
 
-  private Area area(Place place) {
-    ReferenceFrame frame = follower.frame();
+  private Area area(Place place, ReferenceFrame frame) {
     return areas
         .asMap()
-        .compute(
-            place.shape(),
-            (shape, known) -> known != null && known.isIn(frame) ? known : Area.of(frame, place));
+        .computeIfAbsent(new Drawing(place.shape(), frame.rules()), key -> Area.of(frame, place));
   }
 
   Response list() {
@@ -134,7 +137,8 @@ final class NamedPlaces {
             Durations.text(place.minStayMillis()),
             place.fromSlot() == Place.ALWAYS ? null : start(place.fromSlot()),
             place.untilSlot() == Place.FOREVER ? null : start(place.untilSlot()));
-    return new Feature("Feature", properties, GeoJson.write(area(place).geometry()));
+    return new Feature(
+        "Feature", properties, GeoJson.write(area(place, follower.frame()).geometry()));
   }
 
   private static Instant start(long slot) {

@@ -9,9 +9,9 @@ import static throng.gateway.GatewayCluster.time;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
@@ -125,7 +125,6 @@ class RulesByEpochTest {
   }
 
   @Test
-  @ExpectedToFail("ops-7: a heat map of a gap is drawn on the newest epoch's grid")
   void aClosedHeatMapOfAGapStaysAsItWas() {
     upgrade();
     String map = "{'time':'" + time(START - 4) + "'}";
@@ -137,7 +136,6 @@ class RulesByEpochTest {
   }
 
   @Test
-  @ExpectedToFail("ops-7: a closed heat map is held to the limits in the newest epoch's area")
   void aClosedHeatMapIsStillAllowed() {
     upgrade();
     String map = "{'cell':100,'time':'" + time(START - 1) + "'}";
@@ -149,7 +147,6 @@ class RulesByEpochTest {
   }
 
   @Test
-  @ExpectedToFail("ops-7: a count in a gap takes clipped from the newest epoch's area")
   void aClosedCountInAGapStaysClipped() {
     upgrade();
     String count = question(new Bounds(9.9, 45.01, 10.05, 45.06), START - 4, START - 3, "");
@@ -161,13 +158,48 @@ class RulesByEpochTest {
   }
 
   @Test
-  @ExpectedToFail("ops-7: a heat map of ground not yet served gets 422, where a count has a gap")
   void aHeatMapOfGroundThatWasNotServedIsAGap() {
     upgrade();
     widen();
 
     String map = "{'bbox':[9.75,45.2,9.8,45.25],'time':'" + time(START - 1) + "'}";
-    assertThat(cluster.post("/v1/grid", map).status()).isEqualTo(200);
+    assertThat(cluster.post("/v1/grid", map).json().get("cells").isNull()).isTrue();
+  }
+
+  @Test
+  void aHeatMapOfAnEpochWithoutAManifestKeepsItsGridThroughTheUpgradeAndAWidening() {
+    publisher.publish(START - 2000);
+    publisher.publish(START - 10);
+    String old = "{'time':'" + time(START - 1500) + "'}";
+    String oldBefore = cluster.post("/v1/grid", old).text();
+    publisher.follow(parameters.initialRules());
+    publisher.publish(START - 1);
+    String recent = "{'time':'" + time(START - 5) + "'}";
+    String recentBefore = cluster.post("/v1/grid", recent).text();
+
+    widen();
+
+    assertThat(cluster.post("/v1/grid", old).text()).isEqualTo(oldBefore).contains("longitudes");
+    assertThat(cluster.post("/v1/grid", recent).text()).isEqualTo(recentBefore);
+  }
+
+  @Test
+  void anOutlineIsHeldToTheLimitWithinItsWindowsServiceArea() {
+    upgrade();
+    String teeth =
+        IntStream.range(0, 120)
+            .mapToObj(i -> "[%s,45.6],[%s,45.13]".formatted(10 + i / 1e3, 10.0005 + i / 1e3))
+            .collect(Collectors.joining(","));
+    String comb =
+        "{'area':{'type':'Polygon','coordinates':[[[10,45.12],%s,[10.12,45.12]]]},'from':'%s'}";
+    String closed = comb.formatted(teeth, time(START - 1));
+    String before = cluster.count(0, closed).text();
+
+    publisher.follow(new Rules(2, new Bounds(9.7, 44.9, 10.3, 45.7), 30, 0.5, 0));
+    publisher.publish(START);
+
+    assertThat(cluster.count(1, closed).text()).isEqualTo(before).contains("\"closed\":true");
+    assertThat(cluster.count(1, comb.formatted(teeth, time(START))).text()).contains("outline");
   }
 
   private List<Integer> numbers(Bounds box, long epoch) {

@@ -6,7 +6,6 @@ import static throng.gateway.GatewayCluster.START;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 
 /** A gateway judges the newest epoch's age by the storage servers' clocks. */
@@ -32,9 +31,36 @@ class StorageClocksTest {
   }
 
   @Test
-  @ExpectedToFail("ops-6: when every storage server's clock jumps ahead, counts of now get 503")
   void countsGoOnWhenEveryClockJumps() {
     cluster.servers.forEach(server -> server.setClockOffset(3_600_000));
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aJumpOfEveryClockIsAProblemAndHidesNoStaleness() {
+    cluster.servers.forEach(server -> server.setClockOffset(3_600_000));
+    cluster.world.runFor(70_000);
+
+    assertThat(problems()).anyMatch(problem -> problem.contains("ahead of the cluster's time"));
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(503);
+  }
+
+  @Test
+  void clocksThatJumpBackDoNotMakeOldDataFresh() {
+    cluster.servers.forEach(server -> server.setClockOffset(-3_600_000));
+    cluster.world.runFor(70_000);
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(503);
+  }
+
+  @Test
+  void aGatewayThatStartsAfterTheJumpGoesByItsOwnClockOnceAnEpochAgreesWithThat() {
+    cluster.servers.forEach(server -> server.setClockOffset(3_600_000));
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(5000);
+    cluster.publisher.publish(START);
     cluster.world.runFor(5000);
 
     assertThat(cluster.count(NEWEST).status()).isEqualTo(200);

@@ -27,8 +27,8 @@ public final class GridSums {
   private final @Nullable RegionList regions;
 
   /** {@code source} is the epoch itself or, if that is predicted, the newest. */
-  public GridSums(GridQuestion asked, EpochSnapshot source, long epoch) {
-    question = asked.in(source.frame());
+  public GridSums(GridQuestion question, EpochSnapshot source, long epoch) {
+    this.question = question;
     this.source = source;
     this.epoch = epoch;
     long first = source.summary().epoch();

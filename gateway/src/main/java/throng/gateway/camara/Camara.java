@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import throng.gateway.CountExecutor;
@@ -14,8 +13,8 @@ import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.Partners;
 import throng.gateway.question.Problem;
+import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
-import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
@@ -52,20 +51,19 @@ public final class Camara {
   }
 
   /** Adds both APIs, and the endpoint that gives out their tokens. */
-  public void addRoutes(
-      Supplier<ReferenceFrame> frame, WindowResolver resolver, CountExecutor countExecutor) {
+  public void addRoutes(EpochFrames frames, WindowResolver resolver, CountExecutor countExecutor) {
     TokenRoute token = new TokenRoute(tokens, List.of(DensityRoute.SCOPE, DeviceCountRoute.SCOPE));
     pipeline.on("POST", "/oauth2/token", token::authenticate, token, TokenRoute::refuse);
     add(
         "/population-density-data/",
         "v0.3/retrieve",
         DensityRoute.SCOPE,
-        new DensityRoute(frame, resolver, countExecutor));
+        new DensityRoute(frames, resolver, countExecutor));
     add(
         "/region-device-count/",
         "v0.2/count",
         DeviceCountRoute.SCOPE,
-        new DeviceCountRoute(frame, resolver, countExecutor));
+        new DeviceCountRoute(frames, resolver, countExecutor));
   }
 
   private void add(String root, String operation, String scope, RequestPipeline.Handler handler) {

@@ -15,12 +15,8 @@ import throng.index.geometry.ReferenceFrame;
 import throng.model.Durations;
 import throng.model.Epochs;
 
-/**
- * A request for population density.
- *
- * @param served the part of the polygon that lies in the service area
- */
-record DensityQuestion(Polygon polygon, Optional<Area> served, int precision, Period period) {
+/** A request for population density. */
+record DensityQuestion(Polygon polygon, int precision, Period period) {
   static final String START = "startTime";
   static final String END = "endTime";
 
@@ -65,7 +61,7 @@ record DensityQuestion(Polygon polygon, Optional<Area> served, int precision, Pe
     return new CamaraException.Code(status, "POPULATION_DENSITY_DATA." + name);
   }
 
-  static DensityQuestion read(ReferenceFrame frame, byte[] body) {
+  static DensityQuestion read(byte[] body) {
     Fields fields = Fields.read(body, FIELDS);
     JsonNode area = CamaraShapes.area(fields);
     if (!area.get("areaType").asText().equals("POLYGON")) {
@@ -75,7 +71,7 @@ record DensityQuestion(Polygon polygon, Optional<Area> served, int precision, Pe
     Period period = Period.read(fields, START, END, BACKWARDS);
     int precision = precision(fields);
     CallbackValidator.refuse(fields, INVALID_SINK, UNSUPPORTED);
-    return new DensityQuestion(polygon, served(frame, polygon), precision, period);
+    return new DensityQuestion(polygon, precision, period);
   }
 
   private static int precision(Fields fields) {
@@ -92,6 +88,11 @@ record DensityQuestion(Polygon polygon, Optional<Area> served, int precision, Pe
       throw TOO_FINE.because("precision: can be at most " + FINEST_PRECISION);
     }
     return value.intValue();
+  }
+
+  /** The part of the polygon that lies in the service area. */
+  Optional<Area> served(ReferenceFrame frame) {
+    return served(frame, polygon);
   }
 
   private static Optional<Area> served(ReferenceFrame frame, Geometry lonLat) {

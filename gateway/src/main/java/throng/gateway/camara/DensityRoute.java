@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
 import throng.gateway.answer.AnswerJson;
@@ -22,14 +21,15 @@ import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Window;
+import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
+import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** Population Density Data 0.3: one count for each geohash cell in each hour. */
-record DensityRoute(
-    Supplier<ReferenceFrame> frame, WindowResolver resolver, CountExecutor countExecutor)
+record DensityRoute(EpochFrames frames, WindowResolver resolver, CountExecutor countExecutor)
     implements RequestPipeline.Handler {
   static final String SCOPE = "population-density-data:read";
 
@@ -45,7 +45,7 @@ record DensityRoute(
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
-        .read(request.body(), body -> DensityQuestion.read(frame.get(), body))
+        .read(request.body(), DensityQuestion::read)
         .thenCompose(question -> window(question).thenCompose(w -> ask(caller, question, w)));
   }
 
@@ -60,33 +60,44 @@ record DensityRoute(
                 throw DensityQuestion.TOO_EARLY.because(String.valueOf(problem.getMessage()));
               }
               if (problem.kind() == Problem.Kind.INVALID) {
-                question.checkPeriod(frame.get().epochs(), resolver.newest());
+                question.checkPeriod(frames.newest().epochs(), resolver.newest());
               }
               return CompletableFuture.failedFuture(failure);
             });
   }
 
   private CompletableFuture<Response> ask(Caller caller, DensityQuestion question, Window window) {
-    question.checkPeriod(frame.get().epochs(), window.newest());
-    if (question.served().isEmpty()) {
-      return completedFuture(AnswerJson.response(DensityAnswer.OUTSIDE));
-    }
+    question.checkPeriod(frames.newest().epochs(), window.newest());
+    return frames
+        .of(window)
+        .thenCompose(in -> caller.readOn(() -> question.served(in.own())))
+        .thenCompose(
+            served ->
+                served.isEmpty()
+                    ? completedFuture(AnswerJson.response(DensityAnswer.OUTSIDE))
+                    : ask(caller, question, served.get(), window.newest()));
+  }
+
+  private CompletableFuture<Response> ask(
+      Caller caller, DensityQuestion question, Area served, long newest) {
+    Status status = served.clipped() ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.SUPPORTED_AREA;
     return caller
-        .spend(CUTTING_COST, worker -> worker.compute(() -> parts(question, window.newest())))
-        .thenCompose(parts -> caller.spend(cost(parts), worker -> answer(question, parts, worker)));
+        .spend(
+            CUTTING_COST, worker -> worker.compute(() -> parts(question, served.frame(), newest)))
+        .thenCompose(
+            parts -> caller.spend(cost(parts), worker -> answer(question, status, parts, worker)));
   }
 
   /** By hour, and then by cell. All have the same newest epoch, however long they take. */
-  private List<Part> parts(DensityQuestion question, long newest) {
-    List<Cell> cells = question.cells(frame.get());
+  private static List<Part> parts(DensityQuestion question, ReferenceFrame frame, long newest) {
+    List<Cell> cells = question.cells(frame);
     List<Part> parts = new ArrayList<>();
     for (Period hour : question.period().hours()) {
       Window window =
-          hour.when()
-              .window(frame.get().epochs(), newest, DensityQuestion.START, DensityQuestion.END);
+          hour.when().window(frame.epochs(), newest, DensityQuestion.START, DensityQuestion.END);
       for (Cell cell : cells) {
         Optional<QuestionPlan> plan =
-            cell.served().map(area -> QuestionPlan.of(frame.get().epochs(), area, null, window, 0));
+            cell.served().map(area -> QuestionPlan.of(frame.epochs(), area, null, window, 0));
         parts.add(new Part(cell.geohash(), plan));
       }
     }
@@ -99,7 +110,7 @@ record DensityRoute(
 
   /** Each count waits for an earlier one, so a failure stops those behind it. */
   private CompletableFuture<Response> answer(
-      DensityQuestion question, List<Part> parts, QuestionWorker worker) {
+      DensityQuestion question, Status status, List<Part> parts, QuestionWorker worker) {
     List<CompletableFuture<Value>> values = new ArrayList<>();
     for (Part part : parts) {
       values.add(
@@ -111,10 +122,11 @@ record DensityRoute(
     }
     return CompletableFuture.allOf(values.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> values.stream().map(CompletableFuture::join).toList())
-        .thenCompose(all -> worker.compute(() -> AnswerJson.response(answer(question, all))));
+        .thenCompose(
+            all -> worker.compute(() -> AnswerJson.response(answer(question, status, all))));
   }
 
-  private static DensityAnswer answer(DensityQuestion question, List<Value> values) {
+  private static DensityAnswer answer(DensityQuestion question, Status status, List<Value> values) {
     List<Period> hours = question.period().hours();
     int cells = values.size() / hours.size();
     List<Interval> intervals = new ArrayList<>();
@@ -125,9 +137,7 @@ record DensityRoute(
               Instant.ofEpochMilli(hours.get(i).end()),
               values.subList(i * cells, (i + 1) * cells)));
     }
-    boolean clipped = question.served().orElseThrow().clipped();
-    return new DensityAnswer(
-        clipped ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.SUPPORTED_AREA, intervals);
+    return new DensityAnswer(status, intervals);
   }
 
   private CompletableFuture<Value> value(Part part, QuestionWorker worker) {
@@ -136,7 +146,17 @@ record DensityRoute(
     }
     QuestionPlan plan = part.plan().get();
     int k = countExecutor.k(plan.window());
-    return countExecutor.answer(
-        plan, worker, answer -> Value.of(part.geohash(), plan.area(), answer, k));
+    return frames
+        .of(plan.window())
+        .thenCompose(
+            in ->
+                countExecutor.answer(
+                    plan,
+                    worker,
+                    answer ->
+                        plan.area()
+                            .in(in.own())
+                            .map(servedThen -> Value.of(part.geohash(), servedThen, answer, k))
+                            .orElse(Value.without(part.geohash(), DataType.NO_DATA))));
   }
 }

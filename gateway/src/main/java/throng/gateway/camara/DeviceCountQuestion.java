@@ -3,6 +3,7 @@ package throng.gateway.camara;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Polygon;
 import throng.gateway.question.Fields;
@@ -16,9 +17,10 @@ import throng.model.Durations;
 /**
  * A request for a count of devices.
  *
- * @param served the part of the shape in the service area, or nothing if that is under half of it
+ * @param served gives the part of the shape in a service area, or nothing if that is under half of
+ *     it
  */
-record DeviceCountQuestion(Optional<Area> served, When when) {
+record DeviceCountQuestion(Function<ReferenceFrame, Optional<Area>> served, When when) {
   static final String START = "starttime";
   static final String END = "endtime";
 
@@ -47,13 +49,13 @@ record DeviceCountQuestion(Optional<Area> served, When when) {
     return new CamaraException.Code(400, "REGION_DEVICE_COUNT." + name);
   }
 
-  static DeviceCountQuestion read(ReferenceFrame frame, byte[] body) {
+  static DeviceCountQuestion read(byte[] body) {
     Fields fields = Fields.read(body, FIELDS);
     JsonNode area = CamaraShapes.area(fields);
-    Optional<Area> served =
+    Function<ReferenceFrame, Optional<Area>> served =
         switch (area.get("areaType").asText()) {
-          case "CIRCLE" -> circle(frame, area);
-          case "POLYGON" -> polygon(frame, area);
+          case "CIRCLE" -> circle(area);
+          case "POLYGON" -> polygon(area);
           default -> throw Problem.invalid("area.areaType", "must be CIRCLE or POLYGON");
         };
     CallbackValidator.refuse(fields, INVALID_SINK, UNSUPPORTED);
@@ -63,7 +65,7 @@ record DeviceCountQuestion(Optional<Area> served, When when) {
     return new DeviceCountQuestion(served, when(fields));
   }
 
-  private static Optional<Area> circle(ReferenceFrame frame, JsonNode area) {
+  private static Function<ReferenceFrame, Optional<Area>> circle(JsonNode area) {
     JsonNode radius = area.path("radius");
     if (!area.hasNonNull("center") || !radius.isNumber() || radius.doubleValue() < 1) {
       throw INVALID_CIRCLE.because("area: a circle needs a center, and a radius of at least 1 m");
@@ -72,15 +74,18 @@ record DeviceCountQuestion(Optional<Area> served, When when) {
     Coordinate centre = CamaraShapes.point(area.get("center"), "area.center");
     double metres = radius.doubleValue();
     double whole = Math.PI * metres * metres;
-    return CamaraShapes.served(
-            () -> Area.circle(frame, centre.x, centre.y, metres, CamaraShapes.AREA), INVALID_CIRCLE)
-        .filter(part -> CamaraShapes.squareMetres(part) >= MIN_SERVED_SHARE * whole);
+    return frame ->
+        CamaraShapes.served(
+                () -> Area.circle(frame, centre.x, centre.y, metres, CamaraShapes.AREA),
+                INVALID_CIRCLE)
+            .filter(part -> CamaraShapes.squareMetres(part) >= MIN_SERVED_SHARE * whole);
   }
 
-  private static Optional<Area> polygon(ReferenceFrame frame, JsonNode area) {
+  private static Function<ReferenceFrame, Optional<Area>> polygon(JsonNode area) {
     Polygon whole = CamaraShapes.polygon(area, INVALID_POLYGON);
-    return CamaraShapes.served(() -> Area.of(frame, whole, CamaraShapes.AREA), INVALID_POLYGON)
-        .filter(part -> part.geometry().getArea() >= MIN_SERVED_SHARE * whole.getArea());
+    return frame ->
+        CamaraShapes.served(() -> Area.of(frame, whole, CamaraShapes.AREA), INVALID_POLYGON)
+            .filter(part -> part.geometry().getArea() >= MIN_SERVED_SHARE * whole.getArea());
   }
 
   private static When when(Fields fields) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
@@ -15,15 +14,15 @@ import throng.gateway.answer.Estimate;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.Window;
+import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
 import throng.index.area.Area;
-import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** Region Device Count 0.2: the {@code people} of one count. */
-record DeviceCountRoute(
-    Supplier<ReferenceFrame> frame, WindowResolver resolver, CountExecutor countExecutor)
+record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecutor countExecutor)
     implements RequestPipeline.Handler {
   static final String SCOPE = "region-device-count:count";
 
@@ -42,28 +41,35 @@ record DeviceCountRoute(
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
-        .read(
-            request.body(),
-            body -> DeviceCountQuestion.read(frame.get(), body),
-            question -> question.served().map(Area::keptVertices).orElse(0),
-            question -> ask(caller, question))
+        .read(request.body(), DeviceCountQuestion::read)
+        .thenCompose(
+            question ->
+                resolver
+                    .window(question.when(), DeviceCountQuestion.START, DeviceCountQuestion.END)
+                    .thenCompose(window -> ask(caller, question, window))
+                    .exceptionallyCompose(DeviceCountRoute::outOfReach))
         .thenApply(AnswerJson::response);
   }
 
-  private CompletableFuture<Devices> ask(Caller caller, DeviceCountQuestion question) {
-    if (question.served().isEmpty()) {
-      return completedFuture(new Devices(Status.AREA_NOT_SUPPORTED, null));
-    }
-    Area area = question.served().get();
-    return resolver
-        .window(question.when(), DeviceCountQuestion.START, DeviceCountQuestion.END)
-        .thenApply(window -> QuestionPlan.of(frame.get().epochs(), area, null, window, 0))
+  private CompletableFuture<Devices> ask(
+      Caller caller, DeviceCountQuestion question, Window window) {
+    return frames
+        .of(window)
         .thenCompose(
-            plan -> {
-              int k = countExecutor.k(plan.window());
-              return countExecutor.count(caller, plan, answer -> devices(answer, k));
-            })
-        .exceptionallyCompose(DeviceCountRoute::outOfReach);
+            in ->
+                caller.readShape(
+                    () -> question.served().apply(in.own()),
+                    served -> served.map(Area::keptVertices).orElse(0),
+                    served ->
+                        served.isEmpty()
+                            ? completedFuture(new Devices(Status.AREA_NOT_SUPPORTED, null))
+                            : count(caller, served.get(), window)));
+  }
+
+  private CompletableFuture<Devices> count(Caller caller, Area area, Window window) {
+    QuestionPlan plan = QuestionPlan.of(area.frame().epochs(), area, null, window, 0);
+    int k = countExecutor.k(window);
+    return countExecutor.count(caller, plan, answer -> devices(answer, k));
   }
 
   /** A period that has expired has no data, and one past the horizon can't be asked about. */

@@ -2,6 +2,7 @@ package throng.gateway.partner;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
@@ -48,6 +49,11 @@ public final class Caller {
     return result;
   }
 
+  /** Does, off the loop and in its turn, a part of reading a body that has been charged for. */
+  public <T> CompletableFuture<T> readOn(Supplier<T> work) {
+    return spend(0, worker -> worker.offLoop().compute(work));
+  }
+
   /** Charges for a body whose shape, if any, has few vertices, and parses it in its turn. */
   public <T> CompletableFuture<T> read(byte[] body, Function<byte[], T> parser) {
     return read(body, parser, question -> 0, CompletableFuture::completedFuture);
@@ -59,17 +65,31 @@ public final class Caller {
       Function<byte[], T> parser,
       ToIntFunction<T> vertices,
       Function<T, CompletableFuture<R>> use) {
-    double ofBody = Cost.ofBody(body.length);
+    return read(body.length, () -> parser.apply(body), vertices, use);
+  }
+
+  /** The same for a shape that is made from a few numbers of a body that has been read. */
+  public <T, R> CompletableFuture<R> readShape(
+      Supplier<T> maker, ToIntFunction<T> vertices, Function<T, CompletableFuture<R>> use) {
+    return read(0, maker, vertices, use);
+  }
+
+  private <T, R> CompletableFuture<R> read(
+      int bytes,
+      Supplier<T> parser,
+      ToIntFunction<T> vertices,
+      Function<T, CompletableFuture<R>> use) {
+    double ofBody = Cost.ofBody(bytes);
     charge(ofBody);
     return partners
         .scheduler()
         .read(
             key.hash(),
             ofBody,
-            () -> parser.apply(body),
+            parser,
             question -> Footprint.ofShape(vertices.applyAsInt(question)),
             question -> {
-              charge(Cost.ofShape(body.length, vertices.applyAsInt(question)));
+              charge(Cost.ofShape(bytes, vertices.applyAsInt(question)));
               return use.apply(question);
             });
   }

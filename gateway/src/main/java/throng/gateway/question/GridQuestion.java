@@ -3,7 +3,6 @@ package throng.gateway.question;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.AreaException;
 import throng.index.geometry.ReferenceFrame;
@@ -16,15 +15,8 @@ import throng.model.Parameters;
  *
  * @param cell the least side of the raster's cells, in metres
  * @param regions whether the cloaked objects in the view are wanted too
- * @param source reads it again in another frame
  */
-public record GridQuestion(
-    ReferenceFrame frame,
-    Raster raster,
-    long cell,
-    When when,
-    boolean regions,
-    Function<ReferenceFrame, GridQuestion> source) {
+public record GridQuestion(ReferenceFrame frame, Raster raster, long cell, boolean regions) {
   private static final List<String> FIELDS =
       List.of("bbox", "cell", "time", "regions", "max_staleness");
 
@@ -34,40 +26,46 @@ public record GridQuestion(
   /** A cell of this level is wider than any service area is in cells. */
   private static final int MAX_LEVEL = 24;
 
-  /** Reads the body of {@code POST /v1/grid}. */
-  public static GridQuestion read(Parameters parameters, ReferenceFrame frame, byte[] body) {
-    return read(parameters, frame, Fields.read(body, FIELDS));
-  }
-
-  private static GridQuestion read(Parameters parameters, ReferenceFrame frame, Fields fields) {
-    When when = new When(fields.start("time"), null, fields.millis("max_staleness"));
-    JsonNode bbox = fields.get("bbox");
-    Bounds view = bbox == null ? frame.rules().bounds() : bounds(bbox);
-    JsonNode cell = fields.get("cell");
-    int level = cell == null ? 0 : level(cell, parameters.minCell());
-    Raster raster =
-        raster(frame, view, level, cell == null ? DEFAULT_CELLS : Limits.MAX_GRID_CELLS);
-    while (raster == null) {
-      if (cell != null) {
-        throw Problem.invalid(
-            "cell",
-            "gives more than %d cells; use a larger cell or a smaller bbox"
-                .formatted(Limits.MAX_GRID_CELLS));
-      }
-      raster = raster(frame, view, ++level, DEFAULT_CELLS);
+  /**
+   * The body of {@code POST /v1/grid}, which is on no grid until its time is known.
+   *
+   * @param level of the cells, if that is given
+   */
+  public record Body(
+      When when, @Nullable Bounds bbox, int minCell, @Nullable Integer level, boolean regions) {
+    public static Body read(Parameters parameters, byte[] body) {
+      Fields fields = Fields.read(body, FIELDS);
+      JsonNode bbox = fields.get("bbox");
+      JsonNode cell = fields.get("cell");
+      return new Body(
+          new When(fields.start("time"), null, fields.millis("max_staleness")),
+          bbox == null ? null : bounds(bbox),
+          parameters.minCell(),
+          cell == null ? null : levelOf(cell, parameters.minCell()),
+          fields.flag("regions"));
     }
-    return new GridQuestion(
-        frame,
-        raster,
-        (long) parameters.minCell() << level,
-        when,
-        fields.flag("regions"),
-        other -> read(parameters, other, fields));
+
+    public GridQuestion in(ReferenceFrame frame) {
+      Bounds view = bbox == null ? frame.rules().bounds() : bbox;
+      int chosen = level == null ? 0 : level;
+      Raster raster =
+          rasterOf(frame, view, chosen, level == null ? DEFAULT_CELLS : Limits.MAX_GRID_CELLS);
+      while (raster == null) {
+        if (level != null) {
+          throw Problem.invalid(
+              "cell",
+              "gives more than %d cells; use a larger cell or a smaller bbox"
+                  .formatted(Limits.MAX_GRID_CELLS));
+        }
+        raster = rasterOf(frame, view, ++chosen, DEFAULT_CELLS);
+      }
+      return new GridQuestion(frame, raster, (long) minCell << chosen, regions);
+    }
   }
 
-  /** This question on the grid of the epoch that answers it. */
-  public GridQuestion in(ReferenceFrame other) {
-    return other.rules().equals(frame.rules()) ? this : source.apply(other);
+  /** Whether it is on an epoch's grid. It is on a later one if that epoch did not serve it. */
+  public boolean isIn(ReferenceFrame other) {
+    return other.rules().equals(frame.rules());
   }
 
   public int cells() {
@@ -75,7 +73,7 @@ public record GridQuestion(
   }
 
   /** The squares of a level that meet a view, or null if there are more than {@code most}. */
-  private static @Nullable Raster raster(ReferenceFrame frame, Bounds view, int level, int most) {
+  private static @Nullable Raster rasterOf(ReferenceFrame frame, Bounds view, int level, int most) {
     try {
       Raster raster = Raster.cells(frame, view, level);
       return raster.columns() * raster.rows() <= most ? raster : null;
@@ -87,7 +85,7 @@ public record GridQuestion(
     }
   }
 
-  private static int level(JsonNode cell, int minCell) {
+  private static int levelOf(JsonNode cell, int minCell) {
     for (int level = 0; level <= MAX_LEVEL; level++) {
       if (cell.isNumber() && cell.doubleValue() == (double) ((long) minCell << level)) {
         return level;

@@ -15,7 +15,10 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
   private static final List<String> FIELDS =
       List.of("place", "area", "from", "to", "step", "forecast", "max_staleness");
 
-  /** Reads the body of {@code POST /v1/count}. Slow for an area with many vertices. */
+  /**
+   * Reads the body of {@code POST /v1/count}, in the newest frame. Slow for an area with many
+   * vertices.
+   */
   public static Question read(ReferenceFrame frame, byte[] body) {
     Fields fields = Fields.read(body, FIELDS);
     When when = new When(fields.start("from"), fields.end("to"), fields.millis("max_staleness"));
@@ -47,6 +50,6 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
         throw Problem.invalid("area." + field, "belongs beside 'area', not inside it");
       }
     }
-    return new Where.Drawn(Area.read(frame, area, "area"));
+    return new Where.Drawn(Area.readAnyLength(frame, area, "area"));
   }
 }

@@ -31,9 +31,6 @@ public final class MajorityWatcher implements AutoCloseable {
   private static final long RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 500;
 
-  /** More than an answer's delay can make them seem. */
-  private static final long MAX_CLOCKS_APART_MILLIS = 10_000;
-
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Takes each answer, and throws if it is not to be believed. */
@@ -69,13 +66,13 @@ public final class MajorityWatcher implements AutoCloseable {
   private final Loop loop;
   private final Function<Node, ReadProtocol.Seen> seen;
   private final Sink sink;
+  private final ClusterTime time;
   private final Map<Node, Server> servers = new LinkedHashMap<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private long calls;
   private long forgottenThrough;
   private long leaseEnd = NEVER;
   private long lastRoundBegan = NEVER;
-  private long clockOffset;
   private boolean closed;
 
   MajorityWatcher(NodeContext context, Function<Node, ReadProtocol.Seen> seen, Sink sink) {
@@ -83,6 +80,7 @@ public final class MajorityWatcher implements AutoCloseable {
     this.seen = seen;
     this.sink = sink;
     loop = context.loop();
+    time = new ClusterTime(loop, context.settings().parameters());
   }
 
   /** Sets which servers there are. */
@@ -118,9 +116,8 @@ public final class MajorityWatcher implements AutoCloseable {
     return leaseEnd != NEVER;
   }
 
-  /** The median of the servers' clocks, so that no one bad clock makes data stale. */
-  long wallMillis() {
-    return loop.elapsedMillis() + clockOffset;
+  ClusterTime time() {
+    return time;
   }
 
   /** Names a clock that is far from the others: one more like it could move their median. */
@@ -133,8 +130,8 @@ public final class MajorityWatcher implements AutoCloseable {
     Server last = byClock.get(0);
     Server first = Iterables.getLast(byClock);
     long apart = first.clockOffset - last.clockOffset;
-    return apart <= MAX_CLOCKS_APART_MILLIS
-        ? Optional.empty()
+    return apart <= ClusterTime.MAX_STEP_MILLIS
+        ? time.problem()
         : Optional.of(
             "it goes by the storage servers' clocks, and %s's is %d s ahead of %s's; mend the wrong one"
                 .formatted(first.node.name(), apart / 1000, last.node.name()));
@@ -175,11 +172,11 @@ public final class MajorityWatcher implements AutoCloseable {
     List<Server> heard = lately();
     if (Quorum.reached(heard.size(), servers.size())) {
       leaseEnd = reachedByMost(server -> server.spokeAt) + LEASE_MILLIS;
-      clockOffset =
+      time.onStorageClocks(
           heard.stream()
               .mapToLong(server -> server.clockOffset)
               .sorted()
-              .toArray()[heard.size() / 2];
+              .toArray()[heard.size() / 2]);
     }
   }
 

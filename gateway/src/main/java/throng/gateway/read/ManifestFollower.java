@@ -97,10 +97,7 @@ public final class ManifestFollower {
     return frames;
   }
 
-  /**
-   * The frame of the newest epoch, in which questions are read: no earlier one serves more ground.
-   * Any thread may ask.
-   */
+  /** The frame of the newest epoch: no earlier one serves more ground. Any thread may ask. */
   public ReferenceFrame frame() {
     return frame;
   }
@@ -274,6 +271,7 @@ public final class ManifestFollower {
       lineage.add(manifest);
       range = new StoredRange(manifest.epoch(), range.first(), manifest.expiredBefore());
       frame = frames.of(manifest.totals());
+      majority.time().onNewest(manifest.epoch());
       propagation.expect(manifest, replicas);
       context.loop().schedule(RELAY_AFTER_MILLIS, () -> relay(manifest.id(), signed));
       listeners.forEach(listener -> listener.accept(manifest));

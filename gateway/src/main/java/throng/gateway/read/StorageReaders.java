@@ -6,6 +6,7 @@ import throng.net.node.NodeContext;
 public record StorageReaders(
     ManifestFollower follower,
     WindowResolver resolver,
+    EpochFrames frames,
     SummaryCache summaries,
     PlaceCounts placeCounts,
     HistoryReader past,
@@ -43,6 +44,7 @@ public record StorageReaders(
     return new StorageReaders(
         follower,
         new WindowResolver(context.settings().parameters(), follower, newest, recent::asked),
+        new EpochFrames(follower, summaries),
         summaries,
         new PlaceCounts(context.network(), follower.frames().epochs(), follower),
         past,

@@ -129,7 +129,7 @@ public final class WindowResolver {
     if (!majority.current()) {
       throw noMajority();
     }
-    long age = majority.wallMillis() - epochs.endMillis(range.newest());
+    long age = majority.time().millis() - epochs.endMillis(range.newest());
     long allowed =
         when.maxStalenessMillis() == 0 ? defaultStalenessMillis() : when.maxStalenessMillis();
     if (parameters.clock() == ClockSource.WALL && age > allowed) {

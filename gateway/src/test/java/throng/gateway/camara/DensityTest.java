@@ -10,7 +10,6 @@ import java.util.List;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.PolygonArea;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.locationtech.jts.geom.Envelope;
 import throng.gateway.GatewayCluster;
 import throng.model.Bounds;
@@ -285,7 +284,6 @@ class DensityTest extends OperationTest {
   }
 
   @Test
-  @ExpectedToFail("ops-7: a closed period's people are divided by the ground that is served today")
   void aClosedDensityOnTheEdgeStaysAsItWasWhenTheServiceAreaWidens() {
     String edge = body(polygon(new Bounds(9.996, 45.069, 10.004, 45.071)), NOW - 2, NOW, "");
     JsonNode before = answer(edge);

@@ -236,4 +236,17 @@ class DeviceCountTest extends OperationTest {
     assertThat(refusal(valid(times))).isEqualTo(BAD + "UNSUPPORTED_SYNC_RESPONSE");
     assertThat(refusal(valid(times + "," + SINK))).isEqualTo(unsupported());
   }
+
+  @Test
+  void aClosedPeriodsStatusStaysAsItWasWhenTheServiceAreaWidens() {
+    String third = polygon(new Bounds(9.992, 45.069, 10.004, 45.071));
+    String body = "{'area':" + third + times(FIRST, NOW) + "}";
+    assertNoCount(body, "AREA_NOT_SUPPORTED");
+
+    cluster.publisher.follow(new Rules(2, new Bounds(9.7, 44.9, 10.3, 45.3), 20, 0.5, 0));
+    cluster.publisher.publish(NOW + 360);
+    cluster.world.runFor(100);
+
+    assertNoCount(body, "AREA_NOT_SUPPORTED");
+  }
 }

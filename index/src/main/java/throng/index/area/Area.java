@@ -116,6 +116,11 @@ public final class Area {
     return new AreaFactory(frame).read(json, field);
   }
 
+  /** The same, before it is known in which frame it must be {@link #limited}. */
+  public static Area readAnyLength(ReferenceFrame frame, JsonNode json, String field) {
+    return new AreaFactory(frame, /* anyLength= */ true).read(json, field);
+  }
+
   /** Takes valid polygons in longitude and latitude. */
   public static Area of(ReferenceFrame frame, Geometry lonLat, String field) {
     return new AreaFactory(frame).polygons(lonLat, field);
@@ -147,6 +152,17 @@ public final class Area {
   /** Under 50 bytes for a rectangle or a circle. Ways of writing one polygon give equal bytes. */
   public byte[] encode() {
     return encoded.clone();
+  }
+
+  /** This area, unless it is polygons with too long an outline. */
+  public Area limited(String field) {
+    if (innerCells > MAX_OUTLINE_CELLS && !(shape instanceof Disc)) {
+      throw AreaException.invalid(
+          field,
+          "has an outline %d cells long, and the limit is %d; simplify it"
+              .formatted(innerCells, MAX_OUTLINE_CELLS));
+    }
+    return this;
   }
 
   /** Whether a part of what was asked for lay outside the service area. */
@@ -273,6 +289,11 @@ public final class Area {
     return isIn(other)
         ? Optional.of(this)
         : inOtherFrames.computeIfAbsent(other.rules(), rules -> remake(other));
+  }
+
+  /** As {@link #in}, but it throws if it lies outside. */
+  public Area within(ReferenceFrame other) {
+    return in(other).orElseGet(() -> source.apply(other));
   }
 
   public boolean isIn(ReferenceFrame other) {

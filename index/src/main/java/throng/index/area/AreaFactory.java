@@ -33,11 +33,17 @@ final class AreaFactory {
   private static final double MIN_RADIUS = 0.1;
 
   private final ReferenceFrame frame;
+  private final boolean anyLength;
   private final Grid grid;
   private final Envelope degrees;
 
   AreaFactory(ReferenceFrame frame) {
+    this(frame, /* anyLength= */ false);
+  }
+
+  AreaFactory(ReferenceFrame frame, boolean anyLength) {
     this.frame = frame;
+    this.anyLength = anyLength;
     grid = frame.grid();
     degrees =
         new Envelope(
@@ -68,7 +74,8 @@ final class AreaFactory {
   }
 
   private Area polygons(Geometry lonLat, String field, Function<ReferenceFrame, Area> source) {
-    return limited(unlimited(lonLat, field, source), field);
+    Area area = unlimited(lonLat, field, source);
+    return anyLength ? area : area.limited(field);
   }
 
   private Area unlimited(Geometry lonLat, String field, Function<ReferenceFrame, Area> source) {
@@ -138,8 +145,8 @@ final class AreaFactory {
     }
     Function<ReferenceFrame, Area> source =
         other -> Area.of(other, Polygons.map(served, grid::longitude, grid::latitude), "area");
-    return limited(
-        polygons(served, kind == CLIPPED_POLYGONS, source, served.getNumPoints()), "area");
+    return polygons(served, kind == CLIPPED_POLYGONS, source, served.getNumPoints())
+        .limited("area");
   }
 
   private static double number(Input in) {
@@ -158,16 +165,6 @@ final class AreaFactory {
         FORMAT.wrap(out.toByteArray()),
         source,
         drawnVertices);
-  }
-
-  private static Area limited(Area area, String field) {
-    if (area.innerCells() > Area.MAX_OUTLINE_CELLS) {
-      throw AreaException.invalid(
-          field,
-          "has an outline %d cells long, and the limit is %d; simplify it"
-              .formatted(area.innerCells(), Area.MAX_OUTLINE_CELLS));
-    }
-    return area;
   }
 
   private boolean isServed(Geometry projected) {
