@@ -93,6 +93,8 @@ public final class Feed implements AutoCloseable {
         (tag, epoch, verdict, sentMillis, answeredMillis) -> {
           if (verdict == Verdict.LATE) {
             noteLate();
+          } else if (verdict == Verdict.INVALID) {
+            noteInvalid();
           }
           try {
             verdicts.onVerdict(tag, epoch, verdict, sentMillis, answeredMillis);
@@ -282,6 +284,14 @@ public final class Feed implements AutoCloseable {
     }
   }
 
+  /**
+   * Tells coverage of a report that the caller could not read, and so can't send. If such reports
+   * become more, the phones that fall silent are missing rather than switched off.
+   */
+  public void noteInvalid() {
+    session.lateness.noteUnnamed();
+  }
+
   /** Whether {@link #send} would not wait. */
   public boolean hasRoom() {
     return session.accumulator.hasRoom();
@@ -400,11 +410,15 @@ public final class Feed implements AutoCloseable {
                 moving ? (int) (speed * 100 + 0.5) : 0,
                 moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0);
     if (refusal != null) {
+      boolean inside = serves(lat, lon, epoch);
+      if (inside) {
+        session.noteRefusal(refusal, phone, timeMillis, units(lat), units(lon));
+      }
       // A report that could not have counted at any time is no loss, and its verdict says so.
       refuse(
           tag,
           session.accumulator.epochOf(refusal, epoch, timeMillis),
-          serves(lat, lon, epoch) ? refusal : Verdict.OUTSIDE);
+          inside ? refusal : Verdict.OUTSIDE);
     }
   }
 
@@ -414,6 +428,7 @@ public final class Feed implements AutoCloseable {
             ? Verdict.FUTURE
             : session.accumulator.add(tag, phone, epoch, timeMillis, Rows.NO_POSITION, 0, 0, 0);
     if (refusal != null) {
+      session.noteRefusal(refusal, phone, timeMillis, Rows.NO_POSITION, 0);
       refuse(tag, session.accumulator.epochOf(refusal, epoch, timeMillis), Verdict.INACCURATE);
     }
   }

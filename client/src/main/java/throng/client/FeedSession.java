@@ -30,6 +30,9 @@ final class FeedSession {
   /** A feed that stands still this long may miss reports. */
   private static final long STALL_MILLIS = 1000;
 
+  /** A report that is older than its carry by more says little of who is on, or where. */
+  private static final long NOTICE_MILLIS = 300_000;
+
   final ReportAccumulator accumulator;
   final ProxyMetadata proxies;
   final LatenessReporter lateness;
@@ -74,7 +77,7 @@ final class FeedSession {
     tracker = new VerdictTracker(loop, accumulator, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
-    progressReporter = new ProgressReporter(feed, loop, proxies);
+    progressReporter = new ProgressReporter(feed, settings.name(), loop, proxies);
     lateness = new LatenessReporter(feed, loop, proxies, this::review);
     reporting = wholeSource;
     loop.execute(this::start);
@@ -107,6 +110,23 @@ final class FeedSession {
     }
     long now = clockEpoch();
     return now != Epochs.NONE && epoch > now + 1;
+  }
+
+  /**
+   * Lets coverage know of a report that was refused at once. A replay's refusals say nothing of who
+   * is on, and the proxies know whom they shed. Any thread may call this.
+   */
+  void noteRefusal(Verdict refusal, long phone, long timeMillis, int latitude, int longitude) {
+    long now = proxies.nowMillis();
+    if (feedClock || refusal == Verdict.OVERLOADED || now == View.NO_TIME) {
+      return;
+    }
+    if (refusal == Verdict.LATE
+        && now - timeMillis <= proxies.rules().carryMillis() + NOTICE_MILLIS) {
+      accumulator.addNotice(phone, now, latitude, longitude);
+    } else {
+      lateness.noteUnnamed();
+    }
   }
 
   private void start() {

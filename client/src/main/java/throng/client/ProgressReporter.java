@@ -24,10 +24,10 @@ final class ProgressReporter {
   private long toldAt = Long.MIN_VALUE / 2;
   private int calls;
 
-  ProgressReporter(long feed, Loop loop, ProxyMetadata proxies) {
+  ProgressReporter(long feed, String certificate, Loop loop, ProxyMetadata proxies) {
     this.loop = loop;
     this.proxies = proxies;
-    progress = new Progress(feed, Epochs.NONE, false, List.of());
+    progress = new Progress(feed, Epochs.NONE, false, List.of(), certificate);
   }
 
   /** Completes once so many proxies wait for this feed that time can't pass it. */
@@ -42,7 +42,7 @@ final class ProgressReporter {
   }
 
   void tell(long epoch, boolean done, List<Due> due) {
-    Progress next = new Progress(progress.feed(), epoch, done, due);
+    Progress next = new Progress(progress.feed(), epoch, done, due, progress.certificate());
     long renew = joined.isDone() ? RENEW_MILLIS : RENEW_MILLIS / 5;
     if (!next.equals(progress)) {
       informed.clear();

@@ -3,8 +3,10 @@ package throng.client;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Parcel;
@@ -48,6 +50,8 @@ final class ReportAccumulator {
   private long lastEpoch = Epochs.NONE;
   private PendingParcel[] lastFilling = new PendingParcel[0];
   private int lastAdmitted;
+  private Set<Long> noticed = new HashSet<>();
+  private long noticedIn = Epochs.NONE;
   private OpenEpochs open = OpenEpochs.UNKNOWN;
   private int capacity = 16;
   private long moved;
@@ -115,26 +119,34 @@ final class ReportAccumulator {
     if (!admits(phone, epoch)) {
       return Verdict.OVERLOADED;
     }
-    int shard = Shards.of(phone);
-    PendingParcel parcel = lastFilling[shard];
-    if (parcel == null || parcel.size() == Parcel.MAX_ROWS) {
-      parcel = new PendingParcel(epoch, shard, loop.wallMillis(), capacity);
-      lastFilling[shard] = parcel;
-      enter(parcel);
-    }
-    parcel.add(
-        tag,
-        phone,
-        latitude,
-        longitude,
-        speed,
-        heading,
-        (int) (timeMillis - epochs.startMillis(epoch)));
+    parcelOf(phone)
+        .add(
+            tag,
+            phone,
+            latitude,
+            longitude,
+            speed,
+            heading,
+            (int) (timeMillis - epochs.startMillis(epoch)));
     moved += epoch == own ? 0 : 1;
     rowsAtNewest += epoch == newest ? 1 : 0;
     rowsBeforeNewest += epoch == newest - 1 ? 1 : 0;
     added();
     return null;
+  }
+
+  /** Adds a {@linkplain Rows notice} of a report that was just refused: one a phone and epoch. */
+  synchronized void addNotice(long phone, long nowMillis, int latitude, int longitude) {
+    long epoch = Math.max(epochs.at(nowMillis), firstOpen());
+    if (epoch != noticedIn) {
+      noticed = new HashSet<>();
+      noticedIn = epoch;
+    }
+    if (admits(phone, epoch) && noticed.add(phone)) {
+      int time = Rows.NOTICE + (int) Math.max(0, nowMillis - epochs.startMillis(epoch));
+      parcelOf(phone).add(0, phone, latitude, longitude, 0, 0, time);
+      added();
+    }
   }
 
   /**
@@ -198,6 +210,18 @@ final class ReportAccumulator {
       lastEpoch = epoch;
     }
     return lastAdmitted == Shedding.ALL || Shedding.admits(phone, epoch, lastAdmitted);
+  }
+
+  /** One with room, of the epoch that was last turned to. */
+  private PendingParcel parcelOf(long phone) {
+    int shard = Shards.of(phone);
+    PendingParcel parcel = lastFilling[shard];
+    if (parcel == null || parcel.size() == Parcel.MAX_ROWS) {
+      parcel = new PendingParcel(lastEpoch, shard, loop.wallMillis(), capacity);
+      lastFilling[shard] = parcel;
+      enter(parcel);
+    }
+    return parcel;
   }
 
   private void enter(PendingParcel parcel) {
@@ -267,6 +291,9 @@ final class ReportAccumulator {
     // The next parcels will be about as large as these, so most never have to grow.
     capacity = Math.min(Parcel.MAX_ROWS, 16 + buffered / Shards.COUNT * 5 / 4);
     parcels = new ArrayList<>();
+    if (noticedIn < open.first()) {
+      noticed = new HashSet<>();
+    }
     filling.clear();
     lastEpoch = Epochs.NONE;
     buffered = 0;

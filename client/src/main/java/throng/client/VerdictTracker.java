@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.net.loop.Loop;
@@ -86,7 +87,7 @@ final class VerdictTracker {
     epochs.headMap(closed, true).values().removeIf(account -> account.unanswered == 0);
   }
 
-  /** A row whose verdict is null will get one as part of another parcel. */
+  /** A row whose verdict is null will get one as part of another parcel. A notice gets none. */
   void answer(PendingParcel parcel, IntFunction<@Nullable Verdict> verdictOfRow) {
     if (parcel.answered) {
       return;
@@ -95,7 +96,7 @@ final class VerdictTracker {
     synchronized (listener) {
       for (int row = 0; row < parcel.size(); row++) {
         Verdict verdict = verdictOfRow.apply(row);
-        if (verdict != null) {
+        if (verdict != null && !Rows.isNotice(parcel.rows().time(row))) {
           listener.onVerdict(parcel.tag(row), parcel.epoch, verdict, parcel.sentMillis, now);
         }
       }

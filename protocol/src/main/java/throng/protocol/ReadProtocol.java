@@ -1,5 +1,6 @@
 package throng.protocol;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ public final class ReadProtocol {
   public static final long WATCH_MILLIS = 1000;
 
   private static final Set<Role> READERS = Set.of(Role.GATEWAY, Role.OPERATOR, Role.STORAGE);
+
+  /** Proxies that have lost their ledger read where the crowds were. */
+  private static final Set<Role> AND_PROXIES = Sets.union(READERS, Set.of(Role.PROXY));
 
   /**
    * What the caller already has.
@@ -150,7 +154,7 @@ public final class ReadProtocol {
    * UNAVAILABLE}.
    */
   public static final RpcMethod<AnchoredRead<Range>, List<EpochSummary>> SUMMARIES =
-      new RpcMethod<>(47, "summaries", AnchoredRead.wire(RANGE), EpochSummary.WIRE, READERS);
+      new RpcMethod<>(47, "summaries", AnchoredRead.wire(RANGE), EpochSummary.WIRE, AND_PROXIES);
 
   /** As {@link #SUMMARIES}, with the counts of one place. */
   public static final RpcMethod<AnchoredRead<PlaceRange>, List<EpochSummary>> PLACE_SUMMARIES =
@@ -174,7 +178,7 @@ public final class ReadProtocol {
           "read-blocks",
           AnchoredRead.wire(Slice.LIST),
           SliceResult.wire(VarintCodec.BYTES.list(Slice.MAX_EPOCHS)),
-          READERS);
+          AND_PROXIES);
 
   /**
    * The files of compacted copies. A server answers for nothing where it has none, or where its

@@ -25,8 +25,12 @@ import throng.net.node.NodeStatus;
 import throng.net.node.Service;
 import throng.net.rpc.Empty;
 import throng.protocol.AdminProtocol;
+import throng.protocol.EpochSummary;
 import throng.protocol.Notice;
 import throng.protocol.PublishProtocol;
+import throng.protocol.ReadProtocol;
+import throng.protocol.Slice;
+import throng.protocol.SliceResult;
 
 /** Stands in for all storage servers, and checks everything that any of them receives. */
 public final class FakeStorage {
@@ -77,6 +81,12 @@ public final class FakeStorage {
         .router()
         .answer(PublishProtocol.CLOCK, any -> new AdminProtocol.Time(context.loop().wallMillis()));
     context.router().answer(PublishProtocol.TIP, any -> claims.getOrDefault(name, tip(name)));
+    context.router().answer(ReadProtocol.SUMMARIES, read -> summaries(read.request()));
+    context
+        .router()
+        .answer(
+            ReadProtocol.BLOCKS,
+            read -> read.request().stream().map(slice -> read(context, slice)).toList());
     return new Service() {
       @Override
       public NodeStatus status() {
@@ -144,6 +154,22 @@ public final class FakeStorage {
 
   public CloakedObjects objects(long epoch) {
     return Partitions.join(blocks(epoch));
+  }
+
+  private List<EpochSummary> summaries(ReadProtocol.Range range) {
+    return manifests.subMap(range.from(), range.to()).values().stream()
+        .map(stored -> EpochSummary.of(Manifest.decode(stored.bytes)))
+        .toList();
+  }
+
+  private SliceResult<List<byte[]>> read(NodeContext context, Slice slice) {
+    long first =
+        slice.span() * Placement.SPAN_MILLIS / context.settings().parameters().epochMillis();
+    return new SliceResult<>(
+        slice,
+        slice.epochs().stream()
+            .mapToObj(epoch -> blocks.get(new Key(first + epoch, slice.partition())).bytes)
+            .toList());
   }
 
   private static Key keyOf(byte[] bytes) {

@@ -282,6 +282,7 @@ final class Feeder {
     }
 
     private void invalid(String phone, long line, String cause) {
+      feed.noteInvalid();
       refuse(announce(phone), Epochs.NONE, Verdict.INVALID);
       long invalid = totals.of(Verdict.INVALID);
       if (invalid <= MAX_INVALID_SHOWN) {

@@ -79,13 +79,20 @@ public final class FeedProtocol {
    * @param epoch the feed has passed all earlier epochs; under the feed clock, with every receipt
    * @param done it will send nothing more, so nothing need wait for it
    * @param due for the epochs that it has passed, from the newest published; null if it won't say
+   * @param certificate the name of the feed's, whose revocation closes it; null if it won't say
    */
   public record Progress(
       @JsonDeserialize(using = FeedId.class) long feed,
       long epoch,
       boolean done,
-      @Nullable List<Due> due) {
+      @Nullable List<Due> due,
+      @Nullable String certificate) {
     public static final int MAX_DUE = 128;
+
+    /** Of a feed that does not name its certificate. */
+    public Progress(long feed, long epoch, boolean done, @Nullable List<Due> due) {
+      this(feed, epoch, done, due, null);
+    }
 
     public boolean passed(long other) {
       return done || epoch > other;
@@ -135,14 +142,19 @@ public final class FeedProtocol {
   public static final RpcMethod<Ask, Rulings> ASK = cbor(103, "ask", Ask.class, Rulings.class);
 
   /**
-   * The reports that were late since a feed last said.
+   * The reports that were late or unusable since a feed last said.
    *
    * @param moved those that went into a later epoch than their own
    * @param refused those whose verdict was {@code late}
-   * @param feed lets the proxies tell that its source lags; null if it won't say
+   * @param unnamed those that it refused, as invalid or for their time, with no {@linkplain Rows
+   *     notice}
+   * @param feed lets the proxies tell that its source is failing; null if it won't say
    */
   public record Lateness(
-      long moved, long refused, @JsonDeserialize(using = FeedId.class) @Nullable Long feed) {}
+      long moved,
+      long refused,
+      long unnamed,
+      @JsonDeserialize(using = FeedId.class) @Nullable Long feed) {}
 
   public static final RpcMethod<Lateness, Empty> LATENESS =
       cbor(105, "lateness", Lateness.class, Empty.class);

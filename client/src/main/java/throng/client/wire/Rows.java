@@ -4,6 +4,8 @@ import static throng.client.wire.LittleEndian.CHAR;
 import static throng.client.wire.LittleEndian.INT;
 import static throng.client.wire.LittleEndian.LONG;
 
+import throng.model.Epochs;
+
 /**
  * Reports as a feed sends them, read in place. All fields are little-endian.
  *
@@ -15,6 +17,10 @@ import static throng.client.wire.LittleEndian.LONG;
  * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned
  * 20  time       4 bytes  ms from the start of the batch's epoch; negative for a late report
  * </pre>
+ *
+ * <p>A row may also be a <i>notice</i>, that the feed has refused a report of its phone as late. It
+ * counts nowhere, and only tells coverage that the phone is on. Its time is {@link #NOTICE} plus
+ * that of the refusal.
  */
 public final class Rows {
   public static final int BYTES = 24;
@@ -31,10 +37,17 @@ public final class Rows {
   /** The latitude of a report whose position is withheld. Its phone is nowhere. */
   public static final int NO_POSITION = Integer.MIN_VALUE;
 
+  /** No report is nearly as old, so a proxy that knows no notices refuses one as late. */
+  public static final int NOTICE = Integer.MIN_VALUE;
+
   private final byte[] bytes;
 
   public Rows(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  public static boolean isNotice(int time) {
+    return time < NOTICE + Epochs.SLOT_MILLIS;
   }
 
   /** Gives every row of {@link #UNTIMED_BYTES} the same time. */

@@ -1,7 +1,10 @@
 package throng.proxy.decisions;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -19,6 +22,7 @@ import throng.model.Output;
  * @param released the newest epoch that was no gap
  * @param sources those whose phones the tables have, or should have, by rising id
  * @param unknownThrough no epoch up to this one has a coverage
+ * @param catalog as it was in the {@code released} epoch
  * @param crowds the phones, counted or missing, of each crowded tile when coverage was last known
  * @param dark the tiles whose crowd is missing, though no table remembers it any more
  */
@@ -26,21 +30,24 @@ public record CoverageMemory(
     long released,
     List<Source> sources,
     long unknownThrough,
+    Certificates.Mark catalog,
     SortedMap<Integer, Integer> crowds,
     SortedMap<Integer, DarkTile> dark) {
   public static final CoverageMemory NONE =
       new CoverageMemory(
-          Epochs.NONE, List.of(), Epochs.NONE, ImmutableSortedMap.of(), ImmutableSortedMap.of());
+          Epochs.NONE,
+          List.of(),
+          Epochs.NONE,
+          new Certificates.Mark(0, 0),
+          ImmutableSortedMap.of(),
+          ImmutableSortedMap.of());
 
   /**
    * One source. Its phones are as if none had been shed.
    *
+   * @param certificate its {@linkplain Certificates number}
    * @param first the first epoch that had its reports
    * @param heard the last that had
-   * @param owed for how many more epochs of reports its silent phones may be missing
-   * @param lost the most reports that it has lost since it began to fail, or {@link #ANY_NUMBER}
-   * @param hurt whether the trouble that it owes them for has really silenced phones
-   * @param usualAbsent how many of its phones fell silent in the last epoch in which it was well
    * @param phones those that last came through it, counted or missing; if they are forgotten, as
    *     many as there were before
    * @param peak its phones before it began to fail
@@ -48,17 +55,24 @@ public record CoverageMemory(
    */
   public record Source(
       int id,
+      int certificate,
       long first,
       long heard,
-      int owed,
-      int lost,
-      boolean hurt,
-      long usualAbsent,
+      Trouble trouble,
+      Usual usual,
       long phones,
       long peak,
       boolean closed,
       long forgottenIn) {
-    public static final int ANY_NUMBER = Integer.MAX_VALUE;
+    /** A source that is well. Until it names a certificate, it is taken for that one's JSON. */
+    public static Source of(int id, long first, long heard, long phones, boolean closed) {
+      return new Source(
+          id, id, first, heard, Trouble.NONE, Usual.UNKNOWN, phones, phones, closed, Epochs.NONE);
+    }
+
+    public int owed() {
+      return trouble.owed;
+    }
 
     public boolean forgotten() {
       return forgottenIn != Epochs.NONE;
@@ -66,36 +80,108 @@ public record CoverageMemory(
 
     private Source asClosed() {
       return new Source(
-          id, first, heard, owed, lost, hurt, usualAbsent, phones, peak, true, forgottenIn);
-    }
-
-    /** A source that is well. */
-    public static Source of(int id, long first, long heard, long phones, boolean closed) {
-      return new Source(id, first, heard, 0, 0, false, 0, phones, phones, closed, Epochs.NONE);
+          id, certificate, first, heard, trouble, usual, phones, peak, true, forgottenIn);
     }
 
     public Source owing(int epochs) {
+      Trouble longer = new Trouble(epochs, trouble.lost, trouble.unnamed, trouble.hurt);
       return new Source(
-          id, first, heard, epochs, lost, hurt, usualAbsent, phones, peak, closed, forgottenIn);
+          id, certificate, first, heard, longer, usual, phones, peak, closed, forgottenIn);
     }
 
     public Source asRememberedWith(long phonesNow) {
       return new Source(
-          id, first, heard, owed, lost, hurt, usualAbsent, phonesNow, peak, closed, Epochs.NONE);
+          id, certificate, first, heard, trouble, usual, phonesNow, peak, closed, Epochs.NONE);
     }
 
     public Source asForgottenIn(long epoch) {
-      return new Source(
-          id, first, heard, owed, lost, hurt, usualAbsent, phones, peak, closed, epoch);
+      return new Source(id, certificate, first, heard, trouble, usual, phones, peak, closed, epoch);
     }
+
+    private void write(Output out) {
+      out.signed(id).signed(certificate).signed(first).signed(heard);
+      out.unsigned(trouble.owed).unsigned(trouble.lost).unsigned(trouble.unnamed);
+      out.unsigned(trouble.hurt ? 1 : 0);
+      out.unsigned(usual.absent).signed(usual.from).signed(usual.through).signed(usual.unnamed);
+      out.unsigned(phones).unsigned(peak).unsigned(closed ? 1 : 0).signed(forgottenIn);
+    }
+
+    private static Source read(Input in) {
+      return new Source(
+          (int) in.signed(),
+          (int) in.signed(),
+          in.signed(),
+          in.signed(),
+          new Trouble(number(in), number(in), number(in), in.upTo(1) == 1),
+          new Usual(in.unsigned(), in.signed(), in.signed(), (int) in.signed()),
+          in.unsigned(),
+          in.unsigned(),
+          in.upTo(1) == 1,
+          in.signed());
+    }
+  }
+
+  /**
+   * A source's last trouble.
+   *
+   * @param owed for how many more epochs of reports its silent phones may be missing
+   * @param lost the most reports that it has lost since it began to fail, or {@link #ANY_NUMBER}
+   * @param unnamed the most phones that it keeps out by refusing reports without a notice
+   * @param hurt whether the trouble has really silenced phones
+   */
+  public record Trouble(int owed, int lost, int unnamed, boolean hurt) {
+    public static final int ANY_NUMBER = Integer.MAX_VALUE;
+    private static final Trouble NONE = new Trouble(0, 0, 0, false);
+  }
+
+  /**
+   * How a source is when it is well.
+   *
+   * @param absent how many of its phones fell silent in the last such epoch
+   * @param from the first of its last run of such epochs
+   * @param through the last of that run
+   * @param unnamed the reports that it refuses without a notice, for 10,000 that it delivers;
+   *     negative until it has delivered any
+   */
+  public record Usual(long absent, long from, long through, int unnamed) {
+    private static final Usual UNKNOWN = new Usual(0, Epochs.NONE, Epochs.NONE, -1);
   }
 
   /**
    * A tile whose crowd is missing.
    *
    * @param back the epoch in which it reported again, or {@link Epochs#NONE}
+   * @param certificates those of the sources that may have had the crowd
    */
-  public record DarkTile(int phones, long back) {}
+  public record DarkTile(int phones, long back, Set<Integer> certificates) {
+    public DarkTile {
+      certificates = ImmutableSortedSet.copyOf(certificates);
+    }
+
+    public DarkTile plus(DarkTile other) {
+      return new DarkTile(
+          phones + other.phones, back, Sets.union(certificates, other.certificates));
+    }
+
+    public DarkTile backIn(long epoch) {
+      return new DarkTile(phones, epoch, certificates);
+    }
+
+    private void write(Output out) {
+      out.unsigned(phones).signed(back).unsigned(certificates.size());
+      certificates.forEach(out::signed);
+    }
+
+    private static DarkTile read(Input in) {
+      int phones = number(in);
+      long back = in.signed();
+      Set<Integer> certificates = new HashSet<>();
+      for (int left = in.length(); left > 0; left--) {
+        certificates.add((int) in.signed());
+      }
+      return new DarkTile(phones, back, certificates);
+    }
+  }
 
   public CoverageMemory {
     sources = List.copyOf(sources);
@@ -106,12 +192,12 @@ public record CoverageMemory(
   public CoverageMemory withClosed(IntPredicate closed) {
     List<Source> others =
         sources.stream().map(each -> closed.test(each.id) ? each.asClosed() : each).toList();
-    return new CoverageMemory(released, others, unknownThrough, crowds, dark);
+    return new CoverageMemory(released, others, unknownThrough, catalog, crowds, dark);
   }
 
   public CoverageMemory withTiles(
       SortedMap<Integer, Integer> otherCrowds, SortedMap<Integer, DarkTile> otherDark) {
-    return new CoverageMemory(released, sources, unknownThrough, otherCrowds, otherDark);
+    return new CoverageMemory(released, sources, unknownThrough, catalog, otherCrowds, otherDark);
   }
 
   Set<Integer> openSources() {
@@ -123,20 +209,12 @@ public record CoverageMemory(
 
   void write(Output out) {
     out.signed(released).signed(unknownThrough).unsigned(sources.size());
-    for (Source each : sources) {
-      out.signed(each.id)
-          .signed(each.first)
-          .signed(each.heard)
-          .unsigned(each.owed)
-          .unsigned(each.lost);
-      out.unsigned(each.hurt ? 1 : 0).unsigned(each.usualAbsent);
-      out.unsigned(each.phones).unsigned(each.peak).unsigned(each.closed ? 1 : 0);
-      out.signed(each.forgottenIn);
-    }
+    sources.forEach(each -> each.write(out));
+    out.unsigned(catalog.revoked()).unsigned(catalog.nodes());
     out.unsigned(crowds.size());
     crowds.forEach((tile, phones) -> out.unsigned(tile).unsigned(phones));
     out.unsigned(dark.size());
-    dark.forEach((tile, each) -> out.unsigned(tile).unsigned(each.phones).signed(each.back));
+    dark.forEach((tile, each) -> each.write(out.unsigned(tile)));
   }
 
   static CoverageMemory read(Input in) {
@@ -144,29 +222,18 @@ public record CoverageMemory(
     long unknownThrough = in.signed();
     List<Source> sources = new ArrayList<>();
     for (int left = in.length(); left > 0; left--) {
-      sources.add(
-          new Source(
-              (int) in.signed(),
-              in.signed(),
-              in.signed(),
-              number(in),
-              number(in),
-              in.upTo(1) == 1,
-              in.unsigned(),
-              in.unsigned(),
-              in.unsigned(),
-              in.upTo(1) == 1,
-              in.signed()));
+      sources.add(Source.read(in));
     }
+    Certificates.Mark catalog = new Certificates.Mark(number(in), number(in));
     SortedMap<Integer, Integer> crowds = new TreeMap<>();
     for (int left = in.length(); left > 0; left--) {
       crowds.put(number(in), number(in));
     }
     SortedMap<Integer, DarkTile> dark = new TreeMap<>();
     for (int left = in.length(); left > 0; left--) {
-      dark.put(number(in), new DarkTile(number(in), in.signed()));
+      dark.put(number(in), DarkTile.read(in));
     }
-    return new CoverageMemory(released, sources, unknownThrough, crowds, dark);
+    return new CoverageMemory(released, sources, unknownThrough, catalog, crowds, dark);
   }
 
   private static int number(Input in) {

@@ -293,7 +293,7 @@ public final class ReportHolder {
         shedder.shares(),
         sources.progress(),
         sources.turnedAway(),
-        sources.late());
+        sources.unnamed());
   }
 
   /** Only the scan tells this proxy's capacity. Fetching takes as long as the slowest link. */

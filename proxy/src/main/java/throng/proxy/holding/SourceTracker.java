@@ -21,12 +21,14 @@ import throng.net.CallException;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.clock.FeedLeases;
 import throng.proxy.decisions.Decision;
-import throng.proxy.wire.ProxyProtocol.LateRows;
+import throng.proxy.wire.ProxyProtocol.UnnamedRows;
 
-/** What each feed last said that it had sent, and which reports were turned away or late. */
+/** What each feed last said that it had sent, and which reports were turned away or unusable. */
 public final class SourceTracker {
   /** A silent feed is remembered for longer than its phones. */
   private static final long MEMORY_MILLIS = 3_900_000;
+
+  private static final int MAX_NAME = 64;
 
   private static final Comparator<Progress> AGE =
       Comparator.comparing(Progress::done).thenComparingLong(Progress::epoch);
@@ -38,8 +40,8 @@ public final class SourceTracker {
   /** The last epoch in which each source was turned away. */
   private final Map<Integer, Long> turnedAway = new HashMap<>();
 
-  /** For each undecided epoch, the reports that each source refused as late. */
-  private final Table<Long, Integer, Integer> late = HashBasedTable.create();
+  /** For each undecided epoch, the reports that each source refused without a notice. */
+  private final Table<Long, Integer, Integer> unnamed = HashBasedTable.create();
 
   public SourceTracker(Epochs epochs, ClusterClock clock) {
     this.epochs = epochs;
@@ -51,6 +53,10 @@ public final class SourceTracker {
     if (due != null && (due.size() > Progress.MAX_DUE || due.stream().anyMatch(Objects::isNull))) {
       throw new CallException(
           CallException.Code.INVALID, "due must list at most " + Progress.MAX_DUE + " epochs");
+    }
+    String certificate = progress.certificate();
+    if (certificate != null && certificate.length() > MAX_NAME) {
+      throw new CallException(CallException.Code.INVALID, "no certificate has so long a name");
     }
     if (feeds.size() < FeedLeases.MAX_FEEDS || feeds.containsKey(progress.feed())) {
       feeds.merge(
@@ -66,17 +72,19 @@ public final class SourceTracker {
   }
 
   /**
-   * Notes the reports that a feed has just refused as late. A replay's say nothing of its health.
+   * Notes the reports that a feed has just refused without a notice. A replay's say nothing of its
+   * health.
    */
   public void heard(Lateness lateness) {
     Long feed = lateness.feed();
     if (feed != null
-        && lateness.refused() > 0
+        && lateness.unnamed() > 0
         && clock.hasDeadlines()
-        && late.size() < FeedLeases.MAX_FEEDS) {
-      late.row(clock.current())
+        && unnamed.size() < FeedLeases.MAX_FEEDS) {
+      unnamed
+          .row(clock.current())
           .merge(
-              Parcel.source(feed), Ints.saturatedCast(lateness.refused()), IntMath::saturatedAdd);
+              Parcel.source(feed), Ints.saturatedCast(lateness.unnamed()), IntMath::saturatedAdd);
     }
   }
 
@@ -88,9 +96,9 @@ public final class SourceTracker {
     return Sets.filter(sources, source -> done.getOrDefault(source, false));
   }
 
-  List<LateRows> late() {
-    return late.cellSet().stream()
-        .map(each -> new LateRows(each.getColumnKey(), each.getRowKey(), each.getValue()))
+  List<UnnamedRows> unnamed() {
+    return unnamed.cellSet().stream()
+        .map(each -> new UnnamedRows(each.getColumnKey(), each.getRowKey(), each.getValue()))
         .toList();
   }
 
@@ -114,7 +122,7 @@ public final class SourceTracker {
         .removeIf(
             feed ->
                 feed.done() && feed.epoch() <= epoch && !open.contains(Parcel.source(feed.feed())));
-    late.rowKeySet().removeIf(each -> each <= epoch);
+    unnamed.rowKeySet().removeIf(each -> each <= epoch);
     turnedAway.values().removeIf(last -> last <= epoch);
   }
 }

@@ -3,7 +3,6 @@ package throng.proxy.intake;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import com.google.common.hash.Hashing;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +26,7 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
 import throng.net.node.NodeContext;
+import throng.proxy.decisions.Certificates;
 import throng.proxy.intake.JsonReportParser.Body;
 import throng.proxy.intake.JsonReportParser.Row;
 import throng.proxy.peers.CallAdmission;
@@ -112,7 +112,7 @@ public final class JsonIntake implements Admission {
   }
 
   private static int source(Request request) {
-    return Hashing.sha256().hashUnencodedChars(String.valueOf(request.caller())).asInt();
+    return Certificates.number(Objects.requireNonNull(request.caller()).name());
   }
 
   /**
@@ -218,6 +218,7 @@ public final class JsonIntake implements Admission {
       Row row = rows.get(tag);
       Report report = row.report();
       if (report == null) {
+        feed.noteInvalid();
         answers.set(
             tag, new Answer(null, Verdict.INVALID.kind(), Verdict.INVALID.reason(), row.problem()));
       } else {

@@ -1,5 +1,6 @@
 package throng.proxy.phones;
 
+import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
@@ -24,6 +25,22 @@ record ScanWindow(long epoch, int start, int oldest, int end, int admitted) {
 
   boolean sheds(long rank) {
     return admitted < Shedding.ALL && !Shedding.admitsMixed(rank, epoch, admitted);
+  }
+
+  /** In how many epochs, from this one on, a report would stand that came with a notice. */
+  int epochsOfNotice(int rowTime) {
+    return 1 + (int) (fromMiddle(rowTime - Rows.NOTICE) - oldest) / length();
+  }
+
+  /**
+   * Whether a report is so late that it counts in this epoch alone, and may not last to the next.
+   */
+  boolean nearlyTooLate(int time) {
+    return time < start && time - length() < oldest;
+  }
+
+  int length() {
+    return end - start;
   }
 
   /** Converts a row's time, which is from the epoch's start. */

@@ -22,7 +22,9 @@ import throng.proxy.places.Visits;
 
 /**
  * One pass over a shard's last table and its new reports, both in the order of their phones. For
- * each phone the newest report wins. The phone is then in a cell, or nowhere, or has fallen silent.
+ * each phone the newest report wins. The phone is then in a cell, or nowhere, or has fallen silent,
+ * or is on but kept out: its reports come nearly too late, or its feed has given {@linkplain Rows
+ * notice} that they are.
  */
 final class ShardScan {
   /** The position of a phone that has left. No service area holds it, however it is widened. */
@@ -35,6 +37,9 @@ final class ShardScan {
   private static final int SILENT = Integer.MIN_VALUE + 1;
 
   private static final int NO_ROW = -1;
+
+  /** The low bits of an entry's times say in how many epochs a notice of it holds. */
+  private static final int NOTICE_BITS = 9;
 
   private final ScanContext context;
   private final EpochScanner.Input input;
@@ -93,6 +98,7 @@ final class ShardScan {
 
   private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
     long[] table = old.words;
+    int ageEpochs = ageMillis / window.length();
     int at = 0;
     for (long rank;
         (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
@@ -106,25 +112,42 @@ final class ShardScan {
       int source = 0;
       int fixTime = NO_FIX;
       int heardTime = Integer.MIN_VALUE;
-      if (table[old.at + RANK] == rank) {
+      int noticed = 0;
+      boolean known = table[old.at + RANK] == rank;
+      if (known) {
         position = table[old.at + POSITION];
         motion = table[old.at + MOTION];
         source = high(motion);
         fixTime = high(table[old.at + TIMES]);
         fixTime -= fixTime > SILENT ? ageMillis : 0;
-        heardTime = (int) table[old.at + TIMES] - ageMillis;
+        heardTime = ((int) table[old.at + TIMES] >> NOTICE_BITS) - ageMillis;
+        noticed = Math.max(0, ((int) table[old.at + TIMES] & ((1 << NOTICE_BITS) - 1)) - ageEpochs);
         old.advance();
-      } else {
-        sources.addNewPhone(high(reports[at + MOTION]));
       }
-      int first = at;
+      boolean reported = false;
+      int notice = NO_ROW;
       int winner = NO_ROW;
       for (; reports[at + RANK] == rank; at += WORDS) {
         int time = high(reports[at + TIMES]);
         int row = (int) reports[at + TIMES];
+        if (Rows.isNotice(time)) {
+          outcomes.refuse(row, Verdict.LATE);
+          sources.addNotice(high(reports[at + MOTION]));
+          // Another source may only be a late copy of the phone's own.
+          notice = !known || high(reports[at + MOTION]) == source ? at : notice;
+          continue;
+        }
+        if (!known) {
+          sources.addNewPhone(high(reports[at + MOTION]));
+          known = true;
+        }
+        reported = true;
         if (time > heardTime) {
           heardTime = time;
           source = high(reports[at + MOTION]);
+        }
+        if (window.nearlyTooLate(time) && high(reports[at + MOTION]) == source) {
+          noticed = Math.max(noticed, window.epochsOfNotice(Rows.NOTICE));
         }
         if (high(reports[at + POSITION]) == Rows.NO_POSITION) {
           outcomes.refuse(row, Verdict.INACCURATE);
@@ -141,16 +164,27 @@ final class ShardScan {
         }
       }
       motion = pack(source, (int) motion);
+      if (notice != NO_ROW) {
+        noticed = Math.max(noticed, window.epochsOfNotice(high(reports[notice + TIMES])));
+      }
       if (fixTime >= window.oldest()) {
         sources.addPhone(source);
         boolean inside = locate(rank, position, (int) motion, fixTime, winner);
-        next.add(rank, inside ? position : LEFT, motion, pack(fixTime, heardTime));
-      } else if (heardTime >= window.oldest() && (fixTime != SILENT || at > first)) {
+        next.add(rank, inside ? position : LEFT, motion, times(fixTime, heardTime, noticed));
+      } else if (heardTime >= window.oldest() && (fixTime != SILENT || reported)) {
         phones++;
         sources.addPhone(source);
         // Its last position no longer counts, but says where it is missing if its source fails.
         boolean placed = fixTime >= -MISSING_MILLIS;
-        next.add(rank, placed ? position : 0, motion, pack(placed ? fixTime : NO_FIX, heardTime));
+        next.add(
+            rank,
+            placed ? position : 0,
+            motion,
+            times(placed ? fixTime : NO_FIX, heardTime, noticed));
+      } else if (notice != NO_ROW && high(reports[notice + POSITION]) != Rows.NO_POSITION) {
+        keepOut(rank, reports[notice + POSITION], high(reports[notice + MOTION]), noticed);
+      } else if (fixTime != NO_FIX && noticed > 0) {
+        keepOut(rank, position, source, noticed);
       } else if (fixTime != NO_FIX) {
         miss(rank, position, source, fixTime == SILENT, heardTime);
       }
@@ -193,6 +227,19 @@ final class ShardScan {
     return true;
   }
 
+  private static long times(int fixTime, int heardTime, int noticed) {
+    return pack(fixTime, heardTime << NOTICE_BITS | noticed);
+  }
+
+  /** Misses a phone that is known to be on, however its source fares. */
+  private void keepOut(long rank, long position, int source, int noticed) {
+    long cell = grid.cellAt((int) position, high(position));
+    if (cell >= 0) {
+      sources.addRefusedPhone(source, grid.tileOfCell(cell));
+      next.add(rank, position, pack(source, 0), times(SILENT, window.oldest() - 1, noticed));
+    }
+  }
+
   /**
    * Remembers a silent phone for one epoch, and then for as long as its source is failing. Only the
    * sealer knows whether it is, and only after the scan.
@@ -207,7 +254,7 @@ final class ShardScan {
       if (heardTime < -MISSING_MILLIS) {
         sources.addExpiredPhone(source);
       } else {
-        next.add(rank, position, pack(source, 0), pack(SILENT, heardTime));
+        next.add(rank, position, pack(source, 0), times(SILENT, heardTime, 0));
       }
     }
   }

@@ -12,14 +12,25 @@ final class SourceCounts {
 
   private static final class Counts {
     long rows;
+    long notices;
     long phones;
     long newPhones;
     long expired;
     final Int2IntOpenHashMap absent = new Int2IntOpenHashMap(0);
+    final Int2IntOpenHashMap refused = new Int2IntOpenHashMap(0);
   }
 
   void addRows(int source, int rows) {
     of(source).rows += rows;
+  }
+
+  /** Says that one of its rows was no report. */
+  void addNotice(int source) {
+    of(source).notices++;
+  }
+
+  void addRefusedPhone(int source, int tile) {
+    of(source).refused.addTo(tile, 1);
   }
 
   void addPhone(int source) {
@@ -45,11 +56,13 @@ final class SourceCounts {
               Counts counts = each.getValue();
               return new SourceCount(
                   each.getIntKey(),
-                  counts.rows,
+                  counts.rows - counts.notices,
+                  counts.notices,
                   counts.phones,
                   counts.newPhones,
                   counts.expired,
-                  counts.absent);
+                  counts.absent,
+                  counts.refused);
             })
         .toList();
   }

@@ -1,7 +1,9 @@
 package throng.proxy.sealing;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -15,7 +17,8 @@ import throng.proxy.decisions.CoverageMemory.DarkTile;
 /**
  * Keeps a dead feed's town missing once the tables no longer remember its phones. A crowded tile
  * that has next to no phones left is then <i>dark</i>: its crowd stays missing, as a number, until
- * a carry after the tile reports again. Each choice is made on a noisy number.
+ * a carry after the tile reports again, or until its feeds' certificates are revoked. Each choice
+ * is made on a noisy number.
  */
 final class DarkTiles {
   /** A crowd is so many times k, and its tile is dark with under one phone in so many of it. */
@@ -47,13 +50,15 @@ final class DarkTiles {
     this.present = present;
     missingByTile = new TreeMap<>(missing.byTile());
     CoverageMemory before = missing.before();
-    before.dark().forEach(this::follow);
-    if (missing.givesUpForgotten()) {
-      before.crowds().forEach(this::darken);
+    before.dark().forEach((tile, was) -> follow(tile, was, missing.revoked()));
+    if (!missing.givenUp().isEmpty()) {
+      before.crowds().forEach((tile, phones) -> darken(tile, phones, missing.givenUp()));
     }
     missing
         .expiring()
-        .forEach((tile, phones) -> darken(tile, unshed(noise.shownTile(tile, phones))));
+        .forEach(
+            (tile, each) ->
+                darken(tile, unshed(noise.shownTile(tile, each.phones())), each.certificates()));
     dark.forEach(
         (tile, each) ->
             missingByTile.merge(
@@ -77,18 +82,24 @@ final class DarkTiles {
     return memory;
   }
 
-  private void darken(int tile, int phones) {
-    DarkTile was = dark.get(tile);
-    if (phones > (was == null ? 0 : was.phones()) && !reports(tile, phones)) {
-      dark.put(tile, new DarkTile(phones, Epochs.NONE));
+  private void darken(int tile, int phones, Set<Integer> certificates) {
+    DarkTile was = dark.getOrDefault(tile, new DarkTile(0, Epochs.NONE, Set.of()));
+    if (phones > 0 && !reports(tile, phones)) {
+      Set<Integer> all = Sets.union(was.certificates(), certificates);
+      dark.put(tile, new DarkTile(Math.max(phones, was.phones()), Epochs.NONE, all));
     }
   }
 
-  private void follow(int tile, DarkTile was) {
+  private void follow(int tile, DarkTile last, Set<Integer> revoked) {
+    DarkTile was =
+        new DarkTile(last.phones(), last.back(), Sets.difference(last.certificates(), revoked));
+    if (was.certificates().isEmpty()) {
+      return;
+    }
     if (!reports(tile, was.phones())) {
-      dark.put(tile, new DarkTile(was.phones(), Epochs.NONE));
+      dark.put(tile, was.backIn(Epochs.NONE));
     } else if (was.back() == Epochs.NONE) {
-      dark.put(tile, new DarkTile(was.phones(), draft.epoch()));
+      dark.put(tile, was.backIn(draft.epoch()));
     } else if (draft.carriesFrom(was.back())) {
       dark.put(tile, was);
     }

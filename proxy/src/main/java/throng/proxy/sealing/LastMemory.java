@@ -1,6 +1,7 @@
 package throng.proxy.sealing;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import throng.model.Box;
@@ -12,6 +13,7 @@ import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Headcount;
 import throng.model.Manifest;
+import throng.proxy.decisions.Certificates;
 import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.CoverageMemory.DarkTile;
 import throng.proxy.decisions.CoverageMemory.Source;
@@ -19,9 +21,6 @@ import throng.proxy.decisions.Decision;
 
 /** The memory that an epoch's coverage starts from, in that epoch's own tiles. */
 final class LastMemory {
-  /** Stands for all the sources of a ledger that was lost. */
-  private static final int LOST_SOURCES = 0;
-
   private LastMemory() {}
 
   static CoverageMemory of(EpochDraft draft) {
@@ -35,7 +34,8 @@ final class LastMemory {
             .lastDecision()
             .map(Decision::memory)
             .orElseGet(() -> fromManifest(draft, totals, last.headcount()));
-    if (totals.rules().bounds().equals(draft.rules().bounds())) {
+    if (totals.rules().bounds().equals(draft.rules().bounds())
+        && totals.rules().version() == draft.rules().version()) {
       return memory;
     }
     Grid from = draft.parameters().grid(totals.rules());
@@ -53,7 +53,7 @@ final class LastMemory {
         if (part.missing() > part.present()
             && patch.patch() == Grid.tilePatch(tile)
             && DarkTiles.isCrowd(patch.phones(), draft.rules())) {
-          dark.put(tile, new DarkTile(patch.phones(), Epochs.NONE));
+          dark.put(tile, new DarkTile(patch.phones(), Epochs.NONE, Set.of(Certificates.LOST)));
         }
       }
     }
@@ -61,11 +61,13 @@ final class LastMemory {
     boolean closed = draft.parameters().clock() == ClockSource.FEED;
     // Nor is any after an upgrade: that ledger is sound, and only had no list of sources.
     long heard = closed || draft.before().resumed() ? headcount.epoch() : Epochs.NONE;
-    Source all = Source.of(LOST_SOURCES, Epochs.NONE, heard, headcount.phones(), closed);
+    // One source stands for all, and has their certificates' number for its own.
+    Source all = Source.of(Certificates.LOST, Epochs.NONE, heard, headcount.phones(), closed);
     return new CoverageMemory(
         headcount.epoch(),
         all.phones() > 0 ? List.of(all) : List.of(),
         Epochs.NONE,
+        Certificates.Mark.of(draft.catalog()),
         new TreeMap<>(),
         dark);
   }

@@ -16,15 +16,19 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Shedding;
+import throng.model.Epochs;
+import throng.proxy.decisions.Certificates;
 import throng.proxy.decisions.CoverageMemory;
+import throng.proxy.decisions.CoverageMemory.DarkTile;
 import throng.proxy.decisions.CoverageMemory.Source;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.SourceCount;
 
 /**
- * The phones that a fault kept out of an epoch. A phone that falls silent is missing if its last
- * source is failing, and has switched off if not. That needs tables which remember every phone.
- * While they don't, coverage is unknown: nothing here guesses. See {@code journal/coverage.md}.
+ * The phones that a fault kept out of an epoch. A phone whose reports are too late is missing. One
+ * that falls silent is missing if its last source is failing, and has switched off if not. That
+ * needs tables which remember every phone. While they don't, coverage is unknown: nothing here
+ * guesses. See {@code journal/coverage.md}.
  */
 final class MissingPhones {
   private static final Logger LOG = LoggerFactory.getLogger(MissingPhones.class);
@@ -46,17 +50,23 @@ final class MissingPhones {
   private final SortedMap<Integer, Double> byTile = new TreeMap<>();
   private long unknownThrough;
   private final Map<Integer, Map<Integer, Integer>> beingReplaced = new TreeMap<>();
-  private final Map<Integer, Integer> expiring = new TreeMap<>();
-  private boolean givesUpForgotten;
+  private final Map<Integer, DarkTile> expiring = new TreeMap<>();
+  private final Set<Integer> givenUp = new TreeSet<>();
+  private final Set<Integer> revoked;
 
   /**
    * {@code reach} is the share that can be relied on, of a source that does not say what it sent.
    */
   MissingPhones(
-      EpochDraft draft, Collection<Inventory> inventories, TalliedEpoch tallied, double reach) {
+      EpochDraft draft,
+      CoverageMemory before,
+      Collection<Inventory> inventories,
+      TalliedEpoch tallied,
+      double reach) {
     this.draft = draft;
-    before = LastMemory.of(draft);
+    this.before = before;
     unknownThrough = before.unknownThrough();
+    revoked = Certificates.revoked(draft.catalog(), before.catalog());
     SourceEvidence evidence = new SourceEvidence(draft.epoch(), inventories);
     judge(before.sources(), tallied, evidence, reach);
     if (noteForgetting(tallied) && before.sources().stream().noneMatch(Source::forgotten)) {
@@ -73,6 +83,9 @@ final class MissingPhones {
       LOG.warn("coverage is unknown from epoch {}: the tables lack some phones", draft.epoch());
     }
     sources.forEach(this::miss);
+    for (SourceCount count : tallied.sources()) {
+      count.refused().forEach((tile, phones) -> byTile.merge(tile, (double) phones, Double::sum));
+    }
   }
 
   /** What an epoch without reports hands on: only which sources have closed. */
@@ -98,16 +111,21 @@ final class MissingPhones {
 
   /** Whether the epoch may have missing phones, whether or not a table remembers them. */
   boolean anyMissing() {
-    return !byTile.isEmpty() || givesUpForgotten || !before.dark().isEmpty();
+    return !byTile.isEmpty() || !givenUp.isEmpty() || !before.dark().isEmpty();
   }
 
-  /** Whether the wait for forgotten phones has ended without them. */
-  boolean givesUpForgotten() {
-    return givesUpForgotten;
+  /** The certificates of the sources whose forgotten phones are no longer waited for. */
+  Set<Integer> givenUp() {
+    return givenUp;
+  }
+
+  /** The certificates whose phones are not to be missed. */
+  Set<Integer> revoked() {
+    return revoked;
   }
 
   /** By tile, the missing phones of the sources whose hour is running out. */
-  Map<Integer, Integer> expiring() {
+  Map<Integer, DarkTile> expiring() {
     return expiring;
   }
 
@@ -132,7 +150,13 @@ final class MissingPhones {
                         ? each.owing(SourceHealth.owedAtFirst(draft))
                         : each)
             .toList();
-    return new CoverageMemory(draft.epoch(), all, unknownThrough, before.crowds(), before.dark());
+    return new CoverageMemory(
+        draft.epoch(),
+        all,
+        unknownThrough,
+        Certificates.Mark.of(draft.catalog()),
+        before.crowds(),
+        before.dark());
   }
 
   private void judge(
@@ -150,7 +174,7 @@ final class MissingPhones {
       if (byId.containsKey(id) || count.rows() > 0 || evidence.sent(id) > 0) {
         Source source =
             byId.getOrDefault(id, Source.of(id, draft.epoch(), draft.epoch(), 0, false));
-        sources.add(new SourceHealth(draft, source, count, evidence, reach));
+        sources.add(new SourceHealth(draft, source, count, evidence, revoked, reach));
       }
     }
   }
@@ -221,8 +245,9 @@ final class MissingPhones {
     if (source.forgotten() && known()) {
       // Over a longer silence, the number of phones that are on may well have changed.
       boolean recent = source.heard() > source.forgottenIn() - draft.missingEpochs();
-      givesUpForgotten |=
-          health.dead() && lacksForgottenPhones(SourceHealth::dead, recent ? SLACK : 0.5);
+      if (health.dead() && lacksForgottenPhones(SourceHealth::dead, recent ? SLACK : 0.5)) {
+        givenUp.add(source.certificate());
+      }
       source = source.asRememberedWith(health.phones());
     }
     SourceCount count = health.count();
@@ -235,7 +260,12 @@ final class MissingPhones {
       double share = health.missingShare();
       count.absent().forEach((tile, phones) -> byTile.merge(tile, phones * share, Double::sum));
       if (count.expired() > 0) {
-        count.absent().forEach((tile, phones) -> expiring.merge(tile, phones, Integer::sum));
+        Set<Integer> own = Set.of(source.certificate());
+        count
+            .absent()
+            .forEach(
+                (tile, phones) ->
+                    expiring.merge(tile, new DarkTile(phones, Epochs.NONE, own), DarkTile::plus));
       }
       if (health.replaced(sources)) {
         beingReplaced.put(source.id(), count.absent());

@@ -22,6 +22,7 @@ import throng.net.node.NodeContext;
 import throng.proxy.catalog.Geography;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
+import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -69,6 +70,7 @@ public final class Sealer {
   private final LeaderCheck leaderCheck;
   private final GeographyCache geographies;
   private final HoldbackSecret secret;
+  private final StoredCrowds crowds;
 
   private @Nullable Attempts attempts;
   private boolean busy;
@@ -93,6 +95,7 @@ public final class Sealer {
     this.leaderCheck = leaderCheck;
     this.geographies = geographies;
     this.secret = secret;
+    crowds = new StoredCrowds(context);
     loop = context.loop();
     parameters = context.settings().parameters();
   }
@@ -236,8 +239,13 @@ public final class Sealer {
                 return getAround(current, draft, plan, badLinks).thenApply(done -> false);
               }
               TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
+              if (tallied.onlyNotices()) {
+                return decide(draft.before(), draft.gap(survey.inventories()));
+              }
+              CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);
               MissingPhones missing =
-                  new MissingPhones(draft, survey.inventories(), tallied, survey.reach(unheard));
+                  new MissingPhones(
+                      draft, memory, survey.inventories(), tallied, survey.reach(unheard));
               ReleaseBuilder builder =
                   new ReleaseBuilder(peers, draft, geography.join(), tallied, missing, secret);
               return current

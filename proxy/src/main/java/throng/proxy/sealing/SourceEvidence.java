@@ -10,9 +10,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Parcel;
+import throng.proxy.decisions.Certificates;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 
 /** What the proxies have heard from each source about one epoch, apart from its reports. */
@@ -21,16 +24,16 @@ final class SourceEvidence {
   private final ListMultimap<Integer, Progress> told =
       MultimapBuilder.hashKeys().arrayListValues().build();
   private final Set<Integer> turnedAway = new HashSet<>();
-  private final Multiset<Integer> late = HashMultiset.create();
+  private final Multiset<Integer> unnamed = HashMultiset.create();
 
   SourceEvidence(long epoch, Collection<Inventory> inventories) {
     this.epoch = epoch;
     for (Inventory inventory : inventories) {
       inventory.feeds().forEach(progress -> told.put(Parcel.source(progress.feed()), progress));
       turnedAway.addAll(inventory.turnedAway());
-      inventory.late().stream()
+      inventory.unnamed().stream()
           .filter(each -> each.epoch() == epoch)
-          .forEach(each -> late.add(each.source(), each.rows()));
+          .forEach(each -> unnamed.add(each.source(), each.rows()));
     }
   }
 
@@ -66,9 +69,17 @@ final class SourceEvidence {
     return turnedAway.contains(source);
   }
 
-  /** The reports that it refused during the epoch as too old for any. */
-  int late(int source) {
-    return late.count(source);
+  /** The reports that it refused during the epoch without giving notice of their phones. */
+  int unnamed(int source) {
+    return unnamed.count(source);
+  }
+
+  /** Its certificate's number, if it has named one. */
+  Optional<Integer> certificate(int source) {
+    return told.get(source).stream()
+        .flatMap(each -> Stream.ofNullable(each.certificate()))
+        .findFirst()
+        .map(Certificates::number);
   }
 
   private List<Progress> passed(int source) {

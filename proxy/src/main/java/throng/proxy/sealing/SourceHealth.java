@@ -2,9 +2,12 @@ package throng.proxy.sealing;
 
 import com.google.common.primitives.Ints;
 import java.util.List;
+import java.util.Set;
 import throng.client.wire.Shedding;
 import throng.model.ClockSource;
 import throng.proxy.decisions.CoverageMemory.Source;
+import throng.proxy.decisions.CoverageMemory.Trouble;
+import throng.proxy.decisions.CoverageMemory.Usual;
 import throng.proxy.wire.ProxyProtocol.SourceCount;
 
 /**
@@ -13,14 +16,20 @@ import throng.proxy.wire.ProxyProtocol.SourceCount;
  * that silenced no more phones than usual, it is well at once.
  */
 final class SourceHealth {
-  /** A source lags if it refuses more than one report as late for so many that it delivers. */
-  private static final int ROWS_PER_LATE = 2;
+  /** The unit of {@link Usual#unnamed}. */
+  private static final int PER_ROWS = 10_000;
+
+  /** A feed tells of its refusals once a second, so an epoch may lack some of its own. */
+  private static final double UNNAMED_DOUBT = 1.1;
 
   /** Once so many of its phones come through others, a silent source has been replaced. */
   private static final double NEARLY_ALL = 0.9;
 
   /** A short trouble has hurt if this share of the phones is silent, beside the usual ones. */
-  private static final double MANY_ABSENT = 0.05;
+  private static final double MANY_ABSENT = 0.01;
+
+  /** That share for a source that has not been well for a carry, so that nothing is usual yet. */
+  private static final double MANY_ABSENT_AT_FIRST = 0.05;
 
   /** The phones that switch off in an epoch vary by less than this factor. */
   private static final double USUAL_DOUBT = 1.5;
@@ -32,7 +41,9 @@ final class SourceHealth {
   private final long lost;
   private final double reach;
   private final boolean says;
-  private final boolean lags;
+  private final int certificate;
+  private final int unnamed;
+  private final boolean refusesMore;
   private final boolean lostUntold;
   private final boolean lossy;
   private final boolean interrupted;
@@ -42,25 +53,39 @@ final class SourceHealth {
    * {@code reach} is the share that can be relied on, of a source that does not say what it sent.
    */
   SourceHealth(
-      EpochDraft draft, Source before, SourceCount count, SourceEvidence evidence, double reach) {
+      EpochDraft draft,
+      Source before,
+      SourceCount count,
+      SourceEvidence evidence,
+      Set<Integer> revoked,
+      double reach) {
     this.draft = draft;
     this.before = before;
     this.count = count;
     int id = before.id();
     boolean wall = draft.parameters().clock() == ClockSource.WALL;
     says = evidence.saysWhatItSent(id);
+    certificate = evidence.certificate(id).orElse(before.certificate());
     closed =
-        evidence.closed(id)
+        revoked.contains(certificate)
+            || evidence.closed(id)
             || (before.closed() && (count.rows() == 0 || !evidence.sources().contains(id)));
-    lost = says ? Math.max(0, evidence.sent(id) - count.rows()) : 0;
+    lost = says ? Math.max(0, evidence.sent(id) - count.rows() - count.notices()) : 0;
     this.reach = says || closed ? 1 : reach;
     boolean unaccounted =
         evidence.stuck(id) || evidence.turnedAway(id) || reach < 1 || (!wall && count.rows() == 0);
-    lags = (long) ROWS_PER_LATE * evidence.late(id) > unshed(count.rows());
-    lostUntold = !closed && (lags || (!says && unaccounted));
+    unnamed =
+        Ints.saturatedCast(
+            (long) PER_ROWS * evidence.unnamed(id) / Math.max(1, unshed(count.rows())));
+    refusesMore =
+        !closed
+            && count.rows() > 0
+            && before.usual().unnamed() >= 0
+            && unnamed > before.usual().unnamed() + MANY_ABSENT * PER_ROWS;
+    lostUntold = !closed && !says && unaccounted;
     lossy = lost > 0 || lostUntold;
     interrupted = wall && !closed && (count.rows() == 0 || before.heard() < draft.epoch() - 1);
-    phones = unshed(count.phones() + count.absentPhones());
+    phones = unshed(count.phones() + count.absentPhones() + count.refusedPhones());
   }
 
   /** The epoch of a trouble, the one in which it ends, and a carry. */
@@ -83,7 +108,7 @@ final class SourceHealth {
 
   /** Whether this very epoch may lack some of its reports. */
   boolean troubled() {
-    return lossy || interrupted;
+    return lossy || interrupted || refusesMore;
   }
 
   /** Whether it says that it sent more than was tallied. */
@@ -96,8 +121,8 @@ final class SourceHealth {
     if (lost > 0) {
       return "some of its reports were lost";
     }
-    if (lags) {
-      return "many of its reports were late";
+    if (refusesMore) {
+      return "it refuses more reports than usual as invalid or for their time";
     }
     return lossy ? "some of its reports may have been lost" : "it has been silent";
   }
@@ -111,14 +136,25 @@ final class SourceHealth {
   double missingShare() {
     // A lost report keeps out one phone at most, so any more have switched off.
     double most = draft.carryEpochs() == 0 && lost > 0 ? lost * (1 - newShare()) : lostSoFar();
+    most += (double) unnamedPhones() * draft.admitted() / Shedding.ALL;
     return Math.min(1, most / Math.max(1, count.absentPhones()));
   }
 
   private int lostSoFar() {
     if (lostUntold || interrupted) {
-      return Source.ANY_NUMBER;
+      return Trouble.ANY_NUMBER;
     }
-    return Ints.saturatedCast(lost + (before.owed() > 0 ? before.lost() : 0));
+    return Ints.saturatedCast(lost + (before.owed() > 0 ? before.trouble().lost() : 0));
+  }
+
+  /**
+   * Refusing a share of the reports keeps out that share of the phones at most. When it ends, they
+   * take a carry to come back.
+   */
+  private int unnamedPhones() {
+    double now = refusesMore ? UNNAMED_DOUBT * unshed(count.phones()) * unnamed / PER_ROWS : 0;
+    double earlier = before.owed() > 0 ? before.trouble().unnamed() : 0;
+    return (int) Math.max(now, earlier * draft.carryEpochs() / (draft.carryEpochs() + 1));
   }
 
   /** About how many phones it lost that no table has, so that nobody knows where they are. */
@@ -137,20 +173,36 @@ final class SourceHealth {
     long epoch = draft.epoch();
     boolean replaced = replaced(all);
     // A source that sends in batches is often silent, and must not be failing for ever.
-    boolean anew = before.owed() == 0 ? troubled() : lossy || longSilent();
+    boolean hurt = (before.owed() > 0 && before.trouble().hurt()) || longSilent() || manyAbsent();
+    boolean anew = before.owed() == 0 ? troubled() : lossy || longSilent() || (refusesMore && hurt);
     int owed = anew && (!replaced || before.owed() == 0) ? owedAtFirst(draft) : before.owed();
     return new Source(
         before.id(),
+        certificate,
         before.first(),
         count.rows() > 0 ? epoch : before.heard(),
-        dead() && !replaced ? owed : Math.max(0, owed - 1),
-        lostSoFar(),
-        owed > 0 && ((before.owed() > 0 && before.hurt()) || longSilent() || manyAbsent()),
-        owed == 0 ? unshed(count.absentPhones()) : before.usualAbsent(),
+        new Trouble(
+            dead() && !replaced ? owed : Math.max(0, owed - 1),
+            lostSoFar(),
+            unnamedPhones(),
+            owed > 0 && hurt),
+        usual(owed),
         before.forgotten() ? before.phones() : phones,
         Math.max(phones, troubled() || before.forgotten() ? before.peak() : before.phones()),
         closed,
         before.forgottenIn());
+  }
+
+  /** More refusals that have silenced nobody for a carry become the usual ones. */
+  private Usual usual(int owed) {
+    Usual was = before.usual();
+    boolean learns = count.rows() > 0 && (owed <= 1 || was.unnamed() < 0);
+    int refused = learns ? unnamed : was.unnamed();
+    if (owed > 0) {
+      return new Usual(was.absent(), was.from(), was.through(), refused);
+    }
+    long from = was.through() == draft.epoch() - 1 ? was.from() : draft.epoch();
+    return new Usual(unshed(count.absentPhones()), from, draft.epoch(), refused);
   }
 
   /** Whether its silent phones are missing, given what {@link #next} made of it. */
@@ -158,18 +210,22 @@ final class SourceHealth {
     // A feed that says it had nothing to send may only be between two batches.
     boolean down = dead() && (lossy || !says);
     // What was turned away or held up may have come again.
-    boolean moreAbsent = unshed(count.absentPhones()) > USUAL_DOUBT * before.usualAbsent();
-    return next.owed() > 0 && (next.hurt() || lost > 0 || down || (lossy && moreAbsent));
+    boolean moreAbsent = unshed(count.absentPhones()) > USUAL_DOUBT * before.usual().absent();
+    return next.owed() > 0 && (next.trouble().hurt() || lost > 0 || down || (lossy && moreAbsent));
   }
 
   private boolean longSilent() {
     return interrupted && draft.epoch() - before.heard() > draft.carryEpochs();
   }
 
-  /** The usual ones of two epochs may have gathered. */
   private boolean manyAbsent() {
+    Usual usual = before.usual();
+    boolean steady = usual.through() - usual.from() > draft.carryEpochs();
+    // The usual ones of two epochs may have gathered.
+    boolean gathered = !steady || draft.before().failing().contains(before.id());
     return unshed(count.absentPhones())
-        > MANY_ABSENT * phones + (1 + USUAL_DOUBT) * before.usualAbsent();
+        > (steady ? MANY_ABSENT : MANY_ABSENT_AT_FIRST) * phones
+            + (USUAL_DOUBT + (gathered ? 1 : 0)) * usual.absent();
   }
 
   /** Whether its phones now come through others: nearly all, or most through new sources. */

@@ -48,6 +48,13 @@ record TalliedEpoch(
     return shards.stream().mapToLong(Decision.Shard::phones).sum();
   }
 
+  /** Whether it has only notices of refused reports, and counts nobody. */
+  boolean onlyNotices() {
+    return phones() == 0
+        && sources.stream().allMatch(each -> each.rows() == 0)
+        && sources.stream().anyMatch(each -> each.notices() > 0);
+  }
+
   /** Whether some shard was scanned without a table. */
   boolean lostTables() {
     return shards.stream().anyMatch(shard -> shard.base() == Decision.NONE);

@@ -80,7 +80,7 @@ public final class ProxyProtocol {
    * @param admitted as in its {@link Heartbeat}
    * @param feeds what each feed last told it
    * @param turnedAway the sources some of whose reports it refused unread
-   * @param late what sources have told it of their own refusals
+   * @param unnamed what sources have told it of their own refusals
    */
   public record Inventory(
       long epoch,
@@ -95,10 +95,10 @@ public final class ProxyProtocol {
       Map<Long, Integer> admitted,
       List<Progress> feeds,
       List<Integer> turnedAway,
-      List<LateRows> late) {}
+      List<UnnamedRows> unnamed) {}
 
-  /** So many reports reached a source during an epoch, and were too old for any. */
-  public record LateRows(int source, long epoch, int rows) {}
+  /** A source refused so many reports during an epoch, and gave no notice of their phones. */
+  public record UnnamedRows(int source, long epoch, int rows) {}
 
   public static final RpcMethod<Freeze, Inventory> FREEZE =
       cbor(121, "freeze", Freeze.class, Inventory.class).asControl();
@@ -138,29 +138,42 @@ public final class ProxyProtocol {
   /**
    * One source's part in a scan.
    *
+   * @param rows its reports, without the {@code notices}
    * @param phones those that last came through it, and whose reports still stand
    * @param newPhones those that the table lacked
    * @param expired the missing phones that the table gave up, after an hour
    * @param absent by tile, the phones that last came through it and have fallen silent
+   * @param refused by tile, those that would be counted if their reports were not too late
    */
   public record SourceCount(
       int source,
       long rows,
+      long notices,
       long phones,
       long newPhones,
       long expired,
-      Map<Integer, Integer> absent) {
+      Map<Integer, Integer> absent,
+      Map<Integer, Integer> refused) {
     public static SourceCount sum(int source, List<SourceCount> parts) {
       Map<Integer, Integer> absent = new HashMap<>();
-      parts.forEach(
-          part -> part.absent.forEach((tile, phones) -> absent.merge(tile, phones, Integer::sum)));
+      Map<Integer, Integer> refused = new HashMap<>();
+      for (SourceCount part : parts) {
+        part.absent.forEach((tile, phones) -> absent.merge(tile, phones, Integer::sum));
+        part.refused.forEach((tile, phones) -> refused.merge(tile, phones, Integer::sum));
+      }
       return new SourceCount(
           source,
           parts.stream().mapToLong(SourceCount::rows).sum(),
+          parts.stream().mapToLong(SourceCount::notices).sum(),
           parts.stream().mapToLong(SourceCount::phones).sum(),
           parts.stream().mapToLong(SourceCount::newPhones).sum(),
           parts.stream().mapToLong(SourceCount::expired).sum(),
-          absent);
+          absent,
+          refused);
+    }
+
+    public long refusedPhones() {
+      return refused.values().stream().mapToLong(Integer::longValue).sum();
     }
 
     public long absentPhones() {

@@ -53,6 +53,40 @@ class SwitchedOffPhonesTest extends TwoTowns {
     assertThat(afterFault()).anyMatch(each -> each.coverage() < 0.9);
   }
 
+  /** Most of the town reports so often that the silence costs it nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShortSilenceThatKeepsOutAFewPhonesShowsThem(boolean library) {
+    Feed feed = library ? cluster.feed("east") : cluster.mute("east");
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    east = new Town(cluster, Town.EAST, PHONES - 120, feed);
+    east.periodMillis = 10_000;
+    Town slow = new Town(cluster, Town.EAST + 1e-5, 120, feed);
+    Town.run(100_000 - cluster.world.nowMillis() % 10_000, west, east, slow);
+    before = released().size();
+    Town.run(10_000, west);
+    Town.run(70_000, west, east, slow);
+
+    assertThat(afterFault()).anyMatch(each -> cluster.archive.weight(each) < (2 - DOUBT) * PHONES);
+    assertTrueThroughout();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void phonesThatReportOnceAMinuteDoNotKeepCoverageUnknown(boolean batches) {
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    east = new Town(cluster, Town.EAST, PHONES, cluster.mute("east"));
+    east.periodMillis = 60_000;
+    east.batches = batches;
+    run(200_000);
+    restart(3, false);
+    run(130_000);
+    before = released().size();
+    run(200_000);
+
+    assertThat(afterFault()).noneMatch(each -> Double.isNaN(each.coverage()));
+  }
+
   @Test
   void aSuccessorThatLacksAThinTownDoesNotEmptyIt() {
     Feed both = cluster.feed("both");

@@ -1,6 +1,7 @@
 package throng.proxy.sealing;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.Report;
@@ -33,6 +34,11 @@ final class Town {
 
   /** How old a report is when it reaches the feed. */
   long lagMillis;
+
+  /** Spoils the reports of so many of each 100 phones. */
+  int spoiledPercent;
+
+  UnaryOperator<Report> spoil = UnaryOperator.identity();
 
   private final ProxyCluster cluster;
   private final double longitude;
@@ -67,8 +73,10 @@ final class Town {
     long first = churn * (now - World.START_MILLIS) / 10_000;
     for (long phone = first; feed != null && phone < first + phones; phone++) {
       if ((batches ? 0 : phone % turns) == now / STEP_MILLIS % turns) {
-        cluster.send(
-            feed, new Report(longitude + "p" + phone, now - lagMillis, LATITUDE, longitude, 0, 0));
+        Report report =
+            new Report(longitude + "p" + phone, now - lagMillis, LATITUDE, longitude, 0, 0);
+        // The stride spreads them evenly over the turns.
+        cluster.send(feed, phone * 37 % 101 < spoiledPercent ? spoil.apply(report) : report);
       }
     }
   }

@@ -1,7 +1,6 @@
 package throng.proxy.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.wire.FeedProtocol;
@@ -55,16 +53,6 @@ class TownCoverageTest extends TwoTowns {
 
     assertTrueThroughout();
     assertThat(newest().coverage()).isOne();
-  }
-
-  @Test
-  @ExpectedToFail("cover-2: a lag that refuses under a third of the reports does not show")
-  void aFeedThatRefusesAFewOfItsPhonesAsLateLacksThem() {
-    start(cluster.feed("east"));
-    east.lagMillis = 28_000;
-    run(80_000);
-
-    assertTrueThroughout();
   }
 
   @Test
@@ -120,8 +108,6 @@ class TownCoverageTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      "cover-3: a feed that dies as the whole ledger is lost is forgotten after an hour")
   void aFeedThatDiesWithTheWholeLedgerLeavesItsTownMissing() {
     start(cluster.feed("east"));
     killEast();
@@ -129,7 +115,9 @@ class TownCoverageTest extends TwoTowns {
     west.phones = PHONES / 10;
     run(HOUR_MILLIS + 120_000);
 
-    assertThat(east.coverage(newest())).isNotCloseTo(1, within(DOUBT));
+    assertThat(east.coverage(newest())).isLessThan(DOUBT);
+    assertThat(west.coverage(newest())).isGreaterThan(1 - DOUBT);
+    assertThat(afterFault()).noneMatch(each -> east.coverage(each) > DOUBT);
   }
 
   @Test
