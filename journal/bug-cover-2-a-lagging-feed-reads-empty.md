@@ -8,13 +8,21 @@ of a `throng feed` that exited because it could not write its verdicts.
 **Cause.** A feed tells the proxies how many rows it sent, and rows that it refuses itself are not among them. So a feed that sent nothing had lost nothing. And the command
 closed its feed on the way out of an error, which says that the phones are not to be missed.
 
-**Fix.** Under the wall clock an open source without a report is failing, whatever it says. So is one that refuses over a third of an epoch's reports as late: the `lateness`
-call now names its feed, which covers JSON too. On an error the command abandons its feed, and does not close it.
+**Fix.** Under the wall clock an open source without a report is failing, whatever it says. On an error the command abandons its feed, and does not close it.
 
-**Tests.** `TownCoverageTest.aFeedThatRunsBehindOrAheadLacksThePhonesThatItRefuses`.
+For a report that it refuses as late, a feed sends a *notice*: a row with the phone and its position, which counts nowhere. For as long as a report of that moment would stand, the phone is
+missing unless it is counted. So is one whose report comes in the last epoch that can take it: with a lag of 26 s nothing is refused, yet phones that report every 20 s are out half of the time.
 
-**Still open.** A lag that refuses under a third does not show. With the default carry that is a steady lag of about 26 to 29 s, or one that hits only some of a feed's phones.
-A lower threshold is no answer: a feed with a few stragglers would be failing for good, and keep an hour of switched-off phones. The exact answer is for the feed to say *which* phones it
-heard too late, which changes the wire format and when `late` is given. `TownCoverageTest.aFeedThatRefusesAFewOfItsPhonesAsLateLacksThem` shows it, and is marked as expected to fail.
+| Option | Why not |
+|---|---|
+| A source fails if it refuses over a third as late | The first fix. A smaller lag did not show, and a lower threshold would keep an hour of switched-off phones for a feed with a few stragglers. |
+| Notices for `future` reports, and for any age | Phones whose own clocks are wrong would lower coverage for good, and CAMARA gives no answer under 0.99. A recording that is fed by mistake would load the proxies. These are [counted](bug-cover-9-a-feed-of-refused-rows-reads-empty.md) instead. |
+| Any source's notice | A late copy of another feed would take its phones over. While a table has the phone, only its own source's notices hold. |
 
-**Cost.** An open feed whose every phone really switches off at once is taken to have failed. Close it instead.
+**Tests.** `TownCoverageTest.aFeedThatRunsBehindOrAheadLacksThePhonesThatItRefuses`, and `RefusedReportsCoverageTest`.
+
+**Cost.** An open feed whose every phone really switches off at once is taken to have failed. Close it instead. A late report costs the proxies a row, once a phone and epoch, and
+a feed or JSON request with such rows ends only when their epoch is published. If 1% of an area's phones are always too late, CAMARA has no answer there.
+
+**Limits.** A feed that is only a late copy of another makes phones that have switched off missing, for as long as it lags. A report that counts in two epochs is taken to be in time,
+so a lag of 15 to 20 s can cost phones that report every 30 s without showing.

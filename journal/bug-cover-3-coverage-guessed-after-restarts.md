@@ -16,9 +16,11 @@ has `reached` 0, and answers have a null `coverage` and no estimate. [feeds.md](
 | When is it known again? | A carry after the loss, if every source that the ledger lists is well. If one is not, when it is back or new sources have 99% as many phones. | Comparing totals alone: a large city's drift hides a dead town. It is used only when the ledger is lost too, where the manifest's headcount stands for one dead source. |
 | What of a feed that stays dead? | After an hour, a crowded tile that has next to no phones keeps its crowd as a noisy number in the ledger, until it reports (`DarkTiles`). | Keeping the phones for good: one trial feed, ended with Ctrl-C, would lower a cluster's coverage for ever. Unknown for good: one dead town would take every estimate in the country. |
 | What of a feed that crashed and was started again? | Once over half of its phones come through newer sources, the rest are missed for one more carry. | Going by certificate: feeds share one. Going by any source: a mirror of most of a feed would write off the rest. |
+| What if the feed dies as the whole ledger is lost? | Halfway through the hour, the leader reads the crowds back from the blocks of the last epoch that had a coverage (`StoredCrowds`). | Listing the crowds in every manifest: up to 4,096 more numbers an epoch, and one more noisy view of each. |
+| What if a feed is gone for good? | `cert revoke` closes its sources and drops their dark tiles (`RevokedFeedTest`). A feed names its certificate in `progress`. | A command of its own. |
 | Gaps in place of unknown? | No. | A gap leaves the tables as they are, so they would never fill. |
 
-**Tests.** `TownCoverageTest.afterTablesAreLostItIsUnknownForAtMostTwoCarries`, `aDeadFeedsTownIsNeverEmptyAndWholeButIsWholeOnceItReports` and the cases beside them.
+**Tests.** `TownCoverageTest.afterTablesAreLostItIsUnknownForAtMostTwoCarries`, `aDeadFeedsTownIsNeverEmptyAndWholeButIsWholeOnceItReports` and the cases beside them, such as `aFeedThatDiesWithTheWholeLedgerLeavesItsTownMissing`.
 The checker's new `UnknownCoverageCheck` fails an unknown within the budget or past its time. `CoverageCheck` still holds every number to 0.02. Tests that expected a guess now expect unknown.
 
 **Cost.** After two proxies restart, no area has a coverage, an estimate or a CAMARA answer for 40 s at the defaults. If a feed died with them, or the ledger was lost and the city has shrunk by 1%, that can be an hour.
@@ -26,8 +28,8 @@ A window that holds one such epoch has none either. Ledger entries and states ar
 
 **What it still can't tell.**
 
-- If the whole ledger is lost, it knows only the last manifest. A feed that dies in that same outage, with under 1% of all phones, is not missed; a larger one is forgotten after the hour.
-  `aFeedThatDiesWithTheWholeLedgerLeavesItsTownMissing` shows it, and is marked as expected to fail. A fix needs the crowded tiles from storage: in each manifest, or read back from the last blocks.
+- If the whole ledger is lost, it knows only what storage has. A feed that dies in that same outage, with under 1% of all phones, is not missed: that looks like a crowd that has moved on.
+  Nor is a larger one after the hour, if the service area changed meanwhile or that epoch's blocks are lost.
 - After the hour, phones in tiles of under about 100 are not kept, or 20 k if the tables were lost, nor those in tiles where other feeds go on reporting.
 - A successor that takes only some of a town's phones, but over half of the dead feed's, looks like the rest switching off.
 - If the tables are lost and a feed never returns, a crowded tile that has really emptied meanwhile reads as missing, until it has phones again.

@@ -8,6 +8,13 @@
 
 **Fix.** The same rule. Under the wall clock an open source without a report is failing, whatever the reason, once many of its phones fall silent or a carry has passed.
 
-**Test.** `TownCoverageTest.aFeedThatRunsBehindOrAheadLacksThePhonesThatItRefuses`, an hour ahead.
+A feed also tells the proxies how many rows it refuses without a [notice](bug-cover-2-a-lagging-feed-reads-empty.md). The ledger keeps each source's usual share of those. A share that is 1% higher is a trouble,
+and lasts while it silences phones. No more than that share of the source's phones is missing, so those that switch off meanwhile don't add up.
 
-**Still open.** If only some of a feed's phones are refused for these two reasons, they are taken to have switched off.
+`feed` exits with 2 if every row is invalid, not counting those that `--from` and `--to` leave out.
+
+**An option that lost.** A fixed threshold: real feeds have a steady share of bad rows, which keeps nobody out who was ever counted.
+
+**Tests.** `TownCoverageTest.aFeedThatRunsBehindOrAheadLacksThePhonesThatItRefuses`, an hour ahead. `RefusedReportsCoverageTest`, and `LossesTest.anInputWhoseWantedRowsAreAllInvalidFails`.
+
+**Limits.** Phones that were refused from the start are never missed. Nor is a share that creeps up by under 1% an epoch. In a long trouble the missing are placed among all of the source's silent phones.

@@ -1,12 +1,11 @@
 # feed-18: `outside` and `inaccurate` reports get `late` or `unavailable` after a fault
 
-**Open.** No count is wrong; the reason in the verdict is.
+**Found by** the `record` tester, a model. The manual says that such a report keeps its reason even if it is also late or shed. No count was wrong.
 
-**Found by** the `record` tester, a model. The manual says that such a report keeps its reason even if it is also late or shed.
+**Cause.** That held for what `Feed` refuses at once. When a parcel was refused later, `VerdictTracker.refuse` gave all its rows the parcel's reason.
 
-**Cause.** That holds for what `Feed` refuses at once. When a parcel is refused later, `VerdictTracker.refuse` gives all its rows the parcel's reason.
+**Fix.** The tracker tells a row's own reason from its position, when the row is too old to be sent again, too far ahead, or shed by the proxies.
 
-**Not tried yet.** The tracker can tell each row's own reason from its position. But the checker's `CarryModel` takes an `outside` or `inaccurate` verdict that comes after its epoch for a report that the proxies took,
-so it must first learn to tell the two apart.
+**What stays.** A row that a fault or full proxies kept out while it could still count gets the parcel's reason. Its phone should have left, or stayed in the total, and the verdict is the only sign that it did not.
 
-**Test.** `FeedEndingsTest.aReportFromOutsideKeepsThatReasonWhenAFaultKeepsItOut`, which is expected to fail.
+**Test.** `FeedEndingsTest.aReportFromOutsideKeepsThatReasonWhenAFaultKeepsItOut`.

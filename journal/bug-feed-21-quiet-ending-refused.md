@@ -7,6 +7,6 @@
 **Fix.** A thin epoch is believed if k of the phones in it, or in the five minutes after, were in the recording's first epoch. A group of fast clocks starts late by as much as it ends late, so it is not there.
 Having been in *any* earlier epoch proves nothing: a group that is an hour fast is in every epoch of a sorted day but the first hour's.
 
-**Test.** `ReplayTest.aQuietEndingOfPhonesThatWereThereFromTheStartIsFollowed` failed before the fix.
+**Test.** `ReplayEndingTest.aQuietEndingOfPhonesThatWereThereFromTheStartIsFollowed` failed before the fix.
 
 **Cost and limits.** The first epoch's phones stay in memory. A quiet ending of phones that all joined later is still refused, with exit 1, and needs `--to`.

@@ -8,11 +8,11 @@
 UUIDs, MAC addresses, IMEIs and grouped numbers. [feeds.md](../docs/feeds.md#a-phones-name) has the rules.
 
 Where it is unclear, as with `007` and `7`, the names are merged: that can lose a phone from a count, but can't break k. Folding the case of all text was rejected, since
-short base-62 ids differ only by it. So was dropping all punctuation, since `3-17` and `31-7` are plainly two.
+short base-62 ids differ only by it. For that reason a name of under 8 characters that has both cases is not taken for hexadecimal. So was dropping all punctuation, since `3-17` and `31-7` are plainly two.
 
 **Tests.** `PhoneNamesTest`, `ReportCsvTest.readsAFileHoweverItWasSaved`.
 
 **Cost.** Most numbers and UUIDs get a new hash. Nothing stored holds one, but proxies' memory does. A phone that reports through an old and a new feed is two phones for one `carry`,
 and two visitors of a named place that day. So old feeds must stop one `carry` before new ones start, or before the proxies are restarted together.
 
-**Limit.** A number with and without its country code is two phones.
+**Limits.** A number with and without its country code is two phones. Case-sensitive ids such as `AB3` and `ab3` are one: 1.3% of all base-62 ids of three characters are lost so, and 0.4% of four.

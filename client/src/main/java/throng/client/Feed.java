@@ -5,7 +5,6 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import throng.client.wire.Rows;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Parameters;
-import throng.model.Role;
 import throng.model.Rules;
 import throng.net.Settings;
 import throng.net.loop.Loop;
@@ -126,7 +124,7 @@ public final class Feed implements AutoCloseable {
    * @throws IOException if the folder can't be read, or the proxies don't answer within 20 s
    */
   public static Feed connect(Path folder, VerdictListener listener) throws IOException {
-    ClientEndpoint endpoint = open(folder);
+    ClientEndpoint endpoint = FeedFolder.open(folder);
     try {
       Feed feed =
           new Feed(
@@ -143,21 +141,6 @@ public final class Feed implements AutoCloseable {
       endpoint.close();
       throw e;
     }
-  }
-
-  private static ClientEndpoint open(Path folder) throws IOException {
-    ClientEndpoint endpoint;
-    try {
-      endpoint = ClientEndpoint.open(folder);
-    } catch (IllegalArgumentException | UncheckedIOException e) {
-      throw new IOException(e.getMessage(), e);
-    }
-    Role role = endpoint.credentials().role();
-    if (role != Role.FEED && role != Role.PROXY) {
-      endpoint.close();
-      throw new IOException(folder + " has the role " + role + ", and is not a feed's folder");
-    }
-    return endpoint;
   }
 
   /** Completes, on the feed's loop, once the proxies answer. {@link #connect} waits for it. */

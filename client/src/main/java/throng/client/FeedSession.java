@@ -74,7 +74,7 @@ final class FeedSession {
     feedClock = parameters.clock() == ClockSource.FEED;
     accumulator = new ReportAccumulator(loop, epochs, feedClock, this::flush);
     proxies = new ProxyMetadata(settings, loop, network, this::flush, this::restarted);
-    tracker = new VerdictTracker(loop, accumulator, listener);
+    tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
     progressReporter = new ProgressReporter(feed, settings.name(), loop, proxies);

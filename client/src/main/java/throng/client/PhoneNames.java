@@ -148,7 +148,10 @@ public final class PhoneNames {
               ? id.substring(prefix.length())
               : id;
     }
-    if (!HEX_OR_PUNCTUATION.matchesAllOf(id)) {
+    // No program writes hexadecimal in both cases, and short ids in base 62 often look like it.
+    boolean mixed =
+        !name.equals(id) && !name.equals(Ascii.toUpperCase(id)) && name.length() == id.length();
+    if (!HEX_OR_PUNCTUATION.matchesAllOf(id) || (mixed && name.length() < SHORTEST_GROUPED_ID)) {
       return name;
     }
     String digits = HEX.retainFrom(id);

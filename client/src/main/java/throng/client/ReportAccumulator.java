@@ -158,7 +158,7 @@ final class ReportAccumulator {
     if (feedClock && ended) {
       return taken;
     }
-    long epoch = Math.max(firstOpen(), missed.epoch + 1);
+    long epoch = epochAfter(missed);
     Rows rows = missed.rows();
     PendingParcel parcel = null;
     for (int row = 0; row < missed.size(); row++) {
@@ -183,6 +183,18 @@ final class ReportAccumulator {
       }
     }
     return taken;
+  }
+
+  /**
+   * Whether a row of a parcel that missed its epoch is too old to be {@linkplain #addAgain added
+   * again}.
+   */
+  synchronized boolean tooOld(PendingParcel missed, int row) {
+    return !carried(epochs.startMillis(missed.epoch) + missed.rows().time(row), epochAfter(missed));
+  }
+
+  private long epochAfter(PendingParcel missed) {
+    return Math.max(firstOpen(), missed.epoch + 1);
   }
 
   /** The epoch that a refusal by {@link #add} is about: a late report is shed by the open one. */

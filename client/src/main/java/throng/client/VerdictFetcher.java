@@ -134,9 +134,12 @@ final class VerdictFetcher {
       Verdict[] verdicts = new Verdict[parcel.size()];
       Arrays.fill(verdicts, Verdict.COUNTED);
       for (; next < exceptions.length && exceptions[next] == sequence; next += 3) {
-        verdicts[exceptions[next + 1]] = VERDICTS.get(exceptions[next + 2]);
+        int row = exceptions[next + 1];
+        Verdict verdict = VERDICTS.get(exceptions[next + 2]);
+        verdicts[row] =
+            verdict == Verdict.OVERLOADED ? tracker.ownReason(parcel, row, verdict) : verdict;
       }
-      tracker.answer(parcel, row -> verdicts[row]);
+      tracker.answer(parcel, each -> verdicts[each]);
     }
     parcels.forEach(tracker::refuse);
   }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
+import throng.model.Grid;
 import throng.model.Node;
 import throng.net.loop.Loop;
 
@@ -19,6 +20,7 @@ import throng.net.loop.Loop;
 final class VerdictTracker {
   private final Loop loop;
   private final ReportAccumulator accumulator;
+  private final ProxyMetadata proxies;
   private final VerdictListener listener;
   private final TreeMap<Long, Account> epochs = new TreeMap<>();
 
@@ -61,9 +63,11 @@ final class VerdictTracker {
     }
   }
 
-  VerdictTracker(Loop loop, ReportAccumulator accumulator, VerdictListener listener) {
+  VerdictTracker(
+      Loop loop, ReportAccumulator accumulator, ProxyMetadata proxies, VerdictListener listener) {
     this.loop = loop;
     this.accumulator = accumulator;
+    this.proxies = proxies;
     this.listener = listener;
   }
 
@@ -118,11 +122,31 @@ final class VerdictTracker {
     }
     boolean again = parcel.ifMissing == Verdict.LATE || parcel.ifMissing == Verdict.UNAVAILABLE;
     BitSet resent = again ? accumulator.addAgain(parcel) : new BitSet();
-    answer(parcel, row -> resent.get(row) ? null : parcel.ifMissing);
+    answer(parcel, row -> resent.get(row) ? null : missed(parcel, row));
   }
 
   /** Answers for a parcel whose fate nobody can prove. */
   void giveUp(PendingParcel parcel) {
-    answer(parcel, row -> parcel.exposures == 0 ? parcel.ifMissing : Verdict.UNKNOWN);
+    answer(parcel, row -> parcel.exposures == 0 ? missed(parcel, row) : Verdict.UNKNOWN);
+  }
+
+  /** A row that could not have counted at any time keeps that reason, if its time is wrong too. */
+  private Verdict missed(PendingParcel parcel, int row) {
+    boolean untimely = parcel.ifMissing == Verdict.FUTURE || accumulator.tooOld(parcel, row);
+    return untimely ? ownReason(parcel, row, parcel.ifMissing) : parcel.ifMissing;
+  }
+
+  /** Why a row has no use as a position, if it has none. */
+  Verdict ownReason(PendingParcel parcel, int row, Verdict otherwise) {
+    Rows rows = parcel.rows();
+    if (rows.latitude(row) == Rows.NO_POSITION) {
+      return Verdict.INACCURATE;
+    }
+    boolean inside =
+        PositionUse.holds(
+            proxies.boundsAt(parcel.epoch),
+            rows.latitude(row) / Grid.UNITS_PER_DEGREE,
+            rows.longitude(row) / Grid.UNITS_PER_DEGREE);
+    return inside ? otherwise : Verdict.OUTSIDE;
   }
 }

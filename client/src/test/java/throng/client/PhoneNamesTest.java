@@ -31,7 +31,19 @@ class PhoneNamesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"0", "3-17", "-5", "aGk+Zw", "12345e67", "10.0.0.0", "1.5", "Nancy", "#7"})
+      strings = {
+        "0",
+        "3-17",
+        "-5",
+        "aGk+Zw",
+        "12345e67",
+        "10.0.0.0",
+        "1.5",
+        "Nancy",
+        "#7",
+        "aB3",
+        "Fa0c"
+      })
   void otherTextsAreNamesAsTheyStand(String text) {
     assertThat(PhoneNames.problem(text)).isEmpty();
     assertThat(PhoneNames.canonical(text)).isEqualTo(text);
@@ -54,6 +66,9 @@ class PhoneNamesTest {
     "007, 7",
     "0000000000, 0",
     "0xAB12, ab12",
+    "0xaB12, ab12",
+    "AB12, ab12",
+    "aB12cD34, ab12cd34",
     "AA:BB:CC:00:11:2F, aabbcc00112f",
     "aa-bb-cc-00-11-2f, aabbcc00112f",
     "6D92078A-8246-4BA4-AE5B-76104861E7DC, 6d92078a82464ba4ae5b76104861e7dc",

@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -90,18 +89,21 @@ class FeedEndingsTest {
   }
 
   @Test
-  @ExpectedToFail("feed-18: every row of a parcel that is refused gets the parcel's reason")
   void aReportFromOutsideKeepsThatReasonWhenAFaultKeepsItOut() {
     ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.WALL);
     Feed feed = cluster.feed("a");
     cluster.world.isolate(List.of("a"));
     cluster.world.runFor(6000);
     Sent outside = cluster.send(feed, new Report("far", cluster.world.nowMillis(), 41, 12, 0, 0));
+    Sent poor =
+        cluster.send(
+            feed, new Report("poor", cluster.world.nowMillis(), 45.0005, 10.0005, 0, 0, 900));
     cluster.world.runFor(30_000);
     cluster.world.heal();
     cluster.finish(feed);
 
     assertThat(outside.verdict).isEqualTo(Verdict.OUTSIDE);
+    assertThat(poor.verdict).isEqualTo(Verdict.INACCURATE);
   }
 
   @Test

@@ -2,6 +2,7 @@ package throng.cli.feed;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -114,36 +115,63 @@ final class CrowdFollower {
   }
 
   /**
-   * The last epoch of a recording that goes on past {@code clock} in order and at its own pace. A
-   * small town's last epochs have no k phones after them, but each brings its share of further
-   * phones. Fast clocks bring the same ones again, or come before their turn.
-   *
-   * @param lastRowSent the highest number of a row that time has passed
+   * The last epoch of a recording that goes on past {@code clock} at its own pace. A small town's
+   * last epochs have no k phones after them, but each brings its share of phones for the last time.
+   * Fast clocks bring the same ones again and again. The order of the rows plays no part.
    */
-  long ending(NavigableMap<Long, EpochBuffer> waiting, long clock, long lastRowSent) {
+  long ending(NavigableMap<Long, EpochBuffer> waiting, long clock) {
+    if (!passed.containsKey(clock)) {
+      return clock;
+    }
+    LongSet recurring = recurring(waiting.subMap(clock, false, clock + 2 * near, true).values());
     NavigableMap<Long, Integer> before = new TreeMap<>(passed);
-    LongSet phones = new LongOpenHashSet();
     long end = clock;
-    int followed = 0;
+    long further = 0;
     for (EpochBuffer buffer : waiting.subMap(clock, false, clock + near, true).values()) {
-      if (!buffer.anyPlaced()) {
-        continue;
-      }
-      if (buffer.firstNumber() < lastRowSent || !passed.containsKey(clock)) {
-        break;
-      }
-      phones.addAll(buffer.phones());
-      before.put(buffer.epoch, buffer.phoneCount());
-      long usual =
-          before.subMap(end - (buffer.epoch - end), false, end, true).values().stream()
-              .mapToLong(Integer::longValue)
-              .sum();
-      if ((long) (phones.size() - followed) * MAX_THINNING >= usual) {
-        end = buffer.epoch;
-        followed = phones.size();
+      long since = end - (buffer.epoch - end);
+      // A longer step than the recording so far can't be held to its pace.
+      if (buffer.anyPlaced() && since >= before.firstKey() - 1) {
+        further += buffer.phones().longStream().filter(phone -> !recurring.contains(phone)).count();
+        before.put(buffer.epoch, buffer.phoneCount());
+        long usual =
+            before.subMap(since, false, end, true).values().stream()
+                .mapToLong(Integer::longValue)
+                .sum();
+        if (further * MAX_THINNING >= usual) {
+          end = buffer.epoch;
+          further = 0;
+        }
       }
     }
     return end;
+  }
+
+  /** The phones that are in more than one of these epochs. */
+  private static LongSet recurring(Collection<EpochBuffer> buffers) {
+    LongSet seen = new LongOpenHashSet();
+    LongSet again = new LongOpenHashSet();
+    for (EpochBuffer buffer : buffers) {
+      buffer.phones().longStream().filter(phone -> !seen.add(phone)).forEach(again::add);
+    }
+    return again;
+  }
+
+  /**
+   * Whether the recording goes on from {@code clock} with phones that were there when it began. A
+   * clock that is over an epoch fast was not.
+   */
+  boolean goesOnWithFirstPhones(NavigableMap<Long, EpochBuffer> waiting, long clock) {
+    return waiting.containsKey(clock + 1)
+        && EpochBuffer.havePhones(
+            waiting.subMap(clock + 1, false, clock + near, true).values(),
+            1,
+            firstPhones::contains);
+  }
+
+  /** Whether k phones are in the service area within so many epochs of this one. */
+  boolean hasCrowdAround(NavigableMap<Long, EpochBuffer> waiting, long epoch, long epochs) {
+    return EpochBuffer.havePhones(
+        waiting.subMap(epoch - epochs, true, epoch + epochs, true).values(), k, phone -> true);
   }
 
   /** Whether an epoch has k phones in the service area by itself. */

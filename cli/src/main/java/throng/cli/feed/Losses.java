@@ -30,7 +30,7 @@ final class Losses {
     unwanted++;
   }
 
-  /** Notes that the last epoch's rows were refused only for being few. */
+  /** Notes that the last epochs' rows were refused only for being few. */
   void noteCutOff() {
     cutOff = true;
   }
@@ -54,14 +54,17 @@ final class Losses {
 
   /** Throws if the run must not pass for a success. Every row must have its verdict. */
   void check(Totals totals) throws IOException {
-    if (totals.rows() == totals.of(Verdict.INVALID)) {
+    if (totals.rows() == 0) {
+      throw new IllegalArgumentException("the input has no rows");
+    }
+    long rows = totals.rows() - unwanted;
+    if (rows > 0 && rows == totals.of(Verdict.INVALID)) {
       throw new IllegalArgumentException(
-          totals.rows() == 0 ? "the input has no rows" : "no row could be read");
+          unwanted == 0 ? "no row could be read" : "no row between --from and --to could be read");
     }
     if (totals.rows() == totals.of(Verdict.UNAVAILABLE)) {
       throw new IOException("the cluster took no report; see 'throng status'");
     }
-    long rows = totals.rows() - unwanted;
     long inaccurate = totals.of(Verdict.INACCURATE);
     if (inaccurate > 0 && rows == inaccurate + totals.of(Verdict.INVALID)) {
       throw new IllegalArgumentException(
@@ -77,7 +80,7 @@ final class Losses {
       throw new IOException("faults or lateness cost %s of %s rows".formatted(lost, rows));
     }
     if (cutOff) {
-      throw new IOException("the last epoch has too few phones to move time, so its rows are lost");
+      throw new IOException("the last rows are of too few phones to move time, and are lost");
     }
     boolean noneTaken = totals.sum(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE) == 0;
     if (futurePhones.size() == crowd || (future > 0 && noneTaken)) {

@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import throng.client.Verdict;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -107,8 +109,8 @@ final class Replay {
   /**
    * Ends an input that was read to its end.
    *
-   * @return whether it was cut off too early in its last epoch for time to follow. The rows of that
-   *     epoch are refused, though nothing says that their clocks are wrong.
+   * @return whether its last epochs were too thin for time to follow. Their rows are refused,
+   *     though nothing says that their clocks are wrong.
    */
   boolean finish() {
     long end = reach();
@@ -120,14 +122,14 @@ final class Replay {
     }
     releaseThrough(end);
     if (advanced) {
-      releaseThrough(crowd.ending(waiting, clock, lastRowSent));
+      releaseThrough(crowd.ending(waiting, clock));
     }
     List<EpochBuffer> rest = waiting.values().stream().filter(EpochBuffer::anyPlaced).toList();
-    boolean cutOff =
-        advanced
-            && rest.size() == 1
+    boolean endsInNext =
+        rest.size() == 1
             && rest.get(0).epoch == clock + 1
             && rest.get(0).firstNumber() > lastRowSent;
+    boolean cutOff = advanced && (endsInNext || crowd.goesOnWithFirstPhones(waiting, clock));
     refuseTheRest(rest);
     return cutOff;
   }
@@ -139,18 +141,25 @@ final class Replay {
 
   /**
    * Time does not follow the rows that are left. Those that go on from the recording in order, but
-   * are too few to count, are sparse. So are all such, if there is no clock to be ahead of.
+   * are too few to count even if carried, are sparse. So are all such, if there is no clock to be
+   * ahead of.
    */
   private void refuseTheRest(List<EpochBuffer> rest) {
     // Beside a crowd that is still carried, even one phone would count.
-    long carried = advanced ? clock + 1 + carryMillis / parameters.epochMillis() : Epochs.NONE;
+    long carry = carryMillis / parameters.epochMillis();
+    long carried = advanced ? clock + 1 + carry : Epochs.NONE;
+    Set<Long> crowded =
+        rest.stream()
+            .map(each -> each.epoch)
+            .filter(epoch -> crowd.hasCrowdAround(waiting, epoch, carry))
+            .collect(Collectors.toSet());
     boolean goesOn = held > 1 && !evicted && rest.stream().allMatch(each -> each.epoch > carried);
     long reached = clock;
     for (EpochBuffer buffer : rest) {
       goesOn &=
           buffer.firstNumber() > lastRowSent
               && buffer.epoch - reached <= parameters.retentionMillis() / parameters.epochMillis();
-      boolean sparse = (clock == Epochs.NONE || goesOn) && !crowd.hasCrowd(waiting, buffer.epoch);
+      boolean sparse = (clock == Epochs.NONE || goesOn) && !crowded.contains(buffer.epoch);
       reached = buffer.epoch;
       take(
           List.of(buffer),

@@ -54,6 +54,18 @@ class LossesTest {
   }
 
   @Test
+  void anInputWhoseWantedRowsAreAllInvalidFails() {
+    Totals none = new Totals();
+    none.add(Verdict.INVALID);
+    assertThatIllegalArgumentException().isThrownBy(() -> losses.check(none));
+    none.add(Verdict.LATE);
+    losses.noteUnwanted();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> losses.check(none))
+        .withMessageContaining("no row");
+  }
+
+  @Test
   void aLastEpochThatWasCutOffFailsTheRun() {
     refuse(1, Verdict.FUTURE);
     losses.noteCutOff();

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Verdict;
 import throng.model.Epochs;
 
 /** Tells the last epochs of a recording from those of its fast clocks. */
@@ -35,6 +36,40 @@ class ReplayEndingTest extends Recordings {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 25, 57, 108})
+  void norDoesItWhenTheFileIsOrderedByPhone(int town) {
+    for (int pace : List.of(2, 3, 6)) {
+      Cluster cluster = new Cluster(NOW - 1, ROOMY);
+      for (int phone = 0; phone < town; phone++) {
+        for (int epoch = phone % pace; epoch < 60; epoch += pace) {
+          cluster.add(phone, NOW + epoch);
+        }
+      }
+      assertThat(cluster.replay(List.of()).refused).as("pace %d", pace).isEmpty();
+    }
+  }
+
+  @Test
+  void rowsThatWouldMakeACrowdWithinTheCarryAreNotCalledSparse() {
+    Cluster cluster = new Cluster(NOW, ROOMY);
+    for (int epoch = 0; epoch < 60; epoch++) {
+      for (int phone = epoch % 6; phone < 108; phone += 6) {
+        cluster.add(phone, NOW + 3 * DAY + epoch);
+      }
+    }
+    assertThat(cluster.replay(List.of()).refused.values())
+        .hasSize(1080)
+        .containsOnly(Verdict.FUTURE);
+  }
+
+  @Test
+  void aFewPhonesThatWereThereFromTheStartAndGoOnAreALoss() {
+    Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 10, 100));
+    assertThat(cluster.add(recording(NOW + 10, 5, 2)).replay.finish()).isTrue();
+    assertThat(cluster.clock).isEqualTo(NOW + 9);
+  }
+
   @Test
   void aQuietEndingOfPhonesThatWereThereFromTheStartIsFollowed() {
     for (int pace : List.of(1, 6)) {
@@ -50,7 +85,10 @@ class ReplayEndingTest extends Recordings {
   @ValueSource(ints = {2, 3, 12, 40, 120})
   void sortingAFileDoesNotLetItsFastPhonesMoveTime(int skew) {
     // The crowd, the epochs between its reports, and the fast phones.
-    for (int[] mix : new int[][] {{500, 1, 1}, {500, 1, 40}, {500, 6, 1}, {57, 3, 3}, {24, 6, 1}}) {
+    for (int[] mix :
+        new int[][] {
+          {500, 1, 1}, {500, 1, 40}, {500, 6, 1}, {57, 3, 3}, {24, 6, 1}, {24, 1, 19}, {57, 3, 10}
+        }) {
       Cluster cluster = new Cluster(NOW, ROOMY);
       for (int epoch = 0; epoch < 60 + skew; epoch++) {
         for (int phone = epoch % mix[1]; epoch < 60 && phone < mix[0]; phone += mix[1]) {
@@ -68,7 +106,11 @@ class ReplayEndingTest extends Recordings {
   void aLastEpochThatIsTooThinToFollowIsALossButAFastClockIsNot() {
     for (int more : List.of(1, 5)) {
       Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 10, 100));
-      assertThat(cluster.add(recording(NOW + 10, more, 2)).replay.finish()).isEqualTo(more == 1);
+      for (int epoch = 10; epoch < 10 + more; epoch++) {
+        cluster.add(-1, NOW + epoch);
+        cluster.add(-2, NOW + epoch);
+      }
+      assertThat(cluster.replay.finish()).isEqualTo(more == 1);
       assertThat(cluster.clock).isEqualTo(NOW + 9);
     }
   }

@@ -172,15 +172,7 @@ final class ShardScan {
         boolean inside = locate(rank, position, (int) motion, fixTime, winner);
         next.add(rank, inside ? position : LEFT, motion, times(fixTime, heardTime, noticed));
       } else if (heardTime >= window.oldest() && (fixTime != SILENT || reported)) {
-        phones++;
-        sources.addPhone(source);
-        // Its last position no longer counts, but says where it is missing if its source fails.
-        boolean placed = fixTime >= -MISSING_MILLIS;
-        next.add(
-            rank,
-            placed ? position : 0,
-            motion,
-            times(placed ? fixTime : NO_FIX, heardTime, noticed));
+        countNowhere(rank, position, motion, fixTime, heardTime, noticed);
       } else if (notice != NO_ROW && high(reports[notice + POSITION]) != Rows.NO_POSITION) {
         keepOut(rank, reports[notice + POSITION], high(reports[notice + MOTION]), noticed);
       } else if (fixTime != NO_FIX && noticed > 0) {
@@ -225,6 +217,17 @@ final class ShardScan {
     }
     visits.see(rank, (int) position, high(position), motion != Motions.STILL, row != NO_ROW);
     return true;
+  }
+
+  /** Counts a phone whose only standing report has no position. */
+  private void countNowhere(
+      long rank, long position, long motion, int fixTime, int heardTime, int noticed) {
+    phones++;
+    sources.addPhone(high(motion));
+    // Its last position no longer counts, but says where it is missing if its source fails.
+    boolean placed = fixTime >= -MISSING_MILLIS;
+    next.add(
+        rank, placed ? position : 0, motion, times(placed ? fixTime : NO_FIX, heardTime, noticed));
   }
 
   private static long times(int fixTime, int heardTime, int noticed) {
