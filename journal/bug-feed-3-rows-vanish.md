@@ -10,7 +10,7 @@
 
 The same mistake stood in four more places:
 
-- Two stray quotes a few lines apart made one field of the rows between. Lines are now joined only if they make a whole row, and at most one is wide enough to be a row.
+- Two stray quotes a few lines apart made one field of the rows between. Lines are now joined only if they make a whole row, and at most one looks like a row.
 - Gzip after plain text was read as a few invalid rows.
 - A line of over 16,384 fields ended the run with a parser's exception.
 - A row such as `long,NULL,NULL,NULL`, or the title `Time`, passed for a header, and spoiled all rows below.
@@ -19,4 +19,4 @@ Reading rows above the header by that header was rejected: they may be from a fi
 
 **Tests.** In `ReportCsvTest`: `everyLineThatIsNoHeaderAndNotBlankIsOneRowWhateverIsAroundIt` (300 seeds of lines in against rows out), `nothingThatIsJoinedToGzipIsDropped`, `stopsAtRowsAboveTheHeader`.
 
-**Cost.** A true line break in a quoted field is refused, aloud, if two of its lines have as many separators as a row. Padding after a gzip file is an error.
+**Cost.** A true line break in a quoted field is refused, aloud, if [two of its lines look like rows](bug-feed-24-quoted-note-refused.md). Padding after a gzip file is an error.

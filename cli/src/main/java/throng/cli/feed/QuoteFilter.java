@@ -1,6 +1,7 @@
 package throng.cli.feed;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.function.IntSupplier;
@@ -20,7 +21,9 @@ final class QuoteFilter extends Reader {
   static final int MAX_FIELDS = 16_000;
 
   /** The most line breaks in one row's quoted fields. */
-  private static final int MAX_BREAKS = 16;
+  private static final int MAX_BREAKS = 256;
+
+  private static final CharMatcher AROUND_NUMBER = CharMatcher.whitespace().or(CharMatcher.is('"'));
 
   /** A row without the spaces around its quotes. */
   private record WellFormed(String text, int fields) {}
@@ -57,23 +60,26 @@ final class QuoteFilter extends Reader {
 
   /**
    * Joins the lines that a quoted field spans. Two stray quotes look like such a field, so they
-   * must make a whole row together, and no two of them may be wide enough to be rows.
+   * must make a whole row together, and no two of them may look like rows.
    */
   private String wholeRow(String first) throws IOException {
     String text = first;
     int wide = pieces(first) >= width.getAsInt() ? 1 : 0;
     int breaks = 0;
+    boolean quoted = true;
     WellFormed whole;
-    while ((whole = mend(text)) == null) {
-      String more = breaks < MAX_BREAKS ? lines.peek(breaks++) : null;
+    while ((whole = quoted ? mend(text) : null) == null) {
+      String more =
+          breaks < MAX_BREAKS && text.length() < Lines.MAX_CHARS ? lines.peek(breaks++) : null;
       if (more == null) {
         return UNCLOSED;
       }
-      wide += pieces(more) >= width.getAsInt() ? 1 : 0;
+      wide += pieces(more) >= width.getAsInt() && mayHavePosition(more) ? 1 : 0;
       if (wide > 1) {
         return UNCLOSED;
       }
       text += "\n" + more;
+      quoted = more.indexOf('"') >= 0;
     }
     if (breaks > 0 && whole.fields < width.getAsInt()) {
       return UNCLOSED;
@@ -82,6 +88,15 @@ final class QuoteFilter extends Reader {
       lines.next();
     }
     return whole.text;
+  }
+
+  private boolean mayHavePosition(String line) {
+    return Splitter.on(separator)
+            .trimResults(AROUND_NUMBER)
+            .splitToStream(line)
+            .filter(Header::isNumber)
+            .count()
+        >= 2;
   }
 
   private int pieces(String text) {

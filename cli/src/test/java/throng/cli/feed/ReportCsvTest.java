@@ -268,6 +268,18 @@ class ReportCsvTest {
   }
 
   @Test
+  void aQuotedNoteMayHaveManyLinesAndCommas() throws IOException {
+    String header = HEADER.strip() + ",note\n";
+    for (String note :
+        List.of(
+            "Flat 2\n12 High St, Soho, London, W1, UK, near 4, top floor",
+            "a line\n".repeat(100))) {
+      String row = ROW.strip() + ",\"" + note + "\"\n";
+      assertThat(read(header + row + row)).containsExactly(REPORT, REPORT);
+    }
+  }
+
+  @Test
   void aFileThatIsCutInsideItsLastLineIsAnError() throws IOException {
     String above = HEADER + ROW.repeat(10);
     for (int length = 1; length < ROW.strip().length(); length++) {

@@ -16,8 +16,8 @@ import throng.proxy.places.Visits;
  * 0  the phone's rank ({@link SortedReports#rank})
  * 1  latitude (high half), longitude (low half)
  * 2  source (high half), speed (16 bits), heading (16 bits)
- * 3  the time of that position (high half), and of its newest report with or without one (low half),
- *    in milliseconds from the epoch's middle
+ * 3  the time of that position (high half), and of its newest report with or without one (23 bits),
+ *    in milliseconds from the epoch's middle; for how many epochs it is known to be on (9 bits)
  * </pre>
  */
 public final class PhoneTable {

@@ -1,0 +1,11 @@
+# feed-24: Rows with a quoted note of several lines were `invalid`
+
+**Found by** the `clients3` tester, a model. 10 of 30 rows had an address of two lines in an unused column. All 10 were `invalid`, with 10 more rows that did not exist, and `feed` exited with 0.
+
+**Cause.** The fix of [feed-3](bug-feed-3-rows-vanish.md) took any line with as many separators as the header for a row between two stray quotes. It also gave up after 16 line breaks.
+
+**Fix.** A further line is taken for a row only if two of its fields are also numbers, as a position's are. A row may have 256 line breaks, and 65,536 characters.
+
+**Test.** `ReportCsvTest.aQuotedNoteMayHaveManyLinesAndCommas` failed before the fix.
+
+**Limits.** A note with a line that is as wide as a row, and has two bare numbers, is still refused. A row with no numbers that lies between two stray quotes is read as part of a note, where it would have been `invalid`.
