@@ -48,7 +48,7 @@ def count(url, key, question):
 
 
 def is_withheld(numbers, caveats):
-    """Whether an estimate is null because too few are there, and not because too little is known."""
+    """Whether an estimate is null because too few are there, not because too little is known."""
     few = caveats["withheld_at_most"] > 0 or numbers["max"] == 0
     return few and numbers["min"] == 0 and caveats["coverage"] is not None
 

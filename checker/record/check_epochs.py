@@ -1,0 +1,239 @@
+"""Holds what is stored and answered for each epoch against the phones that reported."""
+
+import collections
+
+import numpy as np
+
+from world import AREAS, COUNTED, DUPLICATE, FEED, FEEDS, NONE, OUTSIDE, PLACES, SPARSE, VERDICTS
+from world import TILE_HEIGHT, TILE_WIDTH, K
+
+EDGE = 2e-5  # degrees: a phone this near an edge may be on either side
+MOST_IN_A_TILE = 179  # of the rest object's phones
+ANCHOR_EPOCHS = 12
+
+
+def share(region, box):
+    """How much of the region lies in the box."""
+    west, south, east, north = region
+    width = max(0, min(east, box[2]) - max(west, box[0]))
+    height = max(0, min(north, box[3]) - max(south, box[1]))
+    return width * height / ((east - west) * (north - south))
+
+
+def tile_at(lon, lat):
+    return int(lon // TILE_WIDTH), int(lat // TILE_HEIGHT)
+
+
+def tile_box(column, row):
+    return (
+        column * TILE_WIDTH,
+        row * TILE_HEIGHT,
+        (column + 1) * TILE_WIDTH,
+        (row + 1) * TILE_HEIGHT,
+    )
+
+
+class Memory:
+    """What outlasts an epoch: who is at each named place, and when phones were last forgotten."""
+
+    def __init__(self):
+        self.anchors = {place: {} for place in PLACES}  # for each phone, its last epoch there
+        self.present = {}  # the phones, for each place and epoch
+        self.forgot = 0
+
+
+class Epoch:
+    def __init__(self, history, number):
+        self.history, self.number, self.name = history, number, history.name(number)
+        self.within_budget = history.within_budget(number * 10, number * 10 + 12)
+        record = history.record
+        self.fully_loaded = record["first"] + 2 <= number and number * 10 + 11 <= record["end"]
+        self.judged = (history.epoch == number) & (history.verdict < NONE)
+        self.counted = self.judged & (history.verdict == COUNTED)
+        self.sparse = self.judged & (history.verdict == SPARSE)
+        self.verdicts = collections.Counter(VERDICTS[v] for v in history.verdict[self.judged])
+        self.gap = number not in history.published
+        self.total = self.sent_to_count = self.lag = None
+        self.coverage = {}  # for each area: as answered, and the least that is true
+
+    def report(self, promise, text):
+        self.history.report(promise, f"{self.name}: {text}")
+
+    def check(self, countable_at, memory):
+        if self.gap:
+            self.check_gap()
+            return
+        if self.counted.any() and countable_at:
+            self.check_freshness(countable_at)
+        self.work_out_phones()
+        self.check_total()
+        if not self.whole:
+            memory.forgot = self.number
+        self.check_winners()
+        self.check_tiles()
+        self.check_objects()
+        for area in AREAS:
+            self.check_area(area)
+        for place in PLACES:
+            self.check_place(place, memory)
+
+    def check_gap(self):
+        if self.counted.any():
+            self.report("C1", f"a gap, with {self.counted.sum()} reports acknowledged")
+        if self.fully_loaded and self.within_budget:
+            self.report("C22 gap", "a gap within the budget")
+        if any(s[self.number].get("count") is not None for s in self.history.series.values()):
+            self.report("C15", "a gap with a number")
+
+    def check_freshness(self, countable_at):
+        waits = countable_at - self.history.sent[self.counted]
+        self.sent_to_count, self.lag = waits.max(), countable_at - self.number * 10 - 10
+        if self.sent_to_count > 15 and self.within_budget and self.fully_loaded:
+            feed = FEEDS[int(self.history.reports[self.counted][waits.argmax(), FEED])]
+            self.report(
+                "C7",
+                f"{self.sent_to_count:.1f} s ({feed}), {(waits > 15).sum()} reports over 15 s; "
+                f"epoch countable {self.lag:.1f} s after its end",
+            )
+
+    def work_out_phones(self):
+        history, number = self.history, self.number
+        sure = history.tallied & (history.epoch <= number)
+        possible = sure | (history.perhaps_tallied & (history.soonest_epoch <= number))
+        due = (history.ideal_epoch <= number) & (history.own_epoch <= history.when // 10 + 1)
+        self.least, self.most = history.crowd(number, sure), history.crowd(number, possible)
+        self.ideal = history.crowd(number, due)
+        self.acknowledged = history.crowd(number, self.counted | self.sparse)
+        doubtful = possible & ~sure & history.is_recent(number)
+        self.exact = not doubtful.any()
+        self.slack = int((doubtful & history.outside).sum())  # each may take a phone away
+        self.objects = history.objects[number]
+        self.cells = [stored for stored in self.objects if stored.kind == "cell"]
+        self.weights = np.array([cell.weight for cell in self.cells])
+        self.total = sum(stored.weight for stored in self.objects)
+        self.whole = self.least.total - self.slack <= self.total  # no carried phone was forgotten
+        self.surely = self.least if self.whole else self.acknowledged
+
+    def check_total(self):
+        stores = f"stores {self.total} phones, of"
+        if self.total > self.most.total + self.slack:
+            self.report("C9", f"{stores} at most {self.most.total}")
+        if self.total < self.acknowledged.total and self.acknowledged.total >= K:
+            self.report("C1", f"{stores} {self.acknowledged.total} acknowledged")
+        elif not self.whole and self.within_budget:
+            self.report("C2", f"{stores} {self.least.total} that stand")
+        if self.fully_loaded and self.within_budget and self.total < 0.99 * self.ideal.total:
+            self.report("C22 phones", f"{stores} {self.ideal.total} that are on")
+
+    def newest_times(self, reports):
+        """For each report, the time of its phone's newest among these."""
+        history = self.history
+        newest = np.full(history.phone.max() + 1, -1.0)
+        np.maximum.at(newest, history.phone[reports], history.time[reports])
+        return newest[history.phone]
+
+    def check_winners(self):
+        history, number = self.history, self.number
+        if self.counted.sum() != len(np.unique(history.phone[self.counted])):
+            self.report("C9", "a phone has two counted reports")
+        older = self.counted & (history.time < self.newest_times(self.least.winners))
+        if self.whole and self.within_budget and older.any():
+            self.report("F4", f"{older.sum()} older reports won")
+        won = np.isin(history.verdict, (COUNTED, SPARSE, OUTSIDE)) & (history.epoch <= number)
+        rivals = (won | history.hidden & (history.soonest_epoch <= number)) & history.positioned
+        duplicates = self.judged & (history.verdict == DUPLICATE)
+        unbeaten = duplicates & (self.newest_times(rivals) < history.time)
+        if unbeaten.any():
+            self.report("F1", f"{unbeaten.sum()} duplicates that nothing beat")
+        if (history.answered[self.counted | self.sparse] < number * 10 + 10).any():
+            self.report("V7", "answered before its end")
+
+    def check_tiles(self):
+        least, most = (collections.Counter(crowd.tiles()) for crowd in (self.surely, self.most))
+        wrong = sum(
+            least[tile] >= K + 2 if self.sparse[report] else most[tile] < K - 1
+            for report, tile in zip(self.acknowledged.placed, self.acknowledged.tiles())
+        )
+        if wrong:
+            self.report("V7", f"{wrong} reports counted in a thin tile, or sparse in a full one")
+
+    def check_objects(self):
+        if (self.weights % K).any():
+            self.report("V2", "a weight is no multiple of k")
+        if not self.exact:
+            return
+        boxes = np.array([cell.box for cell in self.cells]).reshape(-1, 4)
+        for box in {cell.box for cell in self.cells}:
+            within = (boxes[:, :2] >= box[:2]).all(axis=1) & (boxes[:, 2:] <= box[2:]).all(axis=1)
+            held = self.weights[within].sum()
+            if held > self.most.inside(box, EDGE).sum():
+                self.report("V2", f"{box} holds fewer phones than its weight {held}")
+
+    def scan(self, area):
+        """`count`, `min` and `max`, by the arithmetic of docs/counts.md over the stored objects."""
+        box = AREAS[area]
+        shares = np.array([share(cell.box, box) for cell in self.cells])
+        rest = sum(stored.weight for stored in self.objects if stored.kind == "rest")
+        (west, south), (east, north) = tile_at(*box[:2]), tile_at(*box[2:])
+        room = (east - west + 1) * (north - south + 1) * MOST_IN_A_TILE
+        rest_at_most = rest if area == "all" or rest < 2 * K else min(rest, room)
+        releasing = {tile_at(cell.box[0] + 1e-6, cell.box[1] + 1e-6) for cell in self.cells}
+        regions = [tile_box(*tile) for tile in releasing] or [AREAS["all"]]
+        rest_share = sum(share(region, box) for region in regions) / len(regions)
+        return (
+            (self.weights * shares).sum() + min(rest_at_most, rest * rest_share),
+            self.weights[shares > 1 - 1e-9].sum(),
+            self.weights[shares > 1e-9].sum() + rest_at_most,
+        )
+
+    def check_area(self, area):
+        box, point, scan = AREAS[area], self.history.series[area][self.number], self.scan(area)
+        answered = point["count"], point["min"], point["max"]
+        if self.total and np.abs(np.subtract(scan, answered)).max() > 0.02:
+            self.report("C8", f"{area}: {answered} for a scan of {scan}")
+        least, most = self.surely.inside(box, -EDGE).sum(), self.most.inside(box, EDGE).sum()
+        if self.exact and (least > point["max"] or most < point["min"]):
+            self.report(
+                "C10", f"{area}: {least}..{most} phones, bounds {point['min']}..{point['max']}"
+            )
+        self.check_coverage(area, point, least, most)
+
+    def check_coverage(self, area, point, least, most):
+        """Coverage is the counted phones over those that would have been counted with no fault."""
+        on = due = self.ideal.inside(AREAS[area]).sum()
+        if area == "all":
+            least, most, due = self.total, self.total, self.ideal.total
+        elif not self.whole or self.most.total - self.least.total >= 100:
+            least = max(least, point["min"], point["count"] - 250)
+            most = min(most, point["max"], point["count"] + 250)
+        low, high, coverage = min(1, least / max(1, due)), most / max(1, due), point["coverage"]
+        self.coverage[area] = (coverage, low)
+        if coverage is None:
+            start = self.number * 10
+            if area == "all" and self.history.within_budget(start - 20, start + 12):
+                self.report("C20", "coverage is unknown within the budget")
+            if point.get("estimate"):
+                self.report("C19", f"{area}: an estimate with no coverage")
+        elif self.fully_loaded:
+            if on >= 8000 and not low - 0.02 <= coverage <= high + 0.02:
+                truth = f"{low:.3f}..{min(1, high):.3f} (count {point['count']} of {on})"
+                self.report("C19", f"{area}: coverage {coverage} for a true {truth}")
+            if area == "all" and self.within_budget and coverage < 1 and self.total >= due:
+                self.report("C20", f"coverage {coverage} with all {due} phones counted")
+
+    def check_place(self, place, memory):
+        number, crowd, anchors = self.number, self.most, memory.anchors[place]
+        there = crowd.inside(PLACES[place])
+        for phone in crowd.phone[~there & crowd.inside(PLACES[place], 0.03)]:
+            anchors.pop(phone, None)
+        anchors.update(dict.fromkeys(crowd.phone[there].tolist(), number))
+        present = {phone for phone, seen in anchors.items() if number - seen <= ANCHOR_EPOCHS}
+        memory.present[place, number] = present
+        point = self.history.series[place][number]
+        stored = self.history.stored_present.get((place, number), point["min"])
+        if stored != point["min"]:
+            self.report("C8", f"{place}: {point['min']} for a stored {stored}")
+        remembers = number > memory.forgot + ANCHOR_EPOCHS + 1
+        truth = len(present)
+        if self.exact and (point["min"] > truth or (remembers and truth > point["max"])):
+            self.report("C13", f"{place}: {truth} present, bounds {point['min']}..{point['max']}")

@@ -1,0 +1,156 @@
+"""What a record says: the fate of each report, and from that the phones of each epoch.
+
+Where a fault hides a report's fate (`unknown`, no verdict, a JSON body sent twice), both outcomes
+are allowed.
+"""
+
+import collections
+import csv
+import io
+import json
+from dataclasses import dataclass
+
+import numpy as np
+
+from world import ACCURACY, AREAS, DUE, FEED, FEEDS, HEADING, LAT, LON, PHONE, SPEED, TIME
+from world import COUNTED, DUPLICATE, INACCURATE, NONE, OUTSIDE, SPARSE, UNKNOWN, UNSENT
+from world import TILE_HEIGHT, TILE_WIDTH, epoch_of, start_of
+
+CARRY_MS = 25000  # before an epoch's start: 30 s from its middle
+
+Answer = collections.namedtuple(
+    "Answer", "asked answered gateway why what start end more status body"
+)
+Poll = collections.namedtuple("Poll", "asked answered gateway status epoch body")
+Stored = collections.namedtuple("Stored", "box weight kind")
+
+
+@dataclass
+class Crowd:
+    """The phones that some reports give an epoch."""
+
+    winners: np.ndarray  # each phone's newest report with a position
+    placed: np.ndarray  # those of them in the service area, whose phones and positions follow
+    phone: np.ndarray
+    lon: np.ndarray
+    lat: np.ndarray
+    total: int  # with the phones that have no position
+
+    def inside(self, box, margin=0.0):
+        west, south, east, north = box
+        across = (self.lon >= west - margin) & (self.lon < east + margin)
+        return across & (self.lat >= south - margin) & (self.lat < north + margin)
+
+    def tiles(self):
+        columns = ((self.lon + 1e-10) // TILE_WIDTH).astype(int)
+        return columns * 10000 + ((self.lat + 1e-10) // TILE_HEIGHT).astype(int)
+
+
+class History:
+    """Each array has one element for each report."""
+
+    def __init__(self, record):
+        self.record, self.faults, self.broken = record, record["faults"], {}
+        self.answers = [Answer(*answer) for answer in record["answers"]]
+        self.polls = [Poll(*poll) for poll in record["polls"]]
+        self.read_reports()
+        self.work_out_fates()
+        self.read_storage()
+        # What the gateways answered at the end, for each area and epoch.
+        self.series = {
+            a.what: {epoch_of(point["time"]): point for point in json.loads(a.body)["series"]}
+            for a in self.answers
+            if a.why == "series" and a.status == 200
+        }
+        counted = self.verdict == COUNTED
+        self.acknowledged = {
+            e: np.nanmin(self.answered[counted & (self.epoch == e)])
+            for e in np.unique(self.epoch[counted])
+        }
+
+    def read_reports(self):
+        reports = self.reports = self.record["reports"]
+        self.phone, self.time = reports[:, PHONE].astype(int), reports[:, TIME]
+        self.outside = reports[:, LON] > AREAS["all"][2]
+        self.positioned = (reports[:, ACCURACY] <= 200) | self.outside  # far outside, any fix does
+        self.sent = self.record["sent"]
+        self.verdict = np.where(np.isnan(self.sent), UNSENT, NONE)
+        self.epoch, self.answered = np.zeros(len(reports), int), np.full(len(reports), np.nan)
+        ids, epochs, verdicts, answered = self.record["verdicts"].T
+        ids = self.answered_ids = ids.astype(int)
+        self.epoch[ids], self.verdict[ids], self.answered[ids] = epochs, verdicts, answered
+
+    def work_out_fates(self):
+        due = self.reports[:, DUE]
+        when = self.when = np.where(np.isnan(self.sent), due, self.sent)
+        born = np.where(when - due > 2, due, when)  # before a `lag` held it up
+        own = self.own_epoch = (self.time // 10000).astype(int)
+        self.soonest_epoch = np.maximum(own, (when - 1.0) // 10)
+        self.ideal_epoch = np.maximum(own, (born - 0.7) // 10)  # with no fault
+        self.hidden = np.isin(self.verdict, (UNKNOWN, NONE))
+        self.hidden[self.record["hidden"]] = True
+        # `outside` and `inaccurate` don't say whether the report was tallied, so its times must.
+        refused, start = np.isin(self.verdict, (OUTSIDE, INACCURATE)), self.epoch * 10
+        by_json = self.reports[:, FEED] == FEEDS.index("json")
+        doubt = (self.answered < start + 10) | (by_json & (self.answered > start + 16))
+        for fault in self.faults:
+            if not fault["budget"]:
+                doubt |= (when > fault["start"] - 12) & (when < fault["well"])
+        in_time = refused & (when <= start + 13)
+        self.tallied = np.isin(self.verdict, (COUNTED, DUPLICATE, SPARSE)) | (in_time & ~doubt)
+        self.perhaps_tallied = self.hidden | (in_time & doubt)
+
+    def read_storage(self):
+        dumps = {
+            name: list(csv.DictReader(io.StringIO(text)))
+            for name, text in self.record["dumps"].items()
+        }
+        self.objects = collections.defaultdict(list)
+        for row in dumps["objects"]:
+            box = tuple(float(row[side]) for side in ("west", "south", "east", "north"))
+            self.objects[epoch_of(row["epoch"])].append(
+                Stored(box, int(row["weight"]), row["kind"])
+            )
+        self.published = {epoch_of(row["epoch"]) for row in dumps["epochs"] if row["gap"] != "true"}
+        self.stored_present = {
+            (row["place"], epoch_of(row["epoch"])): int(row["present"])
+            for row in dumps["places"]
+            if row.get("present")
+        }
+
+    def is_recent(self, epoch):
+        return self.time >= epoch * 10000 - CARRY_MS
+
+    def crowd(self, epoch, taken):
+        """The epoch's phones, if it took just these reports. An older one is carried along."""
+        ids = np.nonzero(taken & self.is_recent(epoch))[0]
+        good = ids[self.positioned[ids]]
+        good = good[np.lexsort((-self.epoch[good], self.time[good], self.phone[good]))]
+        phones = self.phone[good]
+        winners = good[np.r_[phones[1:] != phones[:-1], True]] if len(good) else good
+        placed = winners[~self.outside[winners]]
+        rows, start = self.reports[placed], epoch * 10000
+        seconds = np.where(rows[:, TIME] < start, (start + 5000 - rows[:, TIME]) / 1e3, 0)
+        metres, heading = seconds * rows[:, SPEED], np.radians(rows[:, HEADING])
+        lat = rows[:, LAT] + metres * np.cos(heading) / 111132
+        lon = rows[:, LON] + metres * np.sin(heading) / (111507 * np.cos(np.radians(rows[:, LAT])))
+        total = len(np.unique(self.phone[ids])) - (len(winners) - len(placed))
+        return Crowd(winners, placed, self.phone[placed], lon, lat, total)
+
+    def faults_between(self, start, end):
+        def felt_until(fault):
+            if "die:" in fault["spec"]:
+                return np.inf
+            return fault["well"] + (1 if fault["budget"] else 45)
+
+        return [f for f in self.faults if f["start"] - 1 < end and start < felt_until(f)]
+
+    def within_budget(self, start, end):
+        return all(fault["budget"] for fault in self.faults_between(start, end))
+
+    def name(self, epoch):
+        specs = [fault["spec"] for fault in self.faults_between(epoch * 10, epoch * 10 + 12)]
+        return f"{start_of(epoch)[11:19]}{specs or ''}"
+
+    def report(self, promise, text):
+        self.broken.setdefault(promise, []).append(text)

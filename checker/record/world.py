@@ -1,0 +1,43 @@
+"""The areas, the default settings and the names that the load and the checks share."""
+
+from datetime import datetime, timezone
+
+# A record holds a verdict as its place in this list. `none` and `unsent` are the checker's own.
+VERDICTS = """counted duplicate unknown sparse late future outside invalid overloaded unavailable
+    inaccurate none unsent""".split()
+COUNTED, DUPLICATE, UNKNOWN, SPARSE, LATE, FUTURE, OUTSIDE = range(7)
+INVALID, OVERLOADED, UNAVAILABLE, INACCURATE, NONE, UNSENT = range(7, 13)
+
+# The columns of a record's reports. TIME is in ms; DUE, when it reaches its feed, in seconds.
+PHONE, TIME, LAT, LON, SPEED, HEADING, ACCURACY, FEED, DUE = range(9)
+
+FEEDS = ["csv", "lib", "json"]
+GATEWAYS = ["gateway-1", "gateway-2"]
+
+# Boxes, as west, south, east and north. `all` is the service area.
+AREAS = {
+    "all": (9.62, 44.73, 10.38, 45.27),
+    "west": (9.81, 44.97, 9.89, 45.03),
+    "east": (10.16, 44.97, 10.24, 45.03),
+    "north": (9.86, 45.17, 9.94, 45.23),
+    "corner": (9.99, 45.09, 10.05, 45.13),
+    "slice": (9.8451, 44.9973, 9.8567, 45.0102),
+}
+PLACES = {"Stadium": (9.755, 44.9565, 9.765, 44.9635), "Station": (10.296, 45.047, 10.304, 45.053)}
+
+K = 20
+TILE_WIDTH, TILE_HEIGHT = 16 * 14038e-7, 16 * 9044e-7  # degrees, in this service area
+
+
+def polygon(box):
+    west, south, east, north = box
+    ring = [[west, south], [east, south], [east, north], [west, north], [west, south]]
+    return {"type": "Polygon", "coordinates": [ring]}
+
+
+def start_of(epoch):
+    return datetime.fromtimestamp(epoch * 10, timezone.utc).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def epoch_of(text):
+    return int(datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()) // 10
