@@ -25,7 +25,8 @@ grid is the case of one band, anchored at the area's corner. Both versions run t
 **The service area's edge.** Cells belong to the globe, so regions stick out of the area. Measured whole, a question about the entire area
 would lose a part of their users from `count`, and all of them from `min`. Stretching an area's outline wherever it runs along the edge
 would need a special case in every shape. But reports are filtered by the area, so all of a region's users are in the part inside. Counts
-measure that part, which is also the sharper estimate, and `dump` prints the whole region.
+measure that part, which is also the sharper estimate, and `dump` prints the whole region. That part could be a sliver, so
+[a cut cell is joined to its whole neighbour](bug-leak-6-less-than-the-minimum-area.md).
 
 **Metres to degrees.** With the middle latitude's scale over 35 to 70° north, a driver going east would go 34% too far in the south and
 44% too short in the north. A scale for each band is still off by about a tenth. One for each row of tiles is nearly exact, but `people` sweeps

@@ -1,8 +1,8 @@
 # leak-6: regions and places with less than the minimum area
 
-**Found by** the `privacy` tester (regions) and the `leads` tester (places), both models. **Places are fixed. Regions are still open.**
+**Found by** the `privacy` tester (regions) and the `leads` tester (places), both models. Both are fixed.
 
-## Named places: fixed
+## Named places
 
 **How it showed.** A 12 m room with an empty hectare 20 km away was accepted as a place, and so was a strip 0.5 m by 21 km. A partner got `min` 138 for 144 m².
 
@@ -17,20 +17,22 @@ keeps out the strip, and a room tied to a distant field by a thread. Stored plac
 
 **Tests.** `CatalogTest.aRoomWithADistantFieldAndAThreadAreRefused`, which failed before, and `aPlaceThatAnEarlierReleaseTookDoesNotStopOtherChanges`.
 
-## Regions at the edge: open, not yet attempted
+## Regions at the edge
 
-**How it shows.** 200 phones stand in the north-west corner of Halvern's service area. A question about 620 m² gets `min` 100. k and the holdback hold.
+**How it showed.** 200 phones stood in the north-west corner of Halvern's service area. A question about 620 m² got `min` 100. k and the holdback held.
 
-**Cause.** Cells are the globe's. The service area cuts them, and `TileCloak` releases whatever is left.
+**Cause.** Cells are the globe's. The service area cut them, and whatever was left was released as a region. The checker measured the uncut square, so it could not see this.
 
-Three fixes were weighed on paper. None was built, for lack of time.
+**Fix.** Version 3 of the grid joins each cut cell to the nearest whole one, as version 1 did with what its last cell left over. So the served part of every cell, and with it of every region,
+tile, patch and district, is at least `min-cell` each way. The cloak and the indexes are unchanged, since they ask the grid. Stored epochs state their version, and keep their grid. The checker measures the served part.
 
-| Fix | What it needs |
+| Option | Why not |
 |---|---|
-| A position in a cut cell is `outside` | Readers must learn that the rim is not served, or they give a confident 0 for people who are inside `bbox`. Old epochs did serve it, so it needs a mark in `Rules`. `Feed.serves` and the checker must agree. |
-| A cut region releases nothing, and passes its users up | Estimators take a wide object for its children's small leftovers, so they need that mark too. A cut tile has no parent: its crowd would break `max`, and needs the first fix. |
+| A position in a cut cell is `outside` | It refuses people who are inside `bbox`, and readers need a new version as well, or they give a confident 0 for the rim. |
+| A cut region releases nothing, and passes its users up | Estimators take a wide object for its children's small leftovers. A cut tile has no parent, so its crowd would break `max`. |
 | Round `bbox` outwards to whole cells | Cells differ in width from band to band, so no one box does it. |
 
-The first looks the smallest. It is a new version of the manifest.
+**Tests.** `EdgeRegionsTest`, which found a region of 1,357 m² before. `GridTest.everyPositionsCellAndTileHaveTheMinimumOfServedGround` tries 2,000 service areas, down to one cell across. The indexes' comparisons with a plain scan run on all three grids.
 
-**Test.** `EdgeRegionsTest`, expected to fail: it finds a region of 1,357 m².
+**Cost.** A new version of the manifest, so storage servers and gateways are upgraded before proxies. The hour of that upgrade keeps version 2 to its end, since an hour has one grid.
+Cells along the edge are up to twice as wide, and change shape when `bbox` is widened.

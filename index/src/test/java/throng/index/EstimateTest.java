@@ -48,7 +48,7 @@ class EstimateTest {
   @Test
   void anEpochHasOneEstimateInEveryIndexAndWindow() {
     int[] shifted = {0};
-    forVersionTwo(
+    afterVersionOne(
         samples -> {
           long first = SPAN * samples.frame.epochsPerSpan();
           List<List<Block>> epochs = new ArrayList<>();
@@ -84,7 +84,7 @@ class EstimateTest {
 
   @Test
   void aHeatMapsCellsAreQuestionsAboutThemAndAddUpToTheTotal() {
-    forVersionTwo(
+    afterVersionOne(
         samples -> {
           List<Block> blocks = samples.epoch(1);
           Bounds bounds = samples.frame.rules().bounds();
@@ -173,11 +173,11 @@ class EstimateTest {
         .isEqualTo(50);
   }
 
-  private static void forVersionTwo(Consumer<IndexSamples> check) {
+  private static void afterVersionOne(Consumer<IndexSamples> check) {
     IndexSamples.forSeeds(
         45,
         samples -> {
-          if (samples.grid.version() == 2) {
+          if (samples.grid.version() > 1) {
             check.accept(samples);
           }
         });

@@ -23,6 +23,7 @@ import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Partitions;
+import throng.model.Rules;
 
 /** A seeded service area, with areas and epochs to go with it. */
 public final class IndexSamples {
@@ -40,8 +41,8 @@ public final class IndexSamples {
   private final Map<Long, Integer> weights = new TreeMap<>();
 
   /**
-   * Both grids, either hemisphere, tiles of 1 to 64 cells a side, and edges that cut tiles short.
-   * Many lie across the equator, the prime meridian, a band's edge or a motion zone's.
+   * All three grids, either hemisphere, tiles of 1 to 64 cells a side, and edges that cut tiles
+   * short. Many lie across the equator, the prime meridian, a band's edge or a motion zone's.
    */
   private IndexSamples(long seed) {
     random = new Random(seed * 0x9e3779b97f4a7c15L);
@@ -68,9 +69,10 @@ public final class IndexSamples {
             0,
             Parameters.DEFAULT_RETENTION_MILLIS,
             ClockSource.FEED);
-    frame =
-        new ReferenceFrame(
-            parameters, seed % 3 == 0 ? parameters.versionOneRules() : parameters.initialRules());
+    Rules now = parameters.initialRules();
+    Rules banded =
+        new Rules(1 + (int) (seed % 3), now.bounds(), now.k(), now.holdback(), now.carryMillis());
+    frame = new ReferenceFrame(parameters, seed % 3 == 0 ? parameters.versionOneRules() : banded);
     grid = frame.grid();
   }
 

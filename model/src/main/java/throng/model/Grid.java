@@ -13,9 +13,10 @@ import java.util.stream.LongStream;
  * the top level is a <em>tile</em>. Those that meet the service area are numbered row by row from
  * the south-west, and rows may differ in length.
  *
- * <p>In version 2 the cells are the globe's, so regions at the area's edge stick out of it. Their
- * users are all in the part that is <em>served</em>, which is what counts measure. Version 1 fits
- * its cells to the area, and there a region is its served part.
+ * <p>From version 2 the cells are the globe's, so regions at the area's edge stick out of it. Their
+ * users are all in the part that is <em>served</em>, which is what counts measure. Version 3 joins
+ * each cell that the edge cuts to the nearest whole one, so that every served part has the minimum
+ * area. Version 1 fits its cells to the area, and there a region is its served part.
  *
  * <p>A region's number is {@code tile * regionsPerTile() + node}. Nodes go level by level from the
  * finest, and in Z order within a level, so the children of index {@code i} are {@code 4i..4i+3}.
@@ -23,7 +24,7 @@ import java.util.stream.LongStream;
 public final class Grid {
   public static final double UNITS_PER_DEGREE = 1e7;
 
-  /** Version 2 turns metres into degrees anew in each strip of latitude this high. */
+  /** From version 2, metres become degrees anew in each strip of latitude this high. */
   private static final double STRIP_DEGREES = 0.5;
 
   private final int version;
@@ -63,7 +64,7 @@ public final class Grid {
         bounds,
         version == 1
             ? GridLayout.fitted(bounds, minCell, maxCell)
-            : GridLayout.banded(bounds, minCell, maxCell));
+            : GridLayout.banded(bounds, minCell, maxCell, version > 2));
   }
 
   public int version() {
@@ -156,26 +157,27 @@ public final class Grid {
 
   /** The cell that holds a position on the grid, or else the nearest in the service area. */
   public long nearestCell(int x, int y) {
-    int row = rows.cellAt(northward.nearest(y));
+    int row = rows.cellAt(y);
     Band band = bandOfRow[row >> topLevel];
-    return number(band, band.columns().cellAt(eastward.nearest(x)), row);
+    return number(band, band.columns().cellAt(x), row);
   }
 
   /** The cells in the service area's southernmost row. Other rows may have more or fewer. */
   public int columns() {
     CellSpacing columns = bands[0].columns();
-    return columns.cellAt(eastward.last()) - columns.cellAt(0) + 1;
+    return columns.cellAt(eastward.length()) - columns.cellAt(0) + 1;
   }
 
   /** The rows of cells in the service area. */
   public int rows() {
-    return rows.cellAt(northward.last()) - rows.cellAt(0) + 1;
+    return rows.cellAt(northward.length()) - rows.cellAt(0) + 1;
   }
 
   /** The cell so many columns and rows from the service area's south-west one, or the nearest. */
   public long cell(int column, int row) {
-    int y = row * cellHeight();
-    return nearestCell(column * cellWidth(nearestTile(0, y)), y);
+    int y = rows.axis().first() + row * cellHeight();
+    CellSpacing columns = bandOfRow[tileRowAt(y)].columns();
+    return nearestCell(columns.axis().first() + column * columns.cellLength(), y);
   }
 
   /** The region of a level that holds {@link #cell}. */
@@ -185,14 +187,13 @@ public final class Grid {
 
   /** The cells that a box overlaps, or else the nearest, row by row. */
   public LongStream cells(Box box) {
-    int north = rows.cellAt(northward.nearest(box.north() - 1));
-    return LongStream.rangeClosed(rows.cellAt(northward.nearest(box.south())), north)
+    int north = rows.cellAt(box.north() - 1);
+    return LongStream.rangeClosed(rows.cellAt(box.south()), north)
         .flatMap(
             row -> {
               Band band = bandOfRow[(int) row >> topLevel];
               return IntStream.rangeClosed(
-                      band.columns().cellAt(eastward.nearest(box.west())),
-                      band.columns().cellAt(eastward.nearest(box.east() - 1)))
+                      band.columns().cellAt(box.west()), band.columns().cellAt(box.east() - 1))
                   .mapToLong(column -> number(band, column, (int) row));
             });
   }
@@ -249,11 +250,15 @@ public final class Grid {
     return compact(index(region) >> 1) << level(region);
   }
 
-  /** A region as it was released. */
+  /** A region as it was released, with any cut cells that were joined to it. */
   public Box box(long region) {
-    return version == 1
-        ? servedBox(region)
-        : cellsOf(tile(region)).uncut(columnInTile(region), rowInTile(region), 1 << level(region));
+    Box served = servedBox(region);
+    if (version == 1) {
+      return served;
+    }
+    Box square =
+        cellsOf(tile(region)).uncut(columnInTile(region), rowInTile(region), 1 << level(region));
+    return served.isEmpty() ? square : square.union(served);
   }
 
   /** The part of a region that is in the service area, where all its users are. */
@@ -283,13 +288,13 @@ public final class Grid {
 
   /** The row of tiles that holds {@code y}, or else the nearest. */
   public int tileRowAt(double y) {
-    return rows.cellAt(northward.nearest((int) y)) >> topLevel;
+    return rows.cellAt((int) y) >> topLevel;
   }
 
   /** The tile of a row that holds {@code x}, or else the nearest. */
   public int tileInRow(int tileRow, double x) {
     Band band = bandOfRow[tileRow];
-    return band.tile(tileRow, band.columns().cellAt(eastward.nearest((int) x)) >> topLevel);
+    return band.tile(tileRow, band.columns().cellAt((int) x) >> topLevel);
   }
 
   /** The tile that holds a position on the grid, or else the nearest. */
@@ -311,7 +316,7 @@ public final class Grid {
 
   /**
    * A tile's row from the equator in the high half, and its column from the prime meridian in the
-   * low. In version 2 it is the same in every service area.
+   * low. From version 2 it is the same in every service area.
    */
   public long globalTile(int tile) {
     Band band = band(tile);
@@ -376,20 +381,19 @@ public final class Grid {
    */
   public IntStream columnEdges(Box box, int level) {
     Band band = bandOfRow[tileRowAt(box.south() / 2.0 + box.north() / 2.0)];
-    return edges(eastward, band.columns(), box.west(), box.east(), level);
+    return edges(band.columns(), box.west(), box.east(), level);
   }
 
   /** As {@link #columnEdges}, for rows. */
   public IntStream rowEdges(Box box, int level) {
-    return edges(northward, rows, box.south(), box.north(), level);
+    return edges(rows, box.south(), box.north(), level);
   }
 
-  private IntStream edges(Axis axis, CellSpacing cells, int from, int to, int level) {
+  private IntStream edges(CellSpacing cells, int from, int to, int level) {
     long before = (long) cells.firstTile() << topLevel;
     return LongStream.rangeClosed(
-            (before + cells.cellAt(axis.nearest(from))) >> level,
-            ((before + cells.cellAt(axis.nearest(to - 1))) >> level) + 1)
-        .mapToInt(square -> axis.cut(cells.edge((square << level) - before)));
+            (before + cells.cellAt(from)) >> level, ((before + cells.cellAt(to - 1)) >> level) + 1)
+        .mapToInt(square -> cells.axis().cut(cells.edge((square << level) - before)));
   }
 
   private long number(Band band, int column, int row) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Where the cells of each version of the {@link Grid} lie. {@code docs/counts.md} defines both. */
+/** Where the cells of each version of the {@link Grid} lie. {@code docs/counts.md} defines them. */
 record GridLayout(Axis eastward, Axis northward, int topLevel, CellSpacing rows, List<Band> bands) {
   /** An area of 5,000 km square has ten million tiles of the default size. */
   private static final int MAX_TILES = 1 << 24;
@@ -30,13 +30,19 @@ record GridLayout(Axis eastward, Axis northward, int topLevel, CellSpacing rows,
         eastward, northward, topLevel, rows, List.of(new Band(0, 0, rows.tiles(), columns, 0, 0)));
   }
 
-  /** Version 2: the globe's cells, which widen in degrees from band to band towards the poles. */
-  static GridLayout banded(Bounds bounds, int minCell, int maxCell) {
+  /**
+   * Later versions: the globe's cells, which widen in degrees from band to band towards the poles.
+   *
+   * @param whole whether those that the area cuts are joined to whole ones, as from version 3
+   */
+  static GridLayout banded(Bounds bounds, int minCell, int maxCell, boolean whole) {
     int topLevel = topLevel(minCell, maxCell);
     Axis eastward = Axis.of(bounds.west(), bounds.east());
     Axis northward = Axis.of(bounds.south(), bounds.north());
     int height = units(minCell, Wgs84.metresPerDegreeOfLatitude(0));
-    CellSpacing rows = CellSpacing.anchored(northward, height, topLevel);
+    CellSpacing rows =
+        CellSpacing.anchored(
+            whole ? northward.withWholeCells(height) : northward, height, topLevel);
     long tileHeight = (long) height << topLevel;
     List<Band> bands = new ArrayList<>();
     int end = rows.firstTile() + rows.tiles();
@@ -47,7 +53,8 @@ record GridLayout(Axis eastward, Axis northward, int topLevel, CellSpacing rows,
       while (to < end && width(minCell, polewardEdge(to, tileHeight)) == width) {
         to++;
       }
-      CellSpacing columns = CellSpacing.anchored(eastward, width, topLevel);
+      CellSpacing columns =
+          CellSpacing.anchored(whole ? eastward.withWholeCells(width) : eastward, width, topLevel);
       bands.add(
           bands.isEmpty()
               ? new Band(0, from, to - from, columns, 0, 0)
@@ -83,7 +90,7 @@ record GridLayout(Axis eastward, Axis northward, int topLevel, CellSpacing rows,
     }
     long tiles = cells >> (2 * topLevel(minCell, maxCell));
     if (tiles <= 2L * MAX_TILES) {
-      tiles = banded(bounds, minCell, maxCell).tiles();
+      tiles = banded(bounds, minCell, maxCell, false).tiles();
     }
     return tiles <= MAX_TILES
         ? Optional.empty()

@@ -29,7 +29,7 @@ public record Manifest(
     long expiredBefore,
     Headcount headcount,
     Encoding encoding) {
-  private static final Format FORMAT = new Format("manifest", "THMA", 1, 2);
+  private static final Format FORMAT = new Format("manifest", "THMA", 1, 3);
 
   /** Bytes that are never changed, with their digest. */
   public static final class Encoding {
@@ -61,7 +61,7 @@ public record Manifest(
     blocks = ImmutableSortedMap.copyOf(blocks);
   }
 
-  /** A new manifest, in the current format. */
+  /** A new manifest. Its format has the version of its rules, which older releases can't read. */
   public static Manifest of(
       long epoch,
       ManifestId parent,
@@ -90,7 +90,7 @@ public record Manifest(
     out.unsigned(totals.secretVersion()).unsigned(totals.restWeight());
     totals.coverage().write(out.unsigned(totals.releasingTiles()));
     headcount.write(out.signed(expiredBefore));
-    return decode(FORMAT.wrap(out.toByteArray()));
+    return decode(FORMAT.wrap(out.toByteArray(), Math.max(2, totals.rules().version())));
   }
 
   public ManifestId id() {

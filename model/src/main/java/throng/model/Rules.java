@@ -8,7 +8,7 @@ import java.util.List;
  * What an epoch was made under. Its manifest says, so no later change alters what stored data
  * means.
  *
- * @param version of the grid, the partitions and the cloak: 1 or 2
+ * @param version of the grid, the partitions and the cloak: from 1 to 3
  * @param bounds the service area
  * @param k the fewest users in a cloaked object
  * @param holdback scales every holdback; 0 is plain k-anonymity
@@ -16,7 +16,7 @@ import java.util.List;
  */
 public record Rules(int version, Bounds bounds, int k, double holdback, long carryMillis) {
   /** The version of all new epochs. */
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
   public static Rules read(Input in) {
     int version = in.upTo(CURRENT);

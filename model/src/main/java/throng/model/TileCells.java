@@ -1,8 +1,9 @@
 package throng.model;
 
 /**
- * The edges of one tile's cells, cut to the service area. Columns and rows count from the tile's
- * south-west cell. A cell that lies outside the service area has no width or no height.
+ * The edges of one tile's cells, cut or stretched to the service area. Columns and rows count from
+ * the tile's south-west cell. A cell that lies outside the service area, or was joined to another,
+ * has no width or no height.
  */
 public final class TileCells {
   private final Axis eastward;
@@ -13,8 +14,8 @@ public final class TileCells {
   private final long height;
 
   TileCells(GridLayout layout, Band band, int tile) {
-    eastward = layout.eastward();
-    northward = layout.northward();
+    eastward = band.columns().axis();
+    northward = layout.rows().axis();
     west = band.columns().edge((long) band.column(tile) << layout.topLevel());
     south = layout.rows().edge((long) band.row(tile) << layout.topLevel());
     width = band.columns().cellLength();

@@ -44,7 +44,7 @@ final class FormatSamples {
             .toList();
     EpochTotals.V2 totals =
         new EpochTotals.V2(
-            new Rules(2, bounds(random), K, random.nextDouble(), number(random)),
+            new Rules(random.nextInt(2, 4), bounds(random), K, random.nextDouble(), number(random)),
             random.nextInt(3),
             number(random),
             number(random),

@@ -21,7 +21,8 @@ class GridTest {
       int minCell = random.nextInt(50, 1000);
       int maxCell = minCell << random.nextInt(7);
       assertThat(GridLayout.problem(bounds, minCell, maxCell)).isEmpty();
-      return new Sample(bounds, minCell, Grid.of(random.nextInt(1, 3), bounds, minCell, maxCell));
+      return new Sample(
+          bounds, minCell, Grid.of(random.nextInt(1, Rules.CURRENT + 1), bounds, minCell, maxCell));
     }
   }
 
@@ -67,6 +68,47 @@ class GridTest {
             }
           }
         });
+  }
+
+  @Test
+  void everyPositionsCellAndTileHaveTheMinimumOfServedGround() {
+    Seeds.check(
+        2000,
+        random -> {
+          // From just one cell across, which may hold no whole one of the globe's, to a few tiles.
+          double west = random.nextDouble(-170, 170);
+          double south = random.nextDouble(-80, 80);
+          double across = 101 * Math.pow(60, random.nextDouble());
+          double along = 101 * Math.pow(60, random.nextDouble());
+          Bounds bounds =
+              new Bounds(
+                  west,
+                  south,
+                  west + across / Wgs84.metresPerDegreeOfLongitude(Math.abs(south) + 0.1),
+                  south + along / Wgs84.metresPerDegreeOfLatitude(0));
+          Grid grid = Grid.of(Rules.CURRENT, bounds, 100, 100 << random.nextInt(5));
+          Box extent = grid.extent();
+          for (int i = 0; i < 20; i++) {
+            int x = upTo(random, extent.east() - 1);
+            int y = upTo(random, extent.north() - 1);
+            Box cell = grid.servedBox(grid.regionOfCell(grid.nearestCell(x, y), 0));
+
+            assertThat(x).isBetween(cell.west(), cell.east() - 1);
+            assertThat(y).isBetween(cell.south(), cell.north() - 1);
+            assertThat(shorterSide(grid, cell)).isBetween(100.0, 3 * 130.0);
+          }
+          for (int tile = 0; tile < grid.tiles(); tile++) {
+            assertThat(shorterSide(grid, grid.servedTileBox(tile))).isGreaterThanOrEqualTo(100);
+          }
+        });
+  }
+
+  private static double shorterSide(Grid grid, Box box) {
+    double latitude = grid.latitude((box.south() + box.north()) / 2.0);
+    return Math.min(
+            (box.east() - box.west()) * Wgs84.metresPerDegreeOfLongitude(latitude),
+            (box.north() - box.south()) * Wgs84.metresPerDegreeOfLatitude(latitude))
+        / Grid.UNITS_PER_DEGREE;
   }
 
   @Test

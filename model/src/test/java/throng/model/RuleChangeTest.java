@@ -17,9 +17,9 @@ class RuleChangeTest {
     Catalog catalog =
         new Catalog(2, List.of(), List.of(), List.of(), List.of(), List.of(), changes);
 
-    assertThat(catalog.rulesAt(CREATED, 359)).isEqualTo(new Rules(2, SMALL, 20, 1, 30_000));
-    assertThat(catalog.rulesAt(CREATED, 360)).isEqualTo(new Rules(2, WIDE, 20, 1, 0));
-    assertThat(catalog.rulesAt(CREATED, 720)).isEqualTo(new Rules(2, WIDE, 30, 1, 0));
+    assertThat(catalog.rulesAt(CREATED, 359)).isEqualTo(new Rules(3, SMALL, 20, 1, 30_000));
+    assertThat(catalog.rulesAt(CREATED, 360)).isEqualTo(new Rules(3, WIDE, 20, 1, 0));
+    assertThat(catalog.rulesAt(CREATED, 720)).isEqualTo(new Rules(3, WIDE, 30, 1, 0));
     assertThat(catalog.retentionAt(CREATED, 359)).isEqualTo(CREATED.retentionMillis());
     assertThat(catalog.retentionAt(CREATED, 719)).isEqualTo(5000);
   }

@@ -3,7 +3,6 @@ package throng.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.model.Box;
@@ -14,9 +13,6 @@ import throng.model.Wgs84;
 
 class EdgeRegionsTest {
   @Test
-  @ExpectedToFail(
-      value = "leak-6: a cell that the service area cuts is released as it is",
-      withExceptions = AssertionError.class)
   void aCrowdInTheServiceAreasCornerIsReleasedInTheMinimumArea() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.feed("a");
@@ -27,6 +23,7 @@ class EdgeRegionsTest {
 
     Grid grid = cluster.parameters.grid(cluster.parameters.initialRules());
     CloakedObjects objects = cluster.archive.objects(cluster.sent.get(0).epoch);
+    assertThat(objects.size()).isPositive();
     for (int i = 0; i < objects.size(); i++) {
       Box served = grid.servedBox(objects.region(i));
       double across = (served.east() - served.west()) * Wgs84.metresPerDegreeOfLongitude(45);

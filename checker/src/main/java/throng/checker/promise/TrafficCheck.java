@@ -231,7 +231,7 @@ public final class TrafficCheck implements Consumer<Message> {
           || objects.motion(i) >= motions) {
         throw new IllegalArgumentException("a region or vector that is not in the tables");
       }
-      checkObject(block.epoch(), grid.box(objects.region(i)), objects.weight(i));
+      checkObject(block.epoch(), grid.servedBox(objects.region(i)), objects.weight(i));
     }
     exactly(bytes, block.encode(k));
   }
