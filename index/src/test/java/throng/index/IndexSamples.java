@@ -69,9 +69,7 @@ public final class IndexSamples {
             0,
             Parameters.DEFAULT_RETENTION_MILLIS,
             ClockSource.FEED);
-    Rules now = parameters.initialRules();
-    Rules banded =
-        new Rules(1 + (int) (seed % 3), now.bounds(), now.k(), now.holdback(), now.carryMillis());
+    Rules banded = parameters.initialRules().inVersion(1 + (int) (seed % 3));
     frame = new ReferenceFrame(parameters, seed % 3 == 0 ? parameters.versionOneRules() : banded);
     grid = frame.grid();
   }

@@ -25,6 +25,11 @@ public record Rules(int version, Bounds bounds, int k, double holdback, long car
         version, bounds, in.upTo(Parameters.MAX_K), number(in), in.upTo(Integer.MAX_VALUE));
   }
 
+  /** The same settings, under an earlier or a later release. */
+  public Rules inVersion(int other) {
+    return new Rules(other, bounds, k, holdback, carryMillis);
+  }
+
   /** In words, the ways in which these protect phones less than the defaults do. */
   public List<String> cautions() {
     List<String> cautions = new ArrayList<>();
