@@ -21,3 +21,14 @@ The same mistake stood in one more place: the body of a GET, of up to 2 MiB, was
 **Tests.** `CostlyShapesTest`, both of whose cases failed before, and `QuestionSchedulerTest`.
 
 **Cost.** Each question that is not a repeat passes to a worker thread and back once more. The street grid costs about 500 units, not 19.
+
+## Two more shapes
+
+**Found by** the `clients3` tester, a model.
+
+| Shape | Cause | Fix |
+|---|---|---|
+| One valid ring of 4,004 positions, with teeth 10 nm apart, that reaches over the service area's edge. It ran a gateway out of memory. | Crossings were counted before vertices are rounded to 0.1 mm. Rounding made millions, and clipping mended them all. | Before an area is clipped, its pairs of edges within 0.1 mm are counted. Over 2,000 get a 400. |
+| 25 polygons, each with streets for holes: 9,700 positions became 230,000 vertices. | The limit on crossings was for each polygon. | It is for the whole area, as the manual said. |
+
+**Test.** `CrossingsTest`. **Cost.** An area that is clipped has its edges compared once more.

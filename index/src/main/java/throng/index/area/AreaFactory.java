@@ -82,6 +82,9 @@ final class AreaFactory {
     Geometry projected =
         Polygons.map(lonLat, x -> Polygons.snap(grid.x(x)), y -> Polygons.snap(grid.y(y)));
     boolean clipped = !isServed(projected);
+    if (clipped) {
+      Crossings.checkRounded(projected, field);
+    }
     Geometry served = clipped ? Polygons.clip(projected, frame.extent()) : projected;
     if (served.getArea() > 0) {
       return polygons(served.norm(), clipped, source, lonLat.getNumPoints());

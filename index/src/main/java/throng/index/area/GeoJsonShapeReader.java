@@ -46,6 +46,7 @@ final class GeoJsonShapeReader {
 
   private final Envelope serviceArea;
   private final List<Polygon> polygons = new ArrayList<>();
+  private final RingValidator validator = new RingValidator();
   private int vertices;
 
   /** The service area, in degrees, only serves to recognise swapped numbers. It may be empty. */
@@ -58,7 +59,7 @@ final class GeoJsonShapeReader {
     if (polygons.isEmpty()) {
       throw AreaException.invalid(field, "holds no polygon");
     }
-    return RingValidator.union(polygons, field);
+    return validator.union(polygons, field);
   }
 
   /** A position whose numbers are in range. */
@@ -157,7 +158,7 @@ final class GeoJsonShapeReader {
     if (rings.isEmpty()) {
       throw AreaException.invalid(field, "has no ring");
     }
-    polygons.addAll(RingValidator.polygon(rings, field));
+    polygons.addAll(validator.polygon(rings, field));
   }
 
   private LinearRing ring(JsonNode json, String field) {

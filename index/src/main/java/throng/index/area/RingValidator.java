@@ -3,32 +3,27 @@ package throng.index.area;
 import java.util.List;
 import java.util.Locale;
 import org.locationtech.jts.algorithm.InteriorPointArea;
-import org.locationtech.jts.algorithm.RobustLineIntersector;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.noding.BasicSegmentString;
-import org.locationtech.jts.noding.MCIndexNoder;
-import org.locationtech.jts.noding.NodingIntersectionFinder;
-import org.locationtech.jts.noding.SegmentString;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.operation.valid.IsValidOp;
 import org.locationtech.jts.operation.valid.TopologyValidationError;
 import throng.index.geometry.Polygons;
 
-/** Turns users' rings into one valid geometry, or says where they go wrong. */
+/** Turns the rings of one area into one valid geometry, or says where they go wrong. */
 final class RingValidator {
   /** Decimal degrees can't put a hole's vertex exactly on a slanted edge. It may poke through. */
   private static final double NEGLIGIBLE_PART_OF_A_HOLE = 1e-6;
 
-  private RingValidator() {}
+  private final Crossings crossings = new Crossings();
 
   /** The area within a shell and outside its holes. */
-  static List<Polygon> polygon(List<LinearRing> rings, String field) {
+  List<Polygon> polygon(List<LinearRing> rings, String field) {
     Polygon polygon = Polygons.polygon(rings);
     // To JTS, a ring that goes along two sides and back again is a rectangle too.
     if ((polygon.isRectangle() && polygon.getArea() > 0) || polygon.isValid()) {
@@ -38,7 +33,7 @@ final class RingValidator {
     for (int i = 0; i < filled.size(); i++) {
       checkRing(filled.get(i), field + "[" + i + "]");
     }
-    checkCrossings(filled, field);
+    crossings.add(filled, field);
     Geometry holes = OverlayNGRobust.union(List.<Geometry>copyOf(filled.subList(1, filled.size())));
     Geometry stray = OverlayNGRobust.overlay(holes, filled.get(0), OverlayNG.DIFFERENCE);
     if (stray.getArea() > NEGLIGIBLE_PART_OF_A_HOLE * holes.getArea()) {
@@ -49,11 +44,11 @@ final class RingValidator {
     return Polygons.parts(OverlayNGRobust.overlay(filled.get(0), holes, OverlayNG.DIFFERENCE));
   }
 
-  static Geometry union(List<Polygon> polygons, String field) {
+  Geometry union(List<Polygon> polygons, String field) {
     if (polygons.size() == 1) {
       return polygons.get(0);
     }
-    checkCrossings(polygons, field);
+    crossings.add(polygons, field);
     return OverlayNGRobust.union(List.<Geometry>copyOf(polygons));
   }
 
@@ -87,28 +82,6 @@ final class RingValidator {
         }
       }
     }
-  }
-
-  /** Two combs of a few thousand teeth cross millions of times, so count before any overlay. */
-  private static void checkCrossings(List<Polygon> polygons, String field) {
-    NodingIntersectionFinder crossings =
-        new NodingIntersectionFinder(new RobustLineIntersector()) {
-          @Override
-          public void processIntersections(SegmentString a, int i, SegmentString b, int j) {
-            super.processIntersections(a, i, b, j);
-            if (count() > Area.MAX_VERTICES) {
-              throw AreaException.invalid(
-                  field, "has rings that meet more than " + Area.MAX_VERTICES + " times");
-            }
-          }
-        };
-    crossings.setFindAllIntersections(true);
-    crossings.setKeepIntersections(false);
-    new MCIndexNoder(crossings)
-        .computeNodes(
-            Polygons.rings(Polygons.collect(polygons)).stream()
-                .map(ring -> new BasicSegmentString(ring, null))
-                .toList());
   }
 
   static String text(Coordinate point) {

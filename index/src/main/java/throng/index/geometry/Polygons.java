@@ -27,6 +27,8 @@ public final class Polygons {
   /** Vertices lie on hundredths of a unit (about 0.1 mm), so that encoding them loses nothing. */
   private static final int STEPS_PER_UNIT = 100;
 
+  public static final double STEP = 1.0 / STEPS_PER_UNIT;
+
   private static final PrecisionModel PRECISION = new PrecisionModel(STEPS_PER_UNIT);
   private static final int SHORTEST_RING = 3;
 

@@ -1,0 +1,89 @@
+package throng.index.area;
+
+import java.util.List;
+import org.locationtech.jts.algorithm.Distance;
+import org.locationtech.jts.algorithm.RobustLineIntersector;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.noding.BasicSegmentString;
+import org.locationtech.jts.noding.MCIndexNoder;
+import org.locationtech.jts.noding.NodingIntersectionFinder;
+import org.locationtech.jts.noding.SegmentIntersector;
+import org.locationtech.jts.noding.SegmentString;
+import throng.index.geometry.Polygons;
+
+/**
+ * Counts where one area's edges meet, before any overlay makes a vertex of each place. Two combs of
+ * a few thousand teeth cross millions of times.
+ */
+final class Crossings {
+  /** Rounded edges that meet are far dearer to mend than others. */
+  static final int MAX_AFTER_ROUNDING = 2000;
+
+  private int total;
+
+  /** Throws once these rings, and all that were added before, meet too often. */
+  void add(List<Polygon> polygons, String field) {
+    NodingIntersectionFinder finder =
+        new NodingIntersectionFinder(new RobustLineIntersector()) {
+          @Override
+          public void processIntersections(SegmentString a, int i, SegmentString b, int j) {
+            super.processIntersections(a, i, b, j);
+            if (total + count() > Area.MAX_VERTICES) {
+              throw AreaException.invalid(
+                  field, "has rings that meet more than " + Area.MAX_VERTICES + " times");
+            }
+          }
+        };
+    finder.setFindAllIntersections(true);
+    finder.setKeepIntersections(false);
+    visit(Polygons.collect(polygons), 0, finder);
+    total += finder.count();
+  }
+
+  /** Throws if too many edges cross once they are rounded, or would when they are clipped. */
+  static void checkRounded(Geometry projected, String field) {
+    visit(projected, Polygons.STEP, new NearEdges(field));
+  }
+
+  private static void visit(Geometry geometry, double within, SegmentIntersector pairs) {
+    new MCIndexNoder(pairs, within)
+        .computeNodes(
+            Polygons.rings(geometry).stream()
+                .map(ring -> new BasicSegmentString(ring, null))
+                .toList());
+  }
+
+  /** Counts the pairs of edges that come within a step, other than at a shared vertex. */
+  private static final class NearEdges implements SegmentIntersector {
+    private final String field;
+    private int pairs;
+
+    NearEdges(String field) {
+      this.field = field;
+    }
+
+    @Override
+    public void processIntersections(SegmentString one, int i, SegmentString other, int j) {
+      Coordinate a = one.getCoordinate(i);
+      Coordinate b = one.getCoordinate(i + 1);
+      Coordinate c = other.getCoordinate(j);
+      Coordinate d = other.getCoordinate(j + 1);
+      boolean joined = a.equals2D(c) || a.equals2D(d) || b.equals2D(c) || b.equals2D(d);
+      if (!joined
+          && Distance.segmentToSegment(a, b, c, d) < Polygons.STEP
+          && ++pairs > MAX_AFTER_ROUNDING) {
+        throw AreaException.invalid(
+            field,
+            "reaches outside the service area, and has over %d pairs of edges within 0.1 mm of each other"
+                .formatted(MAX_AFTER_ROUNDING));
+      }
+    }
+
+    @Override
+    public boolean isDone() {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package throng.index.area;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static throng.index.IndexSamples.HALVERN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import throng.model.Json;
+
+/** Valid shapes that would have far more vertices than they were drawn with. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CrossingsTest {
+  private static final int STREETS = 40;
+
+  @Test
+  void edgesThatRoundingMakesCrossAreRefusedBeforeTheyAreClipped() {
+    assertThatThrownBy(() -> comb(100, 1e-13))
+        .isInstanceOf(AreaException.class)
+        .hasMessageContaining("within 0.1 mm");
+  }
+
+  @Test
+  void aFewSuchEdgesAreMendedAndThoseACentimetreApartNeedNothing() {
+    assertThat(comb(20, 1e-13).clipped()).isTrue();
+    assertThat(comb(300, 1e-7).clipped()).isTrue();
+  }
+
+  @Test
+  void theLimitIsForTheWholeAreaAndNotForEachPolygon() {
+    assertThat(blocks(1).clipped()).isFalse();
+    assertThatThrownBy(() -> blocks(2))
+        .isInstanceOf(AreaException.class)
+        .hasMessageContaining("meet more than 10000 times");
+  }
+
+  /** One simple ring over the service area's edge, with slanted teeth so many degrees apart. */
+  private static Area comb(int teeth, double gap) {
+    double west = HALVERN.rules().bounds().east() - 0.003;
+    Random random = new Random(1);
+    List<double[]> ring = new ArrayList<>();
+    for (int i = 0; i < 2 * teeth; i++) {
+      double along = i % 2 * 0.004 + random.nextDouble(0.001);
+      ring.add(new double[] {west + along, 45 + 0.37 * along + i * gap});
+    }
+    ring.add(new double[] {ring.get(ring.size() - 1)[0], 45.01});
+    ring.add(new double[] {west - 0.01, 45.01});
+    ring.add(new double[] {west - 0.01, 44.99});
+    ring.add(new double[] {ring.get(0)[0], 44.99});
+    return read(List.of(List.of(ring)));
+  }
+
+  /** Each is a polygon whose holes are streets, which cross 6,400 times. */
+  private static Area blocks(int count) {
+    return read(IntStream.range(0, count).mapToObj(i -> block(10 + i * 0.01)).toList());
+  }
+
+  private static List<List<double[]>> block(double west) {
+    double pitch = 1e-4;
+    double side = STREETS * pitch;
+    List<List<double[]>> rings = new ArrayList<>();
+    rings.add(box(west - pitch, 45 - pitch, side + 2 * pitch, side + 2 * pitch));
+    for (int i = 0; i < STREETS; i++) {
+      rings.add(box(west + (i + 0.5) * pitch, 45, pitch / 4, side));
+      rings.add(box(west, 45 + (i + 0.5) * pitch, side, pitch / 4));
+    }
+    return rings;
+  }
+
+  private static List<double[]> box(double west, double south, double width, double height) {
+    return List.of(
+        new double[] {west, south},
+        new double[] {west + width, south},
+        new double[] {west + width, south + height},
+        new double[] {west, south + height});
+  }
+
+  private static Area read(List<List<List<double[]>>> polygons) {
+    Map<String, Object> area = Map.of("type", "MultiPolygon", "coordinates", polygons);
+    return Area.read(HALVERN, Json.MAPPER.valueToTree(area), "area");
+  }
+}
