@@ -29,8 +29,8 @@ import throng.net.loop.Loop;
 
 /**
  * Who asked what, as lines of JSON in {@code questions.jsonl}. A full file becomes {@code
- * questions.1.jsonl} and so on, and the oldest is dropped. Lines are written once a second off the
- * loop, so a slow or full disk loses lines, which are counted, and delays no answer.
+ * questions.1.jsonl} and so on, up to the {@link AuditArchive}. Lines are written and synced once a
+ * second off the loop, so a slow or full disk loses lines, which are counted, and delays no answer.
  */
 public final class AuditLog implements AutoCloseable {
   public static final long MAX_FILE_BYTES = 32 << 20;
@@ -150,6 +150,9 @@ public final class AuditLog implements AutoCloseable {
     } finally {
       dropped.addAndGet(unwritten);
     }
+    if (!batch.isEmpty()) {
+      sync();
+    }
     return file(0);
   }
 
@@ -162,11 +165,7 @@ public final class AuditLog implements AutoCloseable {
     Files.createDirectories(folder);
     long size = cutTornLine();
     if (size > 0 && size + lines.size() > maxFileBytes) {
-      for (int age = FILES - 1; age > 0; age--) {
-        if (Files.exists(file(age - 1))) {
-          Files.move(file(age - 1), file(age), ATOMIC_MOVE);
-        }
-      }
+      rotate();
     }
     try (FileChannel file = FileChannel.open(file(0), CREATE, APPEND)) {
       long before = file.size();
@@ -177,6 +176,29 @@ public final class AuditLog implements AutoCloseable {
         file.truncate(before);
         throw e;
       }
+    }
+  }
+
+  private void rotate() throws IOException {
+    sync();
+    if (Files.exists(file(FILES - 1)) && Files.exists(file(FILES - 2))) {
+      try {
+        AuditArchive.absorb(file(FILES - 1), file(FILES - 2), maxFileBytes);
+      } catch (IOException e) {
+        // Dropping the oldest file needs no room, so a full disk does not end the log.
+        LOG.warn("the audit log's oldest file is dropped whole: {}", e.toString());
+      }
+    }
+    for (int age = FILES - 1; age > 0; age--) {
+      if (Files.exists(file(age - 1))) {
+        Files.move(file(age - 1), file(age), ATOMIC_MOVE);
+      }
+    }
+  }
+
+  private void sync() throws IOException {
+    try (FileChannel file = FileChannel.open(file(0), WRITE)) {
+      file.force(false);
     }
   }
 

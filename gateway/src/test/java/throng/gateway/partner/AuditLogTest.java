@@ -7,13 +7,15 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.gateway.GatewayCluster;
 import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.Json;
 import throng.model.Parameters;
 import throng.model.Role;
 import throng.testkit.SimMachine;
@@ -108,7 +110,36 @@ class AuditLogTest {
   }
 
   @Test
-  @ExpectedToFail("leak-10: a busy key pushes every other key's lines out of the log")
+  void theOldestFileKeepsEachKeysNewestLinesInOrderAndInItsSize() throws IOException {
+    int fileBytes = 4000;
+    AuditLog roomy = new AuditLog(machine.loop(), folder, fileBytes);
+    for (int i = 0; i < 1000; i++) {
+      String key = i < 5 ? "quiet" : i < 100 ? "early" : "busy";
+      // A question can't pass for another key's.
+      String question = "\"key\":\"quiet\" é #" + i;
+      roomy.add(new AuditLog.Entry(Instant.EPOCH, key, "/", 200, BigDecimal.ONE, 1, question));
+      world.runFor(i % 5 == 0 ? 1000 : 0);
+    }
+    world.runFor(3000);
+
+    List<Integer> kept = new ArrayList<>();
+    for (int age = AuditLog.FILES - 1; age >= 0; age--) {
+      Path file = folder.resolve(age == 0 ? "questions.jsonl" : "questions." + age + ".jsonl");
+      assertThat(Files.size(file)).isLessThanOrEqualTo(fileBytes);
+      for (String line : Files.readAllLines(file)) {
+        String question = Json.MAPPER.readTree(line).get("question").asText();
+        kept.add(Integer.parseInt(question.substring(question.indexOf("é #") + 3)));
+      }
+    }
+    assertThat(kept)
+        .isSorted()
+        .startsWith(0, 1, 2, 3, 4)
+        .containsSequence(IntStream.range(90, 100).boxed().toList())
+        .containsSequence(IntStream.range(850, 1000).boxed().toList())
+        .doesNotContain(5, 100);
+  }
+
+  @Test
   void aBusyKeyDoesNotEraseAnothersLines() throws IOException {
     log.add(
         new AuditLog.Entry(Instant.EPOCH, "other", "/v1/count", 200, BigDecimal.ONE, 1, "mine"));

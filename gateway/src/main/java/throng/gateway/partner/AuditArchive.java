@@ -1,0 +1,94 @@
+package throng.gateway.partner;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The oldest file of an {@link AuditLog}, whose room is shared evenly among the keys. So a busy key
+ * pushes out only its own lines.
+ */
+final class AuditArchive {
+  /** A quote within a value is escaped, so only the field itself matches. */
+  private static final Pattern KEY = Pattern.compile("\"key\":\"((?:[^\"\\\\]|\\\\.)*+)\"");
+
+  private interface LineReader {
+    void read(String line) throws IOException;
+  }
+
+  private AuditArchive() {}
+
+  /**
+   * Moves a newer file's lines into the archive, and drops the oldest of each key that has over its
+   * share. A key's last line always stays.
+   */
+  static void absorb(Path archive, Path newer, long maxBytes) throws IOException {
+    List<Path> files = List.of(archive, newer);
+    Map<String, Long> left = new HashMap<>();
+    read(files, line -> left.merge(key(line), line.length() + 1L, Long::sum));
+    long share = share(left.values(), maxBytes);
+    Path next = archive.resolveSibling("archive.tmp");
+    try {
+      try (Writer out = Files.newBufferedWriter(next, ISO_8859_1)) {
+        read(
+            files,
+            line -> {
+              long after = left.merge(key(line), -line.length() - 1L, Long::sum);
+              if (after == 0 || after + line.length() < share) {
+                out.append(line).append('\n');
+              }
+            });
+      }
+      try (FileChannel file = FileChannel.open(next, WRITE)) {
+        file.force(false);
+      }
+      Files.move(next, archive, ATOMIC_MOVE);
+      Files.delete(newer);
+    } finally {
+      Files.deleteIfExists(next);
+    }
+  }
+
+  /** The most bytes for one key. What the quiet ones leave goes to the others. */
+  private static long share(Collection<Long> sizes, long maxBytes) {
+    long room = maxBytes;
+    int keys = sizes.size();
+    for (long size : sizes.stream().sorted().toList()) {
+      if (size > room / keys) {
+        return room / keys;
+      }
+      room -= size;
+      keys--;
+    }
+    return maxBytes;
+  }
+
+  private static String key(String line) {
+    Matcher key = KEY.matcher(line);
+    return key.find() ? key.group(1) : "";
+  }
+
+  /** With a character for each byte, so that lines are measured and copied as they are. */
+  private static void read(List<Path> files, LineReader reader) throws IOException {
+    for (Path file : files) {
+      try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
+        for (String line = in.readLine(); line != null; line = in.readLine()) {
+          reader.read(line);
+        }
+      }
+    }
+  }
+}
