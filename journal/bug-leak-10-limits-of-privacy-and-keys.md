@@ -1,15 +1,32 @@
 # leak-10: limits of privacy, keys and the audit log
 
-**Open.** The developers, who are models, found these with the privacy study and by reading. The figures are in docs/privacy.md, and were not measured again.
+The developers, who are models, found these with the privacy study and by reading. The figures are in [privacy.md](../docs/privacy.md).
 
-| Part | Cause | State | Test, expected to fail |
+## Fixed
+
+| Part | Cause | Fix | Test |
 |---|---|---|---|
-| A daily habit shows within a month, to an observer who knows every other report. So do many walks or drives into a place. | The holdback's noise averages out | **Not attempted yet.** Noise that never changes would not average out, but one known day would then give it away. More, or slower, noise costs accuracy. Either needs the privacy and accuracy studies. | `ObserversTest.aFortnightsHabitIsProvedNoMoreOftenThanOneStay` |
-| A cell crossing, and a phone lost in a failover, show a little more often than by luck | Not known; it may be the measure's own noise | **Not attempted yet.** No observer uses an outage's coverage, shedding or timing either. | None: it is within a point or two of luck, which only the whole study can tell |
-| 3 of 576,033 regions really held fewer than k phones | GPS error put neighbours' reports in the cell | **Can't be made zero.** Proxies see only reports. Two worlds with the same reports get the same release, and in one the phones are elsewhere. A larger holdback makes it rarer. | None: no system could pass it |
-| The authority, signing and phone keys can't be rotated | Not built | A feature, so left out of a round of fixes | None: there is no command to call |
-| Renewal does not withdraw the old certificate | Revocation is by name | It needs serial numbers in the catalog, which is a new format and a part of rotation. Revoke the name, and issue another. | `RenewalTest.renewalWithdrawsTheOldCertificate`, in `net` |
-| Two stolen proxy keys can win a feed with old settings | A feed has only its settings and the proxies' word | **Not attempted yet.** See [stolen-proxy-key.md](stolen-proxy-key.md). | `StolenKeyTest.twoThievesWhoAreNotOutnumberedGetNoReport` |
-| Any key can count a crowd at a clinic | No excluded zones or opt-outs | Features, so left out | None |
-| The audit log keeps 13 minutes at 1,000 questions a second, and a busy key pushes out the others' lines. A crash loses the last lines. | One set of eight files, not synced | **Not attempted yet.** Files for each key would end the pushing out, but log shippers follow the one file. Any bounded log is short at some rate. | `AuditLogTest.aBusyKeyDoesNotEraseAnothersLines` |
-| Strangers can slow health checks, and keys once connections run out | Strangers have one share | **Not attempted yet** | None yet: it depends on timing |
+| A busy key pushed the other keys' lines out of the audit log, in 13 minutes at 1,000 questions a second | The oldest of eight files was dropped whole | The oldest file takes in the one before it, and its room is shared evenly among the keys. Files for each key lost, since log shippers follow the one file. | `AuditLogTest.aBusyKeyDoesNotEraseAnothersLines`, which failed before, and `theOldestFileKeepsEachKeysNewestLinesInOrderAndInItsSize` |
+| A power cut could lose many seconds of that log | It was never synced | Each second's lines are synced. | None: the simulated disk does not lose unsynced bytes |
+| Strangers who used up a node's connections closed the partners' | The idlest of all was closed | The client with the most connections loses one, and strangers are one client. | `HttpIdleTest.aFloodOfConnectionsClosesItsOwnAndNotAnotherClients` |
+
+**Cost.** Each time an audit file fills, up to 64 MiB are read twice and 32 MiB written, off the loop. A crash just then can leave lines twice. With no room for that, the oldest file is dropped whole, as before.
+
+## No fix is possible
+
+| Part | Why | Test, expected to fail |
+|---|---|---|
+| A daily habit shows within a month, to an observer who knows every other report. So do many walks or drives into a place. | Take a phone that is there on half of D days, and an observer who knows which. It subtracts the other days' counts from those days'. The phone adds D / 2, and noise that does not know the days only grows like √D. So any noise that leaves counts useful loses to some habit; twice the noise takes four times as long. Noise that repeats each day would hide only a habit that never skips one. | `ObserversTest.aFortnightsHabitIsProvedNoMoreOftenThanOneStay` |
+| A cell crossing, a phone lost in a failover, and the visitor with whom `visits` leaves blank, show a little more often than by luck | A count that is right on average must move with each phone, so each event shifts the odds a little. None comes near odds of 20 to 1. | None: it is within a few points of luck, which only the whole study can tell |
+| A few regions in a million really held fewer than k phones | GPS error put neighbours' reports in the cell, and proxies see only reports. Two worlds with the same reports get the same release, and in one the phones are elsewhere. A larger holdback makes it rarer. | None: no system could pass it |
+| Two stolen proxy keys can win a feed with old settings | Such a feed lists three proxies, of which two answer and agree. That is also what it sees when one honest proxy is dead, and then it must go on. Only newer settings tell them apart. [stolen-proxy-key.md](stolen-proxy-key.md) has the options that lost. | `StolenKeyTest.twoThievesWhoAreNotOutnumberedGetNoReport` |
+| Strangers can slow each other's health checks, and a partner's new connections | Until a request shows a key or a certificate, nothing tells its sender from the flood: an address says nothing behind a load balancer. | None: it depends on timing |
+| A key's own audit lines last only 13 minutes at 1,000 questions a second, and it loses some over 25,000 a second | Any bounded log is short at some rate, and answers are promised not to wait for it. A crash loses the last second for the same reason. | None |
+
+## Features, so left out of a round of fixes
+
+| Part | What it needs | Test, expected to fail |
+|---|---|---|
+| The authority, signing and phone keys can't be rotated | Commands, and two keys of each kind in force at once | None: there is no command to call |
+| Renewal does not withdraw the old certificate | Serial numbers in the catalog, and a command that says when every holder of a name has the new one. That is rotation. Revoke the name, and issue another. | `RenewalTest.renewalWithdrawsTheOldCertificate`, in `net` |
+| Any key can count a crowd at a clinic | Excluded zones and opt-outs | None |

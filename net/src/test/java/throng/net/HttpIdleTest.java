@@ -1,16 +1,22 @@
 package throng.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import throng.model.Role;
+import throng.net.http.Admission;
 import throng.net.http.HttpServer;
+import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
 import throng.net.tls.Credentials;
@@ -39,6 +45,41 @@ class HttpIdleTest extends AbstractNetTest {
 
     pass(2);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aFloodOfConnectionsClosesItsOwnAndNotAnotherClients() throws IOException {
+    Routes routes = new Routes();
+    routes.on("GET", "/", request -> completedFuture(Response.of(200, "text/plain", new byte[0])));
+    routes.admit(
+        "/",
+        new Admission() {
+          @Override
+          public @Nullable String client(Request head) {
+            return head.header("Key");
+          }
+        });
+    Credentials credentials = fixture.endpoint("g1", Role.GATEWAY).credentials();
+    // It has room for 32 connections.
+    HttpServer server =
+        new HttpServer(routes, Tls.forHttp(credentials), true, credentials, 1 << 20);
+    EmbeddedChannel partner = ask(server, "Key: partner\r\n");
+
+    for (String flooder : List.of("", "Key: greedy\r\n")) {
+      List<EmbeddedChannel> flood = Stream.generate(() -> ask(server, flooder)).limit(100).toList();
+
+      assertThat(partner.isOpen()).isTrue();
+      assertThat(flood.get(0).isOpen()).isFalse();
+      assertThat(flood.get(99).isOpen()).isTrue();
+    }
+  }
+
+  private static EmbeddedChannel ask(HttpServer server, String header) {
+    EmbeddedChannel client = new EmbeddedChannel();
+    server.accept(client);
+    client.writeInbound(Unpooled.copiedBuffer("GET / HTTP/1.1\r\n" + header + "\r\n", UTF_8));
+    assertThat(client.releaseOutbound()).as("it was answered").isTrue();
+    return client;
   }
 
   private void pass(int minutes) {

@@ -242,6 +242,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void admit(HttpRequest request, Request head, Admission admission, int length) {
     memory = server.open(admission.client(head));
+    server.used(this, memory.client());
     boolean room =
         reserve(admission, HttpUtil.isTransferEncodingChunked(request) ? SHORT_BODY_BYTES : length);
     ByteBuf body = room ? Unpooled.buffer(0, length) : null;
@@ -275,7 +276,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void answer(Arriving whole) {
     arriving = null;
     active = true;
-    server.used(this);
+    server.used(this, memory.client());
     Request head = whole.head;
     Admission admission = whole.admission;
     boolean keepAlive = whole.keepAlive;

@@ -10,9 +10,7 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.net.MemoryBudget;
 import throng.net.MemoryBudget.Reservation;
@@ -46,11 +44,10 @@ public final class HttpServer {
   private final Credentials credentials;
   private final MemoryBudget budget;
 
-  /** Past this, the connection that has waited longest for its client makes room. */
+  /** Past this, a connection that waits for its client makes room. */
   private final long maxConnections;
 
-  /** Those that were given a request least recently come first. */
-  private final Set<HttpConnection> connections = new LinkedHashSet<>();
+  private final HttpConnections connections = new HttpConnections();
 
   private long refusals;
 
@@ -111,10 +108,8 @@ public final class HttpServer {
         .register(metrics);
   }
 
-  void used(HttpConnection connection) {
-    if (connections.remove(connection)) {
-      connections.add(connection);
-    }
+  void used(HttpConnection connection, String client) {
+    connections.used(connection, client);
   }
 
   Reservation open(@Nullable String client) {
@@ -152,19 +147,16 @@ public final class HttpServer {
   }
 
   private Optional<HttpConnection> largestStranger(long over) {
-    return connections.stream()
+    return connections
+        .ofStrangers()
         .filter(connection -> connection.evictableBytes() > over)
         .max(Comparator.comparingLong(HttpConnection::evictableBytes));
   }
 
   private boolean dropIdlest() {
-    for (HttpConnection connection : connections) {
-      if (!connection.isWorking()) {
-        connections.remove(connection);
-        connection.abort();
-        return true;
-      }
-    }
-    return false;
+    Optional<HttpConnection> idlest = connections.toClose();
+    idlest.ifPresent(connections::remove);
+    idlest.ifPresent(HttpConnection::abort);
+    return idlest.isPresent();
   }
 }

@@ -1,0 +1,56 @@
+package throng.net.http;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A server's open connections, by the client of each one's last request. */
+final class HttpConnections {
+  private final Map<HttpConnection, String> clients = new HashMap<>();
+
+  /** Those that were given a request least recently come first. */
+  private final SetMultimap<String, HttpConnection> byClient = LinkedHashMultimap.create();
+
+  int size() {
+    return clients.size();
+  }
+
+  /** It is a stranger's until a request says otherwise. */
+  void add(HttpConnection connection) {
+    put(connection, HttpServer.STRANGERS);
+  }
+
+  void used(HttpConnection connection, String client) {
+    if (remove(connection)) {
+      put(connection, client);
+    }
+  }
+
+  boolean remove(HttpConnection connection) {
+    String client = clients.remove(connection);
+    return client != null && byClient.remove(client, connection);
+  }
+
+  Stream<HttpConnection> ofStrangers() {
+    return byClient.get(HttpServer.STRANGERS).stream();
+  }
+
+  /** The one that has waited longest, of the client with the most. So a flood closes its own. */
+  Optional<HttpConnection> toClose() {
+    return byClient.asMap().values().stream()
+        .sorted(Comparator.<Collection<?>>comparingInt(Collection::size).reversed())
+        .flatMap(Collection::stream)
+        .filter(connection -> !connection.isWorking())
+        .findFirst();
+  }
+
+  private void put(HttpConnection connection, String client) {
+    clients.put(connection, client);
+    byClient.put(client, connection);
+  }
+}
