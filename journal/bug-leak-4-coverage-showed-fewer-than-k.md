@@ -9,6 +9,7 @@
 **Fix.** [Both guesses are gone](bug-cover-3-coverage-guessed-after-restarts.md). Each phone weighs one, and `reached` is 0 or 1. Whether coverage is known treats any number under k as 0.
 The new choices about a tile, whether it is dark and which part of its district it is in, are made on numbers with a holdback of their own, and the ledger keeps only such numbers of tiles.
 
-**Tests.** `TownCoverageTest.noListedTileHasFewerThanKPhones` and `aTotalUnderKLeavesNoTraceInCoverage`.
+**Tests.** `TownCoverageTest.aTotalUnderKLeavesNoTraceInCoverage`, and `LonePhoneTest`, which leaves five of the 128 tables. On 3e19f53 it lists four lone phones' tiles, with about 25 phones each.
+It replaces a test that lost only a third of the tables, and passed on that code too.
 
 **Cost.** That of cover-3. The privacy study has no observer for an outage's numbers, so their strength is argued and not measured.
