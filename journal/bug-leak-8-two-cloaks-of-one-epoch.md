@@ -27,4 +27,14 @@ If not, nothing is sent. A leader that began a commit under a second ago needs n
 If proxies and storage are all put back to an earlier state, nothing that is left has seen the later epochs, and it looks exactly like a power cut at that earlier time. The wall clock would have closed
 those epochs; the feed clock goes back with the disks. Only the operator knows. The guide says never to put a proxy's `data/` back, and an empty ledger makes the cluster ask for `reopen`.
 
+A second model checked that argument, and found one premise unstated: that a cluster goes on by itself after a power cut. These are the ways round it.
+
+| Way | Why it is no fix |
+|---|---|
+| Ask for `reopen` after every cold start | The cluster still can't check the answer, so the promise would only pass to the operator. Every `down` and `up` would need it. And disks that go back to before the first epoch are a new cluster, which must start. |
+| Mark a clean stop on disk | The mark is put back with the rest, and copies are mostly taken after a clean stop. |
+| Notice that files were copied, by their inodes or times | A snapshot of the volume keeps both, and an innocent move changes them. |
+| Have feeds remember the newest epoch | Another feed, or a feed's folder that was put back too, knows nothing. |
+| Draw new noise after each cold start | Storage still gets two cloaks. And a changing secret [shows more](holdback.md) of a person who stays at home. |
+
 `LostHistoryTest.puttingEveryDiskBackCloaksNoEpochTwice` is marked as expected to fail.

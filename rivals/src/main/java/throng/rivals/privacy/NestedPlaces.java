@@ -1,11 +1,12 @@
 package throng.rivals.privacy;
 
+import static throng.rivals.privacy.Squares.HALF_SIDE;
+import static throng.rivals.privacy.Squares.longitude;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.locationtech.jts.geom.Envelope;
-import org.locationtech.jts.geom.GeometryFactory;
 import throng.city.Fix;
 import throng.city.RoughPhones;
 import throng.model.Place;
@@ -26,14 +27,10 @@ final class NestedPlaces {
   private static final int STARTS = 1500;
   private static final int RESIDENTS = 400;
 
-  /** Half the side of the innermost place, in degrees: about 100 m. */
-  private static final double HALF_SIDE = 0.001;
-
-  /** A visitor comes from {@link #HALF_SIDE} to the east, which takes so many steps on foot. */
+  /**
+   * A visitor comes from {@link Squares#HALF_SIDE} to the east, which takes so many steps on foot.
+   */
   private static final int ON_FOOT = 8;
-
-  /** From one nest to the next, in degrees. */
-  private static final double APART = 0.02;
 
   /** What is claimed of a visitor, which comes {@code times} for {@code steps}, as long apart. */
   enum Visit {
@@ -147,17 +144,8 @@ final class NestedPlaces {
     }
   }
 
-  private static double longitude(int nest) {
-    return APART * nest;
-  }
-
   private static Place place(int number) {
     double half = HALF_SIDE * (1 + 0.1 * (number % Place.MAX_DEPTH));
-    double middle = longitude(number / Place.MAX_DEPTH);
-    String shape =
-        new GeometryFactory()
-            .toGeometry(new Envelope(middle - half, middle + half, -half, half))
-            .toText();
-    return new Place(number + 1, "place " + number, shape, Place.ALWAYS, Place.FOREVER);
+    return Squares.place(number + 1, number / Place.MAX_DEPTH, half);
   }
 }

@@ -59,6 +59,27 @@ final class NoiseFilter {
         spec.scaled(release.rules().holdback()), still ? Spectrum.STAYING : Spectrum.PASSING, k, k);
   }
 
+  /** For a count of which only this shows: whether k are left after its holdback. */
+  static NoiseFilter ofThreshold(HoldbackSpec spec, int k) {
+    return new NoiseFilter(spec, Spectrum.STAYING, k, Integer.MAX_VALUE / 2);
+  }
+
+  /** One that has learned the same, and goes on by itself. */
+  NoiseFilter copy() {
+    NoiseFilter copy = new NoiseFilter(spec, spectrum, k, step);
+    System.arraycopy(mean, 0, copy.mean, 0, KNOTS);
+    for (int i = 0; i < KNOTS; i++) {
+      System.arraycopy(covariance[i], 0, copy.covariance[i], 0, KNOTS);
+    }
+    copy.epoch = epoch;
+    return copy;
+  }
+
+  /** As {@link #see}, for a filter {@link #ofThreshold}. */
+  double seePassed(long now, int users, boolean passed) {
+    return see(now, users, 0, passed ? k : 0);
+  }
+
   /**
    * Learns from a later epoch than any before.
    *

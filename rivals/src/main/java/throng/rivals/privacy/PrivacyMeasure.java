@@ -25,6 +25,12 @@ enum PrivacyMeasure {
   CROSSINGS_CONTROL("The same, by luck: they show as a crossing the other way"),
   VISITOR("Sure of a 5-minute visit, from place counts alone"),
   RETURN("Sure that two visits were one phone's, from place counts alone"),
+  GATE_ENTRY("A quiet place's visits first leave blank just as a new phone comes in"),
+  GATE_ENTRY_CONTROL("The same, by luck: a new phone comes into another place"),
+  GATE_RESTART(
+      "Sure of 5 minutes in a quiet place, whose visits leave blank again after a restart"),
+  GATE_SET_K("The same, after k is raised"),
+  GATE_FALSE("Wrongly sure of such a stay, after a restart"),
   LOST("Failover: lost phones' cells whose weight fell"),
   LOST_CONTROL("The same, by luck: no phone is lost"),
   TWO_ADDRESSES("Sure at which of two known addresses 8 hours were spent"),

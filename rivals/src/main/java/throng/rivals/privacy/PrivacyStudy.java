@@ -15,7 +15,7 @@ import throng.city.Scenario;
  *
  * <p>An argument is a city and its phones, such as {@code halvern/400000}; {@code quick}, for a
  * quarter of the trials; or a part to run alone: {@code night}, {@code stays}, {@code habits},
- * {@code drives} or {@code regions}.
+ * {@code gates}, {@code drives} or {@code regions}.
  */
 public final class PrivacyStudy {
   /** Neither the cloak nor the observers were tuned on the seeds from this one on. */
@@ -23,7 +23,7 @@ public final class PrivacyStudy {
 
   private static final List<Double> HOLDBACKS = List.of(0.0, 0.1, 1.0);
   private static final List<String> PARTS =
-      List.of("night", "stays", "habits", "drives", "regions");
+      List.of("night", "stays", "habits", "gates", "drives", "regions");
   private static final Pattern SIZE = Pattern.compile("(halvern|port-ansel)/([1-9]\\d{5,6})");
   private static final List<String> USUAL_SIZES =
       List.of("halvern/400000", "halvern/4000000", "port-ansel/400000", "port-ansel/4000000");
@@ -36,6 +36,7 @@ public final class PrivacyStudy {
   private static final int STAY_RUNS = 64;
   private static final int TILES = 32;
   private static final int NESTS_A_VISIT = 8;
+  private static final int GATE_SECRETS = 16;
   private static final int DRIVES = 600;
 
   /** On a match day: the evening peak, then the stadium's exits and trains at their fullest. */
@@ -102,6 +103,10 @@ public final class PrivacyStudy {
     }
     if (parts.contains("stays") || parts.contains("habits")) {
       runStays(parts);
+    }
+    if (parts.contains("gates")) {
+      GateObserver gates = new GateObserver(day(Scenario.RUSH, FIRST_SEED));
+      columns.forEach(scores -> gates.observe(scores, GATE_SECRETS / thinning));
     }
     if (parts.contains("drives")) {
       new DriveObserver(

@@ -63,8 +63,13 @@ final class Proxies {
 
   /** The block of the first thousand places. */
   PlaceBlock release(long epoch, PlaceIndex index, List<PlaceTally> tallies) {
+    return release(rules.k(), epoch, index, tallies);
+  }
+
+  /** The same, once the operator has set another k. */
+  PlaceBlock release(int k, long epoch, PlaceIndex index, List<PlaceTally> tallies) {
     int partition = index.partitions(epoch).get(0);
     return PlaceBlock.decode(
-        PlaceCloak.apply(rules.k(), holdback, epoch, partition, index, tallies).encode());
+        PlaceCloak.apply(k, holdback, epoch, partition, index, tallies).encode());
   }
 }

@@ -78,6 +78,30 @@ class ObserversTest {
   }
 
   @Test
+  void aQuietPlacesFirstVisitsMarkAPhoneOnlyWithoutTheHoldback() {
+    GateObserver observer = new GateObserver(RefusalStudy.night(400_000));
+    observer.observe(without, 1);
+    observer.observe(usual, 1);
+
+    assertWinsOnlyWithout(PrivacyMeasure.GATE_ENTRY, 95, 50);
+    assertWinsOnlyWithout(PrivacyMeasure.GATE_RESTART, 95, 2);
+    assertWinsOnlyWithout(PrivacyMeasure.GATE_SET_K, 95, 2);
+    assertThat(without.percent(PrivacyMeasure.GATE_FALSE)).isZero();
+  }
+
+  @Test
+  void droppingPositionsAtExactlyKShowsTheLastPhoneAndKeepingThemDoesNot() {
+    Phones phones = RefusalStudy.night(400_000);
+    int others = phones.parameters.k() - 1;
+    RefusalObserver exact = new RefusalObserver(phones, Refusal.EXACT, others);
+    RefusalObserver shipped = new RefusalObserver(phones, Refusal.SHIPPED, others);
+
+    assertThat(RefusalStudy.sure(exact, 30, true, 20)).isGreaterThan(80);
+    assertThat(RefusalStudy.sure(exact, 30, false, 20)).isZero();
+    assertThat(RefusalStudy.sure(shipped, 30, true, 20)).isZero();
+  }
+
+  @Test
   @ExpectedToFail("leak-10: the holdback's noise averages out over weeks of the same habit")
   void aFortnightsHabitIsProvedNoMoreOftenThanOneStay() {
     new StayTrials(City.HALVERN, SEED, 400_000, 1, 1)
