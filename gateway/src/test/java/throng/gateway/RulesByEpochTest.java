@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
@@ -181,6 +182,23 @@ class RulesByEpochTest {
 
     assertThat(cluster.post("/v1/grid", old).text()).isEqualTo(oldBefore).contains("longitudes");
     assertThat(cluster.post("/v1/grid", recent).text()).isEqualTo(recentBefore);
+  }
+
+  @Test
+  void anEpochWithoutAManifestHasTheGridOfTheReleaseThatPassedOverIt() {
+    publisher.follow(parameters.initialRules().inVersion(2));
+    publisher.publish(START - 10);
+    publisher.publish(START - 1);
+    publisher.follow(parameters.initialRules());
+    publisher.publish(START);
+
+    List<JsonNode> edges =
+        Stream.of(START - 5, START - 1, START)
+            .map(epoch -> cluster.post("/v1/grid", "{'cell':100,'time':'" + time(epoch) + "'}"))
+            .map(map -> map.json().get("longitudes"))
+            .toList();
+
+    assertThat(edges.get(0)).isEqualTo(edges.get(1)).isNotEqualTo(edges.get(2));
   }
 
   @Test

@@ -98,10 +98,11 @@ public final class EpochFrames {
             });
   }
 
-  /** An epoch without a manifest has the catalog's rules, unless version 1 went on after it. */
+  /** An epoch without a manifest has the catalog's rules, in the version that went on after it. */
   private ReferenceFrame frame(long epoch, long nextEpoch, ReferenceFrame next) {
-    return nextEpoch == epoch || next.rules().version() == 1
+    int version = next.rules().version();
+    return nextEpoch == epoch || version == 1
         ? next
-        : frames.of(follower.catalog().rulesAt(frames.parameters(), epoch));
+        : frames.of(follower.catalog().rulesAt(frames.parameters(), epoch).inVersion(version));
   }
 }
