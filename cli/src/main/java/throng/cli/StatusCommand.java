@@ -113,7 +113,7 @@ final class StatusCommand extends ClusterCommand {
       long next = Math.max(status.newest() + 1, 0);
       List<String> notes =
           new ArrayList<>(catalog.rulesAt(parameters, Math.max(status.newest(), 0)).cautions());
-      catalog.changes().stream()
+      Catalog.standing(catalog.changes()).stream()
           .filter(change -> change.from() >= next)
           .map(
               change ->

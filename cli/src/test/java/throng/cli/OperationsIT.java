@@ -58,7 +58,7 @@ class OperationsIT {
       for (int i = 0; i < 8; i++) {
         nodes.add(
             "{host: 127.0.0.1, port: %d, rack: r%d}"
-                .formatted(ports.first() + i * Node.PORTS, i % 3));
+                .formatted(ports.first() + i * Node.PORTS, i < 3 ? i : i - 3));
       }
       Files.writeString(
           home.resolve("cluster.yaml"),

@@ -52,7 +52,14 @@ public final class NodeAdmin {
       String host,
       @Nullable Integer port,
       String rack,
-      String listen) {}
+      String listen) {
+    boolean describes(Node node) {
+      return (name == null || name.equals(node.name()))
+          && host.equals(node.host())
+          && (port == null || port == node.port())
+          && TopologyRules.rack(rack, host).equals(node.rack());
+    }
+  }
 
   private final AdminClient admin;
 
@@ -60,10 +67,21 @@ public final class NodeAdmin {
     this.admin = admin;
   }
 
-  /** Enters a node in the catalog and writes its folder. The caller starts it. */
+  /**
+   * Enters a node in the catalog and writes its folder, or finishes a run that was cut short
+   * between the two. The caller starts it.
+   */
   public Node add(ClusterFolder folder, Newcomer newcomer) throws IOException {
     CertificateAuthority authority = folder.authority();
     Catalog before = admin.catalog();
+    for (Node entered : before.nodes(newcomer.role())) {
+      if (newcomer.describes(entered)
+          && !FolderResolver.hasSettings(folder.node(entered.name()))
+          && admin.ask(entered).answer() == null) {
+        folder.writeNode(authority, entered, newcomer.listen(), admin.parameters(), before);
+        return entered;
+      }
+    }
     Node node = describe(newcomer, before);
     Catalog catalog =
         admin.change(

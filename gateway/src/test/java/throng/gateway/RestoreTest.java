@@ -13,6 +13,7 @@ import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.ManifestId;
+import throng.model.Place;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.rpc.Network;
@@ -155,6 +156,22 @@ class RestoreTest {
     cluster.gateways.get(0).restart();
     cluster.world.runFor(5000);
     assertThat(cluster.count(series(FORK)).status()).isEqualTo(403);
+    assertThat(cluster.servers).filteredOn(at -> at.service().status().catalog() == 9).hasSize(1);
+  }
+
+  @Test
+  void aHigherCatalogOnOneOldDiskTakesNoPlaceAway() {
+    Catalog first = cluster.world.catalog();
+    publisher.publish(FIRST, FORK);
+    Place added = new Place(2, "New", first.places().get(0).shape(), Place.ALWAYS, Place.FOREVER);
+    publisher.change(List.of(first.places().get(0), added), first.keys());
+    Signed abandoned = Signed.sign(first.withVersion(9).encode(), cluster.world.signingKey());
+    Network proxy = cluster.world.client("old-proxy", Role.PROXY).network();
+    cluster.world.await(
+        proxy.call(cluster.servers.get(0).node(), PublishProtocol.CATALOG, abandoned, 1000));
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.get("/v1/places").text()).contains("New");
     assertThat(cluster.servers).filteredOn(at -> at.service().status().catalog() == 9).hasSize(1);
   }
 

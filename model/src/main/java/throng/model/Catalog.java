@@ -4,15 +4,17 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * All that an operator can change on a running cluster. The ledger decides each version, proxies
@@ -21,7 +23,8 @@ import java.util.stream.Collectors;
  * @param version rises by one with each change
  * @param revoked names of certificates that no node accepts
  * @param gaps lost epochs that were declared gaps; none is ever taken back
- * @param changes of the parameters, in order of time
+ * @param changes of the parameters, in order of time. One that was replaced before its hour began
+ *     stays, before its replacement, so that a catalog shows all that it came from.
  */
 public record Catalog(
     long version,
@@ -74,11 +77,29 @@ public record Catalog(
         && gaps.containsAll(earlier.gaps)
         && Set.copyOf(Lists.transform(keys, PartnerKey::hash))
             .containsAll(Lists.transform(earlier.keys, PartnerKey::hash))
-        && shapes().entrySet().containsAll(earlier.shapes().entrySet());
+        && Iterables.elementsEqual(
+            Iterables.limit(changes, earlier.changes.size()), earlier.changes)
+        && earlier.nodes.stream().allMatch(this::hasOrRemoved)
+        && keepsAll(earlier.places);
   }
 
-  private Map<Integer, String> shapes() {
-    return places.stream().collect(Collectors.toMap(Place::id, Place::shape));
+  private boolean hasOrRemoved(Node old) {
+    return node(old.name())
+        .map(now -> now.host().equals(old.host()) && now.port() == old.port())
+        .orElseGet(() -> revoked.contains(old.name()));
+  }
+
+  private boolean keepsAll(List<Place> earlier) {
+    Set<Place> kept = new HashSet<>(places);
+    places.forEach(place -> kept.add(place.retiredAt(Place.FOREVER)));
+    return kept.containsAll(earlier);
+  }
+
+  /** Those of some changes, which are in order, that no later one for the same hour replaces. */
+  public static List<RuleChange> standing(List<RuleChange> changes) {
+    Map<Long, RuleChange> byHour = new LinkedHashMap<>();
+    changes.forEach(change -> byHour.put(change.from(), change));
+    return List.copyOf(byHour.values());
   }
 
   public Catalog withVersion(long other) {

@@ -172,7 +172,9 @@ public final class StorageService implements Service {
     router.answer(
         PublishProtocol.CLOCK, any -> new AdminProtocol.Time(context.loop().wallMillis()));
     router.on(PublishProtocol.BLOCKS, call -> confirm(writes.blocks(call.blocks())));
-    router.on(PublishProtocol.MANIFEST, manifest -> confirm(writes.manifest(manifest)));
+    router.on(
+        PublishProtocol.MANIFEST,
+        manifest -> confirm(catchUp.onPublished(writes.manifest(manifest))));
     router.on(ReadProtocol.RELAY, relay -> confirm(writes.relay(relay)));
     router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog)));
     router.answer(

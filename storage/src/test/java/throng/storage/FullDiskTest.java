@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.storage.StorageCluster.FIRST;
 import static throng.storage.StorageCluster.SPAN;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.testkit.SimMachine;
@@ -38,5 +39,16 @@ class FullDiskTest {
     cluster.world.runFor(10_000);
     cluster.checkNoProblems();
     cluster.checkReads(mark, cluster.nextEpoch());
+  }
+
+  @Test
+  void aFullServerGoesByANewCatalogThoughItCannotStoreIt() {
+    StorageCluster cluster = new StorageCluster(1, 5);
+    cluster.device(cluster.server(0)).set(FaultyDevice.Fault.FULL);
+    cluster.publish(1);
+
+    cluster.changeNodes(nodes -> nodes);
+
+    assertThat(cluster.server(0).service().status().catalog()).isEqualTo(2);
   }
 }

@@ -174,7 +174,10 @@ public final class StorageCluster {
 
   public void changeNodes(UnaryOperator<List<Node>> change) {
     List<Node> nodes = change.apply(new ArrayList<>(catalog.nodes()));
-    catalog = new Catalog(catalog.version() + 1, nodes, List.of(), List.of(), List.of());
+    List<String> revoked = new ArrayList<>(catalog.revoked());
+    catalog.nodes().forEach(node -> revoked.add(node.name()));
+    nodes.forEach(node -> revoked.remove(node.name()));
+    catalog = new Catalog(catalog.version() + 1, nodes, List.of(), List.of(), revoked);
     for (Node node : nodes) {
       if (!servers.containsKey(node.name())) {
         world.setCatalog(catalog);

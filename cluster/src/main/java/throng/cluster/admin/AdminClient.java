@@ -145,7 +145,10 @@ public final class AdminClient implements Closeable {
         StorageLag.noted(this, members).stream()
             .map(
                 at ->
-                    TopologyRules.whyItShouldVote(at.node(), nodes).map(at::withProblem).orElse(at))
+                    TopologyRules.whyItShouldVote(at.node(), nodes)
+                        .or(() -> TopologyRules.whySiteIsCrowded(at.node(), nodes))
+                        .map(at::withProblem)
+                        .orElse(at))
             .toList());
   }
 

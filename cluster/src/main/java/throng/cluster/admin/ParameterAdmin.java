@@ -36,10 +36,10 @@ public final class ParameterAdmin {
         admin.change(
             current -> {
               long hour = -Math.floorDiv(-current.firstFreeSlot(), SLOTS_PER_HOUR);
-              long from = firstEpoch(Math.max(FIRST_HOUR, hour));
+              RuleChange last = newest(current.catalog());
+              long from = Math.max(last.from(), firstEpoch(Math.max(FIRST_HOUR, hour)));
               CatalogDraft draft = CatalogDraft.after(current.catalog());
-              draft.changes().removeIf(change -> change.from() >= from);
-              draft.changes().add(edit.apply(newest(current.catalog())).startingAt(from));
+              draft.changes().add(edit.apply(last).startingAt(from));
               return draft;
             });
     admin.awaitSpread(catalog, List.of(Role.PROXY, Role.GATEWAY));

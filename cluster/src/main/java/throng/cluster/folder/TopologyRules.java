@@ -107,6 +107,24 @@ public final class TopologyRules {
                     .formatted(giver.rack(), heir.name()));
   }
 
+  /** Why the loss of a storage server's site would stop a cluster whose ledger outlives any. */
+  public static Optional<String> whySiteIsCrowded(Node server, List<Node> nodes) {
+    List<Node> voters = relied(Role.PROXY, nodes);
+    List<Node> servers = nodes.stream().filter(node -> node.role() == Role.STORAGE).toList();
+    long elsewhere = servers.stream().filter(other -> !other.rack().equals(server.rack())).count();
+    int needed = needed(Role.STORAGE, servers.size());
+    if (server.role() != Role.STORAGE
+        || elsewhere >= needed
+        || voters.stream().anyMatch(voter -> voter.rack().isEmpty())
+        || voters.stream().noneMatch(voter -> voter.rack().equals(server.rack()))
+        || voterInCrowdedRack(nodes).isPresent()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the loss of site %s would leave %d of %d storage servers, and %d are needed; add one in another site"
+            .formatted(server.rack(), elsewhere, servers.size(), needed));
+  }
+
   /** The last voter of a rack without which the others would be no majority. */
   private static Optional<Node> voterInCrowdedRack(List<Node> nodes) {
     List<Node> voters = nodes.stream().filter(Node::voter).toList();

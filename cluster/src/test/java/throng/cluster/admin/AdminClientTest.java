@@ -288,6 +288,39 @@ class AdminClientTest {
   }
 
   @Test
+  void anAddThatWasCutShortIsFinishedByRunningItAgain() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3", "storage-1", "storage-2", "storage-3", "storage-4");
+    add(Role.STORAGE, "a");
+    Catalog entered = catalog;
+    Files.delete(cluster.folder().node("storage-5").resolve("settings.json"));
+
+    add(Role.STORAGE, "a");
+
+    assertThat(catalog).isEqualTo(entered);
+    run("storage-5");
+    assertThat(cluster.admin().ask(catalog.node("storage-5").orElseThrow()).ready()).isTrue();
+  }
+
+  @Test
+  void statusNamesASiteThatHasHalfOfStorage() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3", "storage-1", "storage-2", "storage-3", "storage-4");
+    CatalogDraft racked = CatalogDraft.after(catalog);
+    racked
+        .nodes()
+        .replaceAll(
+            at -> {
+              String rack = "site-" + (at.name().charAt(at.name().length() - 1) - '1') % 3;
+              return new Node(at.name(), at.role(), at.host(), at.port(), rack, at.voter(), false);
+            });
+    catalog = racked.build();
+    assertThat(cluster.admin().status().troubles()).anyMatch(it -> it.contains("site site-0"));
+
+    add(Role.STORAGE, "site-1");
+
+    assertThat(cluster.admin().status().troubles()).noneMatch(it -> it.contains("loss of site"));
+  }
+
+  @Test
   void statusNamesARackThatHasMostVotesAndResumeTakesOneBack() throws IOException {
     run("proxy-1", "proxy-2", "proxy-3");
     add(Role.PROXY, "a");

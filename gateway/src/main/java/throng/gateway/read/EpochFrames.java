@@ -10,6 +10,7 @@ import throng.gateway.question.Window;
 import throng.index.area.AreaException;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.ReferenceFrames;
+import throng.model.Catalog;
 import throng.model.RuleChange;
 import throng.protocol.EpochSummary;
 import throng.protocol.ReadProtocol;
@@ -64,7 +65,7 @@ public final class EpochFrames {
   private Choice withLater(ReferenceFrame own, long epoch) {
     List<ReferenceFrame> choice = new ArrayList<>(List.of(own));
     if (!own.rules().equals(newest().rules())) {
-      for (RuleChange change : follower.catalog().changes()) {
+      for (RuleChange change : Catalog.standing(follower.catalog().changes())) {
         if (change.from() > epoch && change.from() <= follower.range().newest()) {
           choice.add(frames.of(change.rules(frames.parameters())));
         }

@@ -22,6 +22,7 @@ import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
+import throng.model.Quorum;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.Signed;
@@ -246,7 +247,7 @@ public final class ManifestFollower {
       context.onCatalog().accept(newer);
     }
     catalogsShown.put(server, newer.version());
-    if (newer.version() > catalogSeen) {
+    if (newer.version() > catalogSeen && (catalogSeen < 0 || isLive(newer))) {
       if (!newer.nodes().equals(catalog.nodes())) {
         replicas = replicasOf(newer);
       }
@@ -258,6 +259,16 @@ public final class ManifestFollower {
       }
       majority.follow(newer.nodes(Role.STORAGE));
     }
+  }
+
+  /** One old disk may show a higher version, from before a restore, that takes changes back. */
+  private boolean isLive(Catalog newer) {
+    List<Node> servers = catalog.nodes(Role.STORAGE);
+    long showing =
+        servers.stream()
+            .filter(server -> catalogsShown.getOrDefault(server, -1L) >= newer.version())
+            .count();
+    return Quorum.reached(showing, servers.size()) || revocations.applyTo(newer).follows(catalog);
   }
 
   private void takeManifest(

@@ -2,8 +2,11 @@ package throng.proxy.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
 import java.util.List;
 import throng.model.Bounds;
+import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.Placement;
@@ -23,8 +26,11 @@ final class RuleChangeValidator {
     checkArgument(
         upTo(slot, epochs, current).equals(upTo(slot, epochs, next)),
         "a parameter can change only from an hour that has not begun");
+    checkArgument(
+        Comparators.isInOrder(next, Comparator.comparingLong(RuleChange::from)),
+        "changes must be in order");
     RuleChange before = RuleChange.initial(parameters);
-    for (RuleChange change : next) {
+    for (RuleChange change : Catalog.standing(next)) {
       checkArgument(
           Epochs.isTime(change.from())
               && change.from() > before.from()

@@ -102,7 +102,11 @@ public final class LedgerReconciler {
     loop.repeat(PROBE_MILLIS, this::probe);
   }
 
-  /** Tells a listener of a server that lacks the newest published manifest. */
+  /**
+   * Tells a listener of a server that lacks the newest published manifest or, under the feed clock,
+   * of each in turn: one that has just started may have no other way to learn that it is the
+   * newest.
+   */
   void onBehind(Consumer<Node> listener) {
     onBehind = listener;
   }
@@ -167,8 +171,8 @@ public final class LedgerReconciler {
           read(server),
           shown -> {
             asking.remove(server.name());
-            if (shown.manifest().map(Manifest::epoch).orElse(Epochs.NONE) < published
-                && ledgerClient.ledger().leading()) {
+            boolean behind = shown.manifest().map(Manifest::epoch).orElse(Epochs.NONE) < published;
+            if ((behind || !clock.hasDeadlines()) && ledgerClient.ledger().leading()) {
               onBehind.accept(server);
             }
           },

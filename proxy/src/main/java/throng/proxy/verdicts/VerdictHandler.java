@@ -82,7 +82,9 @@ public final class VerdictHandler {
         catalog.version(),
         peers.all(),
         catalog.rulesAt(context.settings().parameters(), epoch),
-        catalog.changes().stream().filter(change -> change.from() > epoch).toList(),
+        Catalog.standing(catalog.changes()).stream()
+            .filter(change -> change.from() > epoch)
+            .toList(),
         shedder.sharesForFeeds());
   }
 

@@ -104,6 +104,20 @@ class LostHistoryTest {
     assertThat(cluster.storage).allMatch(at -> cluster.archive.tip(at.name()).manifest() != null);
   }
 
+  @Test
+  void underTheFeedClockEveryServerIsToldWhichManifestIsTheNewest() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(cluster, EPOCH * 10_000);
+    cluster.world.runFor(5000);
+    List<String> told = new ArrayList<>();
+    cluster.world.tap(
+        call -> call.request(PublishProtocol.MANIFEST).ifPresent(sent -> told.add(call.to())));
+
+    cluster.world.runFor(15_000);
+
+    assertThat(cluster.storage).allMatch(server -> told.contains(server.name()));
+  }
+
   /** Nothing is left that has seen the first cloak, and it looks like any first start. */
   @Test
   @ExpectedToFail(

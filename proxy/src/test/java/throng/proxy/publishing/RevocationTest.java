@@ -18,6 +18,7 @@ import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Role;
+import throng.model.RuleChange;
 import throng.model.Signed;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -50,6 +51,30 @@ class RevocationTest {
     cluster.world.runFor(20_000);
 
     assertEverywhere(catalog(6, List.of("edge", "other"), LEAKED.asRevoked()));
+  }
+
+  @Test
+  void aHigherVersionOnOneOldDiskDoesNotLowerK() {
+    Catalog first = cluster.world.catalog();
+    RuleChange was = RuleChange.initial(cluster.world.parameters());
+    long nextHour = (cluster.world.nowMillis() / 3_600_000 + 2) * 360;
+    RuleChange raised =
+        new RuleChange(nextHour, was.bounds(), 40, was.carryMillis(), was.retentionMillis());
+    Catalog live =
+        propose(
+            new Catalog(
+                2,
+                first.nodes(),
+                first.places(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(raised)));
+
+    claim(1, catalog(5, List.of(), key("abandoned")));
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(live.withVersion(6));
   }
 
   @Test

@@ -33,7 +33,8 @@ import throng.storage.store.LocalStore;
  * those may have forgotten too, so it then takes one peer more.
  *
  * <p>With too few peers alive for that, nothing that they say can show what was forgotten. On the
- * wall clock, it is enough to be given an epoch that ended after the start.
+ * wall clock, it is enough to be given an epoch that ended after the start. On the feed clock it is
+ * enough to be given the newest manifest by a proxy, which the leader does in turn for that reason.
  */
 public final class StartupCatchUp {
   private static final long CALL_MILLIS = 2000;
@@ -53,6 +54,7 @@ public final class StartupCatchUp {
   private long startedAtWall;
 
   private boolean roundBeganLate;
+  private boolean toldByProxy;
   private int asking;
   private boolean done;
 
@@ -76,6 +78,12 @@ public final class StartupCatchUp {
     }
     peers().stream().filter(peer -> !caughtUp.contains(peer.name())).forEach(untried::add);
     proceed();
+  }
+
+  /** Notes a proxy's manifest, unless it may have been sent before the start. */
+  public CompletableFuture<?> onPublished(CompletableFuture<?> stored) {
+    boolean late = runningMillis() >= PublishProtocol.CALL_MILLIS;
+    return stored.thenRun(() -> toldByProxy |= late);
   }
 
   public Optional<String> problem() {
@@ -114,10 +122,11 @@ public final class StartupCatchUp {
   private boolean hasFreshEpoch() {
     Parameters parameters = context.settings().parameters();
     long newest = store.chain().newest();
-    return parameters.clock() == ClockSource.WALL
-        && Quorum.reached(1 + among(heard), servers().size())
+    return Quorum.reached(1 + among(heard), servers().size())
         && newest != Epochs.NONE
-        && parameters.epochs().endMillis(newest) > startedAtWall;
+        && (parameters.clock() == ClockSource.WALL
+            ? parameters.epochs().endMillis(newest) > startedAtWall
+            : toldByProxy);
   }
 
   /** Only a peer that has caught up answers a watch, so a second call tells whether it has. */

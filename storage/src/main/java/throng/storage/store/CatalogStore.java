@@ -71,7 +71,10 @@ public final class CatalogStore {
     return stored == null ? -1 : stored.catalog.version();
   }
 
-  /** Completes once this catalog, whose origin has been checked, or a newer one is on disk. */
+  /**
+   * Completes once this catalog, whose origin has been checked, or a newer one is on disk. It is in
+   * force at once, so that a full disk lets nobody in who is revoked.
+   */
   public CompletableFuture<?> accept(Catalog catalog, Signed signed) {
     if (offered == null || catalog.version() > offered.catalog.version()) {
       offered = new Published(catalog, signed);
@@ -79,6 +82,10 @@ public final class CatalogStore {
       throw new ConflictException("a catalog of version " + catalog.version());
     }
     Published newest = offered;
+    if (newest.catalog.version() > current.version()) {
+      current = newest.catalog;
+      listeners.forEach(listener -> listener.accept(current));
+    }
     return disk.replace(file, encode(newest)).thenRun(() -> take(newest));
   }
 

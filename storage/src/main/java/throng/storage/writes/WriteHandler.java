@@ -24,7 +24,6 @@ import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Partitions;
-import throng.model.Revocations;
 import throng.model.Signed;
 import throng.net.loop.Loop;
 import throng.protocol.EpochSummary;
@@ -130,7 +129,7 @@ public final class WriteHandler {
     contradiction = null;
   }
 
-  /** A peer's disk may be from before a restore, with a higher version that revokes less. */
+  /** A peer's disk may be from before a restore, with a higher version that takes changes back. */
   private CompletableFuture<?> adoptCatalog(@Nullable Signed signed) {
     if (signed == null) {
       return CompletableFuture.completedFuture(null);
@@ -138,7 +137,7 @@ public final class WriteHandler {
     Catalog theirs = Catalog.decode(signed.content());
     Catalog ours = store.catalogs().current();
     return theirs.version() > store.catalogs().published()
-            && (theirs.version() <= ours.version() || Revocations.of(ours).areKeptBy(theirs))
+            && (theirs.version() <= ours.version() || theirs.follows(ours))
         ? catalog(signed)
         : CompletableFuture.completedFuture(null);
   }
