@@ -27,8 +27,9 @@ The ledger is lost between an epoch's notice and its manifest, and one storage s
 2. It reached the dead server alone, and a gateway answered a closed window from it.
 
 A gap is right for the first, and changes a closed answer in the second. The cloak can't be made again. So while one server's manifest is final, no rule can both go on and keep closed answers.
-Gateways could instead hold every manifest back until a majority has it. That was not tried: it would delay every answer, to save a wait that takes the loss of every ledger disk.
+The proxies hear the same answers in both pasts, so no change to them can help. Gateways, `dump` and `backup` could all hold every manifest back until a majority has it, and stop handing it on.
+That was not tried: it changes how every answer is read, to save a wait that takes the loss of every ledger disk and a server together.
 
 What did change: `status` names the commands that end the wait, and they now work. Changes of the catalog went only to proxies that were ready, which these are not.
 
-Test: `ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait. `LostHistoryTest.sealingGoesOnAfterALostLedgerThoughOneServerIsDead` is marked as expected to fail.
+Test: `ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait, and `LostHistoryTest.removingTheDeadServerAsStatusSaysEndsTheWaitAfterALostLedger` its end. `LostHistoryTest.sealingGoesOnAfterALostLedgerThoughOneServerIsDead` is marked as expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader already asks one server every 2 s. If that lacks the newest published manifest, the leader sends it again. The server then knows of the hole, and the others learn of it from that server.
 
-For the few seconds until then, a gateway can still take the lost epochs for the future.
+In the few seconds until then, a gateway that has seen those epochs refuses to predict them. One that started after the loss has nothing to tell by: only the proxies know, and closed windows must be answered without them.
 
-**Test.** `LostHistoryTest.storageThatHasLostItsNewestManifestGetsItAgainThoughNothingIsFed`.
+**Test.** `LostHistoryTest.storageThatHasLostItsNewestManifestGetsItAgainThoughNothingIsFed`, and the gateway's `RestoreTest.epochsThatStorageHasLostAreNotPredicted`.

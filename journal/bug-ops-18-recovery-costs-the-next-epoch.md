@@ -8,6 +8,6 @@
 
 **Fix.** Only epochs with a notice can have left. If storage has no notice beyond the last published epoch, a new entry, `NothingLost`, ends the recovery without a gap. It is part of version 3 of the ledger's entries.
 
-If storage does have a later notice, the gap is still made of what closes first, and can take one new epoch with it.
+If storage does have a later notice, the gap is made at once, and ends with that notice.
 
-**Test.** `LostHistoryTest.aRecoveryCostsNoEpochThatIsFedAfterIt`.
+**Test.** `LostHistoryTest.aRecoveryCostsNoEpochThatIsFedAfterIt` and `aRecoveryMakesAGapOfOnlyTheEpochsThatMayHaveLeft`.

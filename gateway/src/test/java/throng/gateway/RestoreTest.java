@@ -175,6 +175,23 @@ class RestoreTest {
     assertThat(cluster.servers).filteredOn(at -> at.service().status().catalog() == 9).hasSize(1);
   }
 
+  @Test
+  void epochsThatStorageHasLostAreNotPredicted() {
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(1000);
+    ManifestId backedUp = publisher.head();
+    List<SimDisk> backup = disks();
+    publisher.publish(FORK, OLD_END);
+
+    restore(backup, backedUp);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.count(question(GatewayCluster.BOUNDS, FORK - 1, FORK, "")).status())
+        .isEqualTo(200);
+    assertThat(cluster.count(question(GatewayCluster.BOUNDS, FORK, FORK + 1, "")).text())
+        .contains("storage has lost");
+  }
+
   /** Fills every cache of gateway 0, and gives the disks of the history that is left behind. */
   private List<SimDisk> restoreAfterMuchAsking() {
     publisher.publish(FIRST, FORK);

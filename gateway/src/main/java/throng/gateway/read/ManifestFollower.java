@@ -56,6 +56,7 @@ public final class ManifestFollower {
   private volatile ReferenceFrame frame;
   private Lineage lineage;
   private int history;
+  private long highest = Epochs.NONE;
 
   /** The catalog's version, or -1 until a new history's own catalog has come. */
   private long catalogSeen;
@@ -157,6 +158,11 @@ public final class ManifestFollower {
 
   public StoredRange range() {
     return range;
+  }
+
+  /** The newest epoch that it has seen in any history. Storage may since have lost it. */
+  long highest() {
+    return highest;
   }
 
   public Catalog catalog() {
@@ -280,6 +286,7 @@ public final class ManifestFollower {
       }
       verify(signed);
       lineage.add(manifest);
+      highest = Math.max(highest, manifest.epoch());
       range = new StoredRange(manifest.epoch(), range.first(), manifest.expiredBefore());
       frame = frames.of(manifest.totals());
       majority.time().onNewest(manifest.epoch());

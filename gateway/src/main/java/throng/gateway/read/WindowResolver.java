@@ -115,6 +115,12 @@ public final class WindowResolver {
       throw Problem.invalid(
           fromField, "a window can be at most " + Durations.text(Limits.MAX_WINDOW_MILLIS));
     }
+    if (window.end() > range.newest() + 1
+        && Math.max(window.first(), range.newest() + 1) <= follower.highest()) {
+      throw Problem.unavailable(
+          "storage has lost the epochs from %s to %s, so they can't be predicted"
+              .formatted(epochs.start(range.newest() + 1), epochs.start(follower.highest() + 1)));
+    }
     onAsked.accept(window.end());
     return window;
   }

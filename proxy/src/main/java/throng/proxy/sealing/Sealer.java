@@ -112,7 +112,8 @@ public final class Sealer {
       return;
     }
     LedgerState ledgerState = ledgerClient.now();
-    if (reconciler.noticed() > ledgerState.lastEpoch() && !ledgerState.recovered()) {
+    if (reconciler.noticed() > ledgerState.lastEpoch()
+        && (!ledgerState.recovered() || !clock.hasDeadlines())) {
       busy = true;
       loop.when(skip(ledgerState, reconciler.noticed()), done -> end(false), failure -> end(false));
       return;

@@ -11,9 +11,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
+import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.Node;
+import throng.model.Role;
 import throng.model.Signed;
+import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
+import throng.protocol.AdminProtocol;
 import throng.protocol.Notice;
 import throng.protocol.PublishProtocol;
 import throng.protocol.PublishProtocol.Tip;
@@ -67,10 +72,7 @@ class LostHistoryTest {
     cluster.world.runUntil(
         () -> cluster.proxies.stream().anyMatch(LostHistoryTest::isWaitingToPublish), 20_000);
     cluster.world.machine("second").crash();
-    // As if the members that are lost had decided that epoch otherwise, and begun to publish it.
-    Signed notice = Signed.sign(new Notice(EPOCH + 1).encode(), cluster.world.signingKey());
-    String server = cluster.storage.get(0).name();
-    cluster.archive.claim(server, new Tip(cluster.archive.tip(server).manifest(), null, notice));
+    claimNotice(cluster, EPOCH + 1);
 
     cluster.ledger.recover();
     cluster.world.runFor(100);
@@ -80,6 +82,18 @@ class LostHistoryTest {
     assertThat(cluster.archive.hasBlocksOf(EPOCH + 1)).isFalse();
     cluster.reopen(EPOCH + 1);
     assertCounts(cluster, (EPOCH + 2) * 10_000);
+  }
+
+  @Test
+  void aRecoveryMakesAGapOfOnlyTheEpochsThatMayHaveLeft() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(cluster, EPOCH * 10_000);
+    claimNotice(cluster, EPOCH + 1);
+    cluster.ledger.recover();
+    cluster.world.runFor(10_000);
+
+    assertCounts(cluster, (EPOCH + 2) * 10_000);
+    assertThat(cluster.archive.hasBlocksOf(EPOCH + 1)).isFalse();
   }
 
   @Test
@@ -138,6 +152,29 @@ class LostHistoryTest {
   }
 
   @Test
+  void removingTheDeadServerAsStatusSaysEndsTheWaitAfterALostLedger() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    loseTheLedgerAt(PublishProtocol.BLOCKS, cluster, cluster.world.nowMillis());
+    Node dead = cluster.storage.get(0).node();
+    cluster.storage.get(0).crash();
+    int published = cluster.archive.manifests().size();
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(30_000);
+    assertThat(cluster.proxies.get(0).service().status().problems())
+        .anyMatch(it -> it.contains(dead.name()) && it.contains("throng node remove --force"));
+
+    Catalog first = cluster.world.catalog();
+    List<Node> rest = first.nodes().stream().filter(node -> !node.equals(dead)).toList();
+    Catalog without = new Catalog(2, rest, first.places(), List.of(), List.of(dead.name()));
+    Network operator = cluster.world.client("operator", Role.OPERATOR).network();
+    Node leader = cluster.world.machine(cluster.ledger.leader()).node();
+    cluster.world.await(operator.call(leader, AdminProtocol.PROPOSE, without, 5000));
+    cluster.world.runFor(30_000);
+
+    assertThat(cluster.archive.manifests()).hasSizeGreaterThan(published);
+  }
+
+  @Test
   @ExpectedToFail("ops-13: it must wait, since the dead server may have the epoch's manifest")
   void sealingGoesOnAfterALostLedgerThoughOneServerIsDead() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
@@ -149,6 +186,13 @@ class LostHistoryTest {
     cluster.world.runFor(30_000);
 
     assertThat(cluster.archive.manifests()).hasSizeGreaterThan(published);
+  }
+
+  /** As if the members that are lost had decided an epoch otherwise, and begun to publish it. */
+  private static void claimNotice(ProxyCluster cluster, long epoch) {
+    Signed notice = Signed.sign(new Notice(epoch).encode(), cluster.world.signingKey());
+    String server = cluster.storage.get(0).name();
+    cluster.archive.claim(server, new Tip(cluster.archive.tip(server).manifest(), null, notice));
   }
 
   private static boolean isWaitingToPublish(SimMachine<ProxyService> proxy) {

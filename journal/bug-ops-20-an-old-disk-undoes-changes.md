@@ -1,0 +1,14 @@
+# ops-20: after a restore, one old disk undid `set k`
+
+**Found by** the `operator3` tester, a model.
+
+**How it showed.** Every disk but one server's was lost, and the cluster was restored and given `set k=40`. That server returned with a higher catalog of the history that had been given up. Later epochs had k 20, and all was well.
+
+**Cause.** `Catalog.follows` compared revocations, gaps, keys and shapes, but not settings, nodes or retirements. So the abandoned catalog passed for the live one's successor.
+
+**Fix.** A catalog follows another only if it has every one of its changes. Storage servers take no other from a peer, and gateways only once most servers show it.
+For that, `set` no longer deletes a change that it replaces within the hour: otherwise a replacement could not be told from another history's change for the same hour. The format is the same.
+
+**Tests.** `CatalogLineageTest`, `RevocationTest.aHigherVersionOnOneOldDiskDoesNotLowerK`, and the gateway's `RestoreTest.aHigherCatalogOnOneOldDiskTakesNoPlaceAway`.
+
+**Cost.** `restore` refuses a backup that an earlier build made between two `set`s for the same hour, if the folder or cluster has the second. Which proxies vote or drain is still not compared.
