@@ -26,6 +26,7 @@ import throng.model.Output;
  * @param failedBefore the {@code failing} of the decision before
  * @param failing the sources whose silent phones were missing, rising
  * @param denseTiles the tiles with k or more phones, rising
+ * @param forgotVisitors whether named places count their visitors afresh from this epoch
  * @param memory null if an earlier release made the decision
  */
 public record Decision(
@@ -35,12 +36,16 @@ public record Decision(
     ImmutableIntArray failedBefore,
     ImmutableIntArray failing,
     ImmutableIntArray denseTiles,
+    boolean forgotVisitors,
     @Nullable CoverageMemory memory) {
   /** The layout that this release writes. Ledger entries and states give it as their version. */
   static final int VERSION = 3;
 
   /** The digest of no parcels, and the name of no table. */
   public static final long NONE = 0;
+
+  private static final int HAS_MEMORY = 1;
+  private static final int FORGOT_VISITORS = 2;
 
   /**
    * One shard's part.
@@ -63,7 +68,7 @@ public record Decision(
             .map(last -> new Shard(NONE, last.table, last.table, 0, last.holders))
             .toList();
     ImmutableIntArray failing = before.failing();
-    return new Decision(manifest, shards, 0, failing, failing, ImmutableIntArray.of(), memory);
+    return new Decision(manifest, shards, 0, failing, failing, ImmutableIntArray.of(), false, memory);
   }
 
   /** Without the bulk of its memory, which only the next epoch's sealer needs. */
@@ -82,7 +87,7 @@ public record Decision(
 
   private Decision withMemory(UnaryOperator<CoverageMemory> change) {
     CoverageMemory changed = memory == null ? null : change.apply(memory);
-    return new Decision(manifest, shards, catalog, failedBefore, failing, denseTiles, changed);
+    return new Decision(manifest, shards, catalog, failedBefore, failing, denseTiles, forgotVisitors, changed);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */
@@ -118,7 +123,7 @@ public record Decision(
       out.unsigned(shard.holders.size());
       shard.holders.forEach(name -> out.unsigned(names.indexOf(name)));
     }
-    out.unsigned(memory == null ? 0 : 1);
+    out.unsigned((memory == null ? 0 : HAS_MEMORY) | (forgotVisitors ? FORGOT_VISITORS : 0));
     if (memory != null) {
       memory.write(out);
     }
@@ -156,9 +161,11 @@ public record Decision(
       }
       shards.add(new Shard(parcels, base, table, phones, List.copyOf(holders)));
     }
-    CoverageMemory memory = version > 2 && in.upTo(1) == 1 ? CoverageMemory.read(in) : null;
+    int flags = version > 2 ? in.upTo(HAS_MEMORY | FORGOT_VISITORS) : 0;
+    boolean forgot = (flags & FORGOT_VISITORS) != 0;
+    CoverageMemory memory = (flags & HAS_MEMORY) != 0 ? CoverageMemory.read(in) : null;
     return new Decision(
-        manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles, memory);
+        manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles, forgot, memory);
   }
 
   /** Version 1 has the attempt's name, a bit for each tile, and each shard's digest. */
@@ -170,7 +177,7 @@ public record Decision(
       shards.add(new Shard(in.signed(), NONE, NONE, 0, List.of()));
     }
     ImmutableIntArray none = ImmutableIntArray.of();
-    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, null);
+    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, null);
   }
 
   private static void writeRising(ImmutableIntArray values, Output out) {

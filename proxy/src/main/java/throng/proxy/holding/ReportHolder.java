@@ -290,6 +290,7 @@ public final class ReportHolder {
         reports == null ? 0 : now - reports.openedAt(),
         now - startedAt,
         reports != null && reports.missed(),
+        !shedder.hasRoomForVisitors(tables.visitorBytes()),
         shedder.shares(),
         sources.progress(),
         sources.turnedAway(),

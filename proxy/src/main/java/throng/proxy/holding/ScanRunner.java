@@ -36,7 +36,8 @@ final class ScanRunner {
             terms.epoch(),
             terms.catalog(),
             terms.admitted(),
-            Arrays.hashCode(terms.failing())
+            Arrays.hashCode(terms.failing()),
+ terms.forgetsVisitors() ? 1 : 0
           }) {
         name = HashCommon.murmurHash3(name + part + 1);
       }

@@ -31,7 +31,7 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
  */
 final class TableFetcher {
   /** A megabyte, so that copies of new reports don't wait long behind it. */
-  private static final int CHUNKS_A_CALL = 4;
+  private static final int BYTES_A_CALL = 1 << 20;
 
   private static final long RETRY_MILLIS = 250;
   private static final int COPIES = 2;
@@ -124,7 +124,7 @@ final class TableFetcher {
     }
     List<String> rest = sources.subList(1, sources.size());
     BufferPool.Arena arena = pool.arena();
-    return copy(sources.get(0), request, new ArrayList<>(), arena)
+    return copy(sources.get(0), request, new ArrayList<>(), new Visits.Copy(), arena)
         .handle(
             (table, failure) -> {
               if (failure != null || table.isEmpty()) {
@@ -138,11 +138,9 @@ final class TableFetcher {
   }
 
   private CompletableFuture<Optional<PhoneTable>> copy(
-      String source, TableRequest request, List<ByteBuffer> chunks, BufferPool.Arena arena) {
-    TableRequest next =
-        new TableRequest(request.epoch(), request.shard(), request.table(), chunks.size());
+      String source, TableRequest request, List<ByteBuffer> chunks, Visits.Copy visits, BufferPool.Arena arena) {
     return peers
-        .call(source, ProxyProtocol.FETCH_TABLE, next)
+        .call(source, ProxyProtocol.FETCH_TABLE, request)
         .thenCompose(
             part -> {
               if (!part.found()) {
@@ -150,13 +148,15 @@ final class TableFetcher {
               }
               part.chunks()
                   .forEach(bytes -> chunks.add(arena.allocate(bytes.length).put(0, bytes)));
-              byte[] visits = part.visits();
-              return visits == null
-                  ? copy(source, request, chunks, arena)
-                  : loop.offload(
-                      () ->
-                          Optional.of(
-                              new PhoneTable(part.epoch(), chunks, Visits.decode(visits), arena)));
+              part.visits().forEach(visits::add);
+              if (part.last()) {
+                return completedFuture(
+                    Optional.of(new PhoneTable(part.epoch(), chunks, visits.finish(), arena)));
+              }
+              int piece = request.firstPiece() + part.chunks().size() + part.visits().size();
+              TableRequest next =
+                  new TableRequest(request.epoch(), request.shard(), request.table(), piece);
+              return copy(source, next, chunks, visits, arena);
             });
   }
 
@@ -174,18 +174,25 @@ final class TableFetcher {
       if (decision == null || decision.epoch() < request.epoch()) {
         throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is behind the ledger");
       }
-      return completedFuture(new TablePart(false, 0, List.of(), null));
+      return completedFuture(new TablePart(false, 0, List.of(), List.of(), true));
     }
     ref.retain();
     return ref.table
-        .thenCompose(table -> loop.offload(() -> part(table, request.firstChunk())))
+        .thenCompose(table -> loop.offload(() -> part(table, request.firstPiece())))
         .whenComplete((part, failure) -> ref.release());
   }
 
   private static TablePart part(PhoneTable table, int first) {
-    int end = Math.min(table.chunks(), first + CHUNKS_A_CALL);
-    List<byte[]> chunks = IntStream.range(first, end).mapToObj(table::copyOfChunk).toList();
-    return new TablePart(
-        true, table.epoch(), chunks, end == table.chunks() ? table.visits().encode() : null);
+    List<byte[]> chunks = new ArrayList<>();
+    List<byte[]> visits = new ArrayList<>();
+    int pieces = table.chunks() + table.visits().parts();
+    int piece = first;
+    for (long bytes = 0; piece < pieces && bytes < BYTES_A_CALL; piece++) {
+      boolean chunk = piece < table.chunks();
+      byte[] copy = chunk ? table.copyOfChunk(piece) : table.visits().part(piece - table.chunks());
+      (chunk ? chunks : visits).add(copy);
+      bytes += copy.length;
+    }
+    return new TablePart(true, table.epoch(), chunks, visits, piece == pieces);
   }
 }

@@ -11,6 +11,9 @@ import throng.proxy.decisions.Decision;
 final class TableStore {
   private final @Nullable TableRef[] tables = new TableRef[Shards.COUNT];
 
+  /** What each shard's visits take. While a table is being made, what its last one's did. */
+  private final long[] visitorBytes = new long[Shards.COUNT];
+
   /** The table of a shard, if it has this name. To use it later, retain it. */
   Optional<TableRef> find(int shard, long name) {
     return Optional.ofNullable(tables[shard])
@@ -21,6 +24,11 @@ final class TableStore {
   void put(int shard, @Nullable TableRef table) {
     TableRef last = tables[shard];
     tables[shard] = table;
+    if (table == null) {
+      visitorBytes[shard] = 0;
+    } else {
+      table.table.thenAccept(made -> visitorBytes[shard] = made.visits().heapBytes());
+    }
     if (last != null) {
       last.release();
     }
@@ -36,6 +44,10 @@ final class TableStore {
       phones += ref == null || ref.table.isCompletedExceptionally() ? 0 : ref.table.join().size();
     }
     return OptionalLong.of(phones);
+  }
+
+  long[] visitorBytes() {
+    return visitorBytes.clone();
   }
 
   /** Each shard's table's name, or {@link Decision#NONE}. */

@@ -92,7 +92,8 @@ final class Tallier {
             rules,
             decision.catalog(),
             decision.admitted(),
-            decision.failedBefore().toArray());
+            decision.failedBefore().toArray(),
+ decision.forgotVisitors());
     int largest =
         jobs.stream()
             .mapToInt(job -> decision.shards().get(job.shard()).phones())

@@ -56,9 +56,13 @@ public final class EpochScanner {
     for (Input input : inputs) {
       List<HeldParcel> parcels = input.parcels.stream().sorted(ORDER).toList();
       RowOutcomes outcomes = new RowOutcomes(input.shard, parcels);
-      shards.add(
+      Scanned shard =
           new ShardScan(context, input, outcomes, pool, sources, tally ? keys : null)
-              .run(parcels, scratch.reports));
+              .run(parcels, scratch.reports);
+      shards.add(
+          context.terms().forgetsVisitors()
+              ? new Scanned(shard.table.forgettingVisitors(), outcomes, shard.phones)
+              : shard);
     }
     Map<Integer, byte[]> tallies = new HashMap<>();
     if (tally) {

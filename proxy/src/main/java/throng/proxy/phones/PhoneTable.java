@@ -53,6 +53,11 @@ public final class PhoneTable {
     return visits;
   }
 
+  /** The same table, with its visits {@linkplain Visits#afresh afresh}. It takes over the arena. */
+  PhoneTable forgettingVisitors() {
+    return new PhoneTable(epoch, chunks, visits.afresh(), arena);
+  }
+
   public int chunks() {
     return chunks.size();
   }

@@ -25,12 +25,16 @@ final class VisitorLog {
     void accept(long phone, long record);
   }
 
-  private VisitorLog(List<long[]> runs) {
+  VisitorLog(List<long[]> runs) {
     this.runs = runs;
   }
 
   boolean isEmpty() {
     return runs.isEmpty();
+  }
+
+  List<long[]> runs() {
+    return runs;
   }
 
   /** The newest record, or {@link VisitorRecord#NONE}. */
@@ -78,8 +82,12 @@ final class VisitorLog {
     return EMPTY.with(toRun(slot - VisitorLadder.REACH));
   }
 
+  VisitorLog onlyPresent() {
+    return EMPTY.with(toRun(Long.MAX_VALUE));
+  }
+
   /** As one run, of the phones that are present or were in or after a slot. */
-  long[] toRun(long oldestSlot) {
+  private long[] toRun(long oldestSlot) {
     LongArrayList all = new LongArrayList(runs.stream().mapToInt(run -> run.length).sum());
     forEach(
         (phone, record) -> {

@@ -1,5 +1,12 @@
 package throng.proxy.places;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Deque;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.nio.LongBuffer;
 import com.google.common.base.Preconditions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -22,6 +29,9 @@ public final class Visits {
 
   /** A phone at rest stays in its places for so many times the carry after it has no position. */
   private static final int SILENT_CARRIES = 4;
+
+  /** A quarter of a megabyte, like a chunk of a phone table. */
+  private static final int PART_LONGS = 1 << 15;
 
   private final long since;
   private final long epoch;
@@ -59,21 +69,48 @@ public final class Visits {
     return new PlaceTally(since, today, ladderEnd == Epochs.NONE ? CountTable.EMPTY : ladder());
   }
 
-  public byte[] encode() {
-    Output out = new Output().signed(since).signed(epoch).signed(ladderEnd);
-    today.write(out.bytes(bytes(watched)).bytes(bytes(log.toRun(Long.MIN_VALUE))));
-    return out.toByteArray();
+  /** Remembers only those who are present, as if they had all come in this epoch. */
+  public Visits afresh() {
+    return new Visits(
+        epoch, epoch, ladderEnd, watched, log.onlyPresent(), today.filledFrom(PlaceTally.PRESENT));
   }
 
-  public static Visits decode(byte[] bytes) {
-    Input in = new Input(bytes);
-    return new Visits(
-        in.signed(),
-        in.signed(),
-        in.signed(),
-        longs(in.bytes()),
-        VisitorLog.EMPTY.with(longs(in.bytes())),
-        CountTable.read(in));
+  /** What its phones take of the heap. */
+  public long heapBytes() {
+    return arrays().stream().mapToLong(array -> (long) array.length * Long.BYTES).sum();
+  }
+
+  /** How many parts a {@link Copy} needs. */
+  public int parts() {
+    return 1 + slices(arrays()).size();
+  }
+
+  /** The first part has the counts and the arrays' lengths, and each other a slice of an array. */
+  public byte[] part(int index) {
+    if (index == 0) {
+      Output out = new Output().signed(since).signed(epoch).signed(ladderEnd);
+      today.write(out);
+      arrays().forEach(array -> out.unsigned(array.length));
+      return out.toByteArray();
+    }
+    LongBuffer slice = slices(arrays()).get(index - 1);
+    ByteBuffer bytes = ByteBuffer.allocate(slice.remaining() * Long.BYTES);
+    bytes.asLongBuffer().put(slice);
+    return bytes.array();
+  }
+
+  private List<long[]> arrays() {
+    return Stream.concat(Stream.of(watched), log.runs().stream()).toList();
+  }
+
+  private static List<LongBuffer> slices(List<long[]> arrays) {
+    List<LongBuffer> slices = new ArrayList<>();
+    for (long[] array : arrays) {
+      for (int from = 0; from < array.length; from += PART_LONGS) {
+        slices.add(LongBuffer.wrap(array, from, Math.min(PART_LONGS, array.length - from)));
+      }
+    }
+    return slices;
   }
 
   private CountTable ladder() {
@@ -97,16 +134,36 @@ public final class Visits {
     return counts.build();
   }
 
-  private static byte[] bytes(long[] longs) {
-    ByteBuffer bytes = ByteBuffer.allocate(longs.length * Long.BYTES);
-    bytes.asLongBuffer().put(longs);
-    return bytes.array();
-  }
+  /** Puts another proxy's visits together from their parts, in order. */
+  public static final class Copy {
+    private final Deque<LongBuffer> unfilled = new ArrayDeque<>();
+    private @Nullable Visits visits;
 
-  private static long[] longs(byte[] bytes) {
-    long[] longs = new long[bytes.length / Long.BYTES];
-    ByteBuffer.wrap(bytes).asLongBuffer().get(longs);
-    return longs;
+    public void add(byte[] part) {
+      if (visits != null) {
+        unfilled.remove().put(ByteBuffer.wrap(part).asLongBuffer());
+        return;
+      }
+      Input in = new Input(part);
+      long since = in.signed();
+      long epoch = in.signed();
+      long ladderEnd = in.signed();
+      CountTable today = CountTable.read(in);
+      List<long[]> arrays = new ArrayList<>();
+      while (in.remaining() > 0) {
+        arrays.add(new long[in.upTo(Integer.MAX_VALUE)]);
+      }
+      VisitorLog log = new VisitorLog(List.copyOf(arrays.subList(1, arrays.size())));
+      visits = new Visits(since, epoch, ladderEnd, arrays.get(0), log, today);
+      unfilled.addAll(slices(arrays));
+    }
+
+    public Visits finish() {
+      if (visits == null || !unfilled.isEmpty()) {
+        throw new IllegalStateException("some parts are missing");
+      }
+      return visits;
+    }
   }
 
   /** One epoch's scan. Its time goes with the phones near places, not with the day's visitors. */

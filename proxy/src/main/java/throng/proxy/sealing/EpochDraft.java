@@ -27,7 +27,7 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  * its place in the chain.
  */
 record EpochDraft(
-    long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
+    long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before, boolean forgetsVisitors) {
   /**
    * With each decision the expiry mark moves at most an epoch and this, so no clock can make it
    * jump.
@@ -35,6 +35,21 @@ record EpochDraft(
   private static final long CATCH_UP_MILLIS = 60_000;
 
   private static final long HOUR_MILLIS = 3_600_000;
+
+  EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
+    this(epoch, admitted, parameters, catalog, before, false);
+  }
+
+  /**
+   * Makes room if some proxy has too many visitors. All shards forget together, since the visitors
+   * of some are of no use. A proxy may not yet have the tables that the last decision made smaller.
+   */
+  EpochDraft fitting(Collection<Inventory> inventories) {
+    boolean forgets =
+        inventories.stream().anyMatch(Inventory::visitorsFull)
+            && !before.lastDecision().map(Decision::forgotVisitors).orElse(false);
+    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets);
+  }
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
   Rules rules() {
@@ -48,7 +63,7 @@ record EpochDraft(
   }
 
   Terms terms() {
-    return new Terms(epoch, rules(), catalog.version(), admitted, before.failing().toArray());
+    return new Terms(epoch, rules(), catalog.version(), admitted, before.failing().toArray(), forgetsVisitors);
   }
 
   Headcount lastHeadcount() {

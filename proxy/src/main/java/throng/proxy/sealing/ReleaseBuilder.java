@@ -139,6 +139,7 @@ final class ReleaseBuilder {
             draft.before().failing(),
             missing.failing(),
             dense,
+            draft.forgetsVisitors(),
             dark.memory());
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }

@@ -176,7 +176,7 @@ public final class Sealer {
     }
     long oldest = HolderSurvey.oldest(inventories);
     long epoch = oldest == Epochs.NONE ? through : oldest;
-    EpochDraft draft = draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories));
+    EpochDraft draft = draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories)).fitting(inventories.values());
     HolderSurvey survey = new HolderSurvey(draft.epoch(), peers.all(), peers.shards(), inventories);
     TallyPlan plan =
         new TallyPlan(draft, peers.shards(), inventories, current.shunned(), current.tasks)
@@ -212,6 +212,11 @@ public final class Sealer {
 
   private CompletableFuture<Boolean> seal(
       Attempts current, EpochDraft draft, HolderSurvey survey, TallyPlan plan) {
+    if (draft.forgetsVisitors()) {
+      LOG.warn(
+          "a proxy's heap is too small for the named places' visitors; they are counted afresh from epoch {}",
+          draft.epoch());
+    }
     List<Task> tasks = plan.tallies();
     current.tasks = tasks;
     Set<String> talliers = tasks.stream().map(Task::proxy).collect(Collectors.toSet());

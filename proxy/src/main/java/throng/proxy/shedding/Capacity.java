@@ -1,5 +1,6 @@
 package throng.proxy.shedding;
 
+import java.util.stream.LongStream;
 import com.google.common.collect.EvictingQueue;
 import java.util.Collections;
 import java.util.Queue;
@@ -24,6 +25,9 @@ public final class Capacity {
   /** A tally of so few is not slow because of its size, and shedding would not speed it up. */
   private static final long FEW_REPORTS = 1_000_000;
 
+  /** A restarted proxy must be able to copy a shard within one epoch. */
+  private static final long SHARD_VISITOR_BYTES = 256 << 20;
+
   private final long maxBytes;
   private final long maxReports;
   private final Queue<Long> inTime = EvictingQueue.create(SLOW_EPOCHS);
@@ -46,6 +50,15 @@ public final class Capacity {
    */
   long phones() {
     return maxBytes / BYTES_PER_REPORT * 7 / 4;
+  }
+
+  /**
+   * Whether some shards' visitors fit. They may take a quarter of the heap, of which {@link #bytes}
+   * is two fifths. Once an hour they are all copied, and another proxy's loss brings more.
+   */
+  boolean fitsVisitors(long[] shardBytes) {
+    return LongStream.of(shardBytes).sum() <= maxBytes / 8 * 5
+        && LongStream.of(shardBytes).allMatch(bytes -> bytes <= SHARD_VISITOR_BYTES);
   }
 
   public long reports() {

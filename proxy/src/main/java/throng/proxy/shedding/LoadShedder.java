@@ -73,6 +73,11 @@ public final class LoadShedder {
     return Math.max(reserve, capacity.bytes() - tableBytes);
   }
 
+  /** Whether there is memory for the named places' visitors, given what each shard's take. */
+  public boolean hasRoomForVisitors(long[] shardBytes) {
+    return capacity.fitsVisitors(shardBytes);
+  }
+
   /** Notes how many phones this proxy's tables hold, as of an epoch that admitted some share. */
   public void tablesMade(long phones, int admitted) {
     tables.observe(phones, admitted);

@@ -77,6 +77,7 @@ public final class ProxyProtocol {
    * @param absent the proxies that it has not heard from since it got the first
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
+   * @param visitorsFull the named places' visitors take more of its memory than they may
    * @param admitted as in its {@link Heartbeat}
    * @param feeds what each feed last told it
    * @param turnedAway the sources some of whose reports it refused unread
@@ -92,6 +93,7 @@ public final class ProxyProtocol {
       long ageMillis,
       long uptimeMillis,
       boolean missed,
+      boolean visitorsFull,
       Map<Long, Integer> admitted,
       List<Progress> feeds,
       List<Integer> turnedAway,
@@ -109,8 +111,14 @@ public final class ProxyProtocol {
    * @param catalog the version whose places are counted
    * @param admitted the share of phones that is not shed
    * @param failing the sources whose silent phones were missing in the epoch before, rising
+   * @param forgetsVisitors named places count their visitors afresh from this epoch, to free memory
    */
-  public record Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing) {}
+  public record Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing, boolean forgetsVisitors) {
+    /** Terms that forget nobody. */
+    public Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing) {
+      this(epoch, rules, catalog, admitted, failing, false);
+    }
+  }
 
   /**
    * A shard to scan.
@@ -224,11 +232,11 @@ public final class ProxyProtocol {
       cbor(125, "fetch-tallies", TallyRequest.class, Tallies.class);
 
   /** Asks for some of a phone table that the decision of an epoch names. */
-  public record TableRequest(long epoch, int shard, long table, int firstChunk) {}
+  public record TableRequest(long epoch, int shard, long table, int firstPiece) {}
 
-  /** Some chunks of a table. The last of them come with its visits. */
+  /** Some pieces of a table, which are its chunks and then the parts of its visits. */
   public record TablePart(
-      boolean found, long epoch, List<byte[]> chunks, byte @Nullable [] visits) {}
+      boolean found, long epoch, List<byte[]> chunks, List<byte[]> visits, boolean last) {}
 
   public static final RpcMethod<TableRequest, TablePart> FETCH_TABLE =
       cbor(126, "fetch-table", TableRequest.class, TablePart.class);

@@ -1,12 +1,13 @@
 package throng.proxy.places;
 
+import java.util.List;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.proxy.places.VisitsTest.place;
 import static throng.proxy.places.VisitsTest.units;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Epochs;
 import throng.model.Role;
 import throng.net.rpc.Frames;
@@ -16,12 +17,32 @@ class VisitorMemoryTest {
   private static final int PLACES = 220;
   private static final int APART_METRES = 500;
 
-  /** A restarted proxy copies it in one call. */
   @Test
-  @ExpectedToFail(
-      value = "core-9: nothing bounds a shard's memory of the day's visitors",
-      withExceptions = AssertionError.class)
-  void aShardsVisitorsFitOneCallHoweverManyPlacesTheyPass() {
+  void aShardsVisitorsAreCopiedInPartsThatEachFitACall() {
+    Visits visits = passing(PLACES);
+
+    assertThat(visits.heapBytes()).isGreaterThan(Frames.maxBody(Role.PROXY, Role.PROXY));
+    assertThat(Arrays.stream(VisitsTest.parts(visits))).allMatch(part -> part.length < 1 << 20);
+    Visits copy = VisitsTest.copyOf(visits);
+    assertThat(Arrays.deepEquals(VisitsTest.parts(copy), VisitsTest.parts(visits))).isTrue();
+  }
+
+  @Test
+  void countingAfreshKeepsThoseWhoArePresentAndNobodyElse() {
+    Visits visits = passing(29).afresh();
+
+    PlaceTally tally = visits.tally();
+    assertThat(tally.since()).isEqualTo(29);
+    assertThat(List.of(tally.present(29), tally.visits(29), tally.visitorsToday(29)))
+        .containsOnly(PHONES);
+    assertThat(tally.visitors(29, 3)).containsOnly(PHONES);
+    assertThat(List.of(tally.visits(28), tally.visitorsToday(28))).containsOnly(0);
+    assertThat(tally.visitors(28, 3)).containsOnly(0);
+    assertThat(visits.heapBytes()).isEqualTo(passing(1).heapBytes());
+  }
+
+  /** After all phones have been in each of so many places, for an epoch. */
+  private static Visits passing(int places) {
     PlaceIndex index =
         new PlaceIndex(
             new Epochs(10_000),
@@ -29,7 +50,7 @@ class VisitorMemoryTest {
                 .mapToObj(id -> place(id, id * APART_METRES, id * APART_METRES + 200, 0))
                 .toList());
     Visits visits = Visits.NONE;
-    for (int id = 1; id <= PLACES; id++) {
+    for (int id = 1; id <= places; id++) {
       Visits.Step step = visits.step(id, index, 0);
       for (int phone = 0; phone < PHONES; phone++) {
         step.see(phone, units(id * APART_METRES + 100), 0, false, true);
@@ -37,6 +58,6 @@ class VisitorMemoryTest {
       visits = step.finish();
     }
 
-    assertThat(visits.encode().length).isLessThan(Frames.maxBody(Role.PROXY, Role.PROXY));
+    return visits;
   }
 }

@@ -1,5 +1,7 @@
 package throng.proxy.places;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -169,13 +171,13 @@ class VisitsTest {
 
   @Test
   void aVisitorIsForgottenAfterTwentySixHours() {
-    int empty = Visits.NONE.step(epoch, index, CARRY).finish().encode().length;
+    long empty = Visits.NONE.step(epoch, index, CARRY).finish().heapBytes();
     report(100, false);
     report(5000, true);
-    assertThat(visits.encode().length).isGreaterThanOrEqualTo(empty + 16);
+    assertThat(visits.heapBytes()).isGreaterThanOrEqualTo(empty + 16);
     epoch += 26 * 360;
     silence();
-    assertThat(visits.encode().length).isLessThan(empty + 16);
+    assertThat(visits.heapBytes()).isLessThan(empty + 16);
   }
 
   /** Phones jump between far spots, over three days with gaps, and one copy goes through bytes. */
@@ -210,13 +212,23 @@ class VisitsTest {
         }
       }
       visits = step.finish();
-      copy = random.nextInt(100) == 0 ? Visits.decode(twin.finish().encode()) : twin.finish();
+      copy = random.nextInt(100) == 0 ? copyOf(twin.finish()) : twin.finish();
       PlaceTally tally = PlaceTally.decode(copy.tally().encode());
       for (Place place : places) {
         check(tally, place, replays.values().stream().filter(r -> r.place.equals(place)).toList());
       }
     }
-    assertThat(copy.encode()).isEqualTo(visits.encode());
+    assertThat(parts(copy)).isDeepEqualTo(parts(visits));
+  }
+
+  static byte[][] parts(Visits visits) {
+    return IntStream.range(0, visits.parts()).mapToObj(visits::part).toArray(byte[][]::new);
+  }
+
+  static Visits copyOf(Visits visits) {
+    Visits.Copy copy = new Visits.Copy();
+    Arrays.stream(parts(visits)).forEach(copy::add);
+    return copy.finish();
   }
 
   private void check(PlaceTally whole, Place place, List<Replay> phones) {
