@@ -199,8 +199,13 @@ public final class ReadProtocol {
    * whole spans, at least one, and otherwise at most {@code most} epochs.
    */
   public static long summariesAtOnce(ReferenceFrame frame, long most) {
-    int entries = frame.grid().districts() + EpochCoverage.maxPatches(frame.grid());
-    long epochs = Math.min(most, MAX_DISTRICTS / entries);
+    long epochs = Math.min(most, summariesACall(frame));
     return Math.max(1, epochs / frame.epochsPerSpan()) * frame.epochsPerSpan();
+  }
+
+  /** How many fit one answer. With short epochs in a large area, that is less than a span. */
+  public static long summariesACall(ReferenceFrame frame) {
+    int entries = frame.grid().districts() + EpochCoverage.maxPatches(frame.grid());
+    return Math.min(MAX_SUMMARIES, MAX_DISTRICTS / entries);
   }
 }

@@ -60,7 +60,7 @@ public final class StoredEpochs {
   private final Extent extent;
   private final ManifestId anchor;
   private final ReplicaReader replicas;
-  private final long summariesAtOnce;
+  private final long summariesACall;
 
   /** Asks storage how far its history reaches now; later epochs are not read. */
   public StoredEpochs(AdminClient admin) throws IOException {
@@ -87,9 +87,7 @@ public final class StoredEpochs {
     anchor = newest == null ? ManifestId.NONE : newest.id();
     this.catalog = catalog;
     Rules widest = catalog.rulesAt(admin.parameters(), extent.newest);
-    summariesAtOnce =
-        ReadProtocol.summariesAtOnce(
-            new ReferenceFrame(admin.parameters(), widest), ReadProtocol.MAX_SUMMARIES);
+    summariesACall = ReadProtocol.summariesACall(new ReferenceFrame(admin.parameters(), widest));
     replicas = new ReplicaReader(endpoint.loop(), catalog, admin.parameters().epochs());
   }
 
@@ -164,7 +162,7 @@ public final class StoredEpochs {
     long[] unread = {first};
     summaries(
         ReadProtocol.SUMMARIES,
-        summariesAtOnce,
+        summariesACall,
         first,
         last,
         summary -> {
@@ -182,7 +180,8 @@ public final class StoredEpochs {
 
   /** As {@link #read}, without the blocks. */
   public void summaries(long first, long last, Sink<EpochSummary> sink) throws IOException {
-    summaries(ReadProtocol.FULL_SUMMARIES, replicas.placement().firstEpoch(1), first, last, sink);
+    long page = Math.min(summariesACall, replicas.placement().firstEpoch(1));
+    summaries(ReadProtocol.FULL_SUMMARIES, page, first, last, sink);
   }
 
   private void summaries(

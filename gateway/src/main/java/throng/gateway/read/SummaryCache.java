@@ -1,5 +1,6 @@
 package throng.gateway.read;
 
+import com.google.common.collect.Iterables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
@@ -137,6 +138,14 @@ public final class SummaryCache {
 
   private CompletableFuture<List<EpochSummary>> ask(
       ReadProtocol.Range range, ReplicaReader.Timeouts timeouts) {
+    long cut = range.from() + ReadProtocol.summariesACall(follower.frame());
+    if (cut < range.to()) {
+      return ask(new ReadProtocol.Range(range.from(), cut), timeouts)
+          .thenCompose(
+              first ->
+                  ask(new ReadProtocol.Range(cut, range.to()), timeouts)
+                      .thenApply(rest -> ImmutableList.copyOf(Iterables.concat(first, rest))));
+    }
     AnchoredRead<ReadProtocol.Range> asked = follower.anchored(range.to(), range);
     return follower
         .replicas()
