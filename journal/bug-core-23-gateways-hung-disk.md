@@ -1,12 +1,14 @@
-# core-23: a gateway whose disk hangs never answers about old hours
+# core-23: a gateway whose disk hung never answered about old hours
 
-**Open. No fix has been tried.** Found by the `operator1` tester, a model.
+**Found by** the `operator1` tester, a model.
 
-**How it shows.** Reads of the gateway's copies hang, and storage is well. 10 of 10 counts get no answer in 15 s, and `status` is healthy. If the reads fail, all are answered.
+**How it showed.** Reads of the gateway's copies hung, and storage was well. 10 of 10 counts got no answer in 15 s, and `status` was healthy. If the reads failed, all were answered.
 
-**Cause.** `HistoryReader` counts in a copy with no deadline, and the gateway's status knows only of failed writes to its audit log.
+**Cause.** `HistoryReader` counted in a copy with no deadline. Each hung read also kept one of the node's eight workers, and the partner's turn.
 
-**A fix to try.** A deadline alone is not enough: each hung read keeps one of the node's few workers, and the partner's turn. The copies need a thread of their own. While a read on it is overdue,
-the gateway should count on storage, and report its disk.
+**Fix.** All work on the copies goes through `CopyDisk`, which uses three workers at most. Once any of it has taken 2 s, every question that waits for the disk goes to storage and gives up its turn, and so do new ones until that work ends.
+A read adds to counts of its own, so one that ends late changes no answer. The gateway's status names the disk.
 
-**Test.** `SegmentsTest.aCopyWhoseReadHangsIsCountedByStorage`, expected to fail.
+**Tests.** `SegmentsTest.aCopyWhoseReadHangsIsCountedByStorage` and `CopyDiskTest`.
+
+**Cost.** Three questions at once can read copies, where six could. A disk that is slow but takes under 2 s for a question is still used.

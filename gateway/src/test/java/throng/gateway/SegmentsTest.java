@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -123,7 +122,6 @@ class SegmentsTest {
   }
 
   @Test
-  @ExpectedToFail("core-23: a read of a copy has no deadline, so the question is never answered")
   void aCopyWhoseReadHangsIsCountedByStorage() throws IOException {
     cluster.gateways.get(0).disk().hangReadsOf(fetchOneCopy());
 

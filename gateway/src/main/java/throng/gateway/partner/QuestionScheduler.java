@@ -92,7 +92,12 @@ final class QuestionScheduler {
         new QuestionWorker() {
           @Override
           public <R> CompletableFuture<R> compute(Supplier<R> step) {
-            return threads.run(key, () -> loop.offload(step::get));
+            return inTurn(() -> loop.offload(step::get));
+          }
+
+          @Override
+          public <R> CompletableFuture<R> inTurn(Supplier<CompletableFuture<R>> step) {
+            return threads.run(key, step);
           }
         };
     if (cost <= MAX_LIGHT_COST) {

@@ -13,6 +13,11 @@ public interface QuestionWorker {
     return this;
   }
 
+  /** Has work that finds its own thread wait for this question's turn, as other arithmetic does. */
+  default <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> work) {
+    return work.get();
+  }
+
   default CompletableFuture<Void> run(Runnable work) {
     return compute(
             () -> {

@@ -119,6 +119,11 @@ public final class HistoryReader {
     return segments.size();
   }
 
+  /** What is wrong with the disk that those are on. */
+  public Optional<String> diskProblem() {
+    return segments.disk().problem();
+  }
+
   private final class Read {
     private final ReplicaReader replicas = follower.replicas();
     private final Placement spans = replicas.placement();
@@ -181,23 +186,38 @@ public final class HistoryReader {
       if (copies.isEmpty()) {
         return CompletableFuture.completedFuture(others);
       }
-      boolean inMemory = copies.stream().allMatch(copy -> copy.segment.isInMemory(area));
-      return (inMemory ? worker : worker.offLoop())
-          .compute(() -> countIn(copies))
+      if (copies.stream().allMatch(copy -> copy.segment.isInMemory(area))) {
+        return worker.compute(() -> countIn(copies, counts)).thenApply(bad -> without(bad, others));
+      }
+      // A read that is given up may yet end, so it adds to counts of its own.
+      Map<Long, Counts> read = new HashMap<>();
+      counts.forEach((span, all) -> read.put(span, new Counts(all.first(), all.length())));
+      return worker
+          .offLoop()
+          .inTurn(() -> segments.disk().unlessStalled(() -> countIn(copies, read)))
           .thenApply(
-              unreadable -> {
-                unreadable.forEach(segments::drop);
-                others.addAll(unreadable);
-                return others;
+              bad -> {
+                if (bad.isEmpty()) {
+                  return slices;
+                }
+                counts.forEach((span, all) -> all.add(requireNonNull(read.get(span))));
+                return without(bad.get(), others);
               });
     }
 
+    /** Drops the copies of some slices, and adds those to the ones that storage must count. */
+    private List<Slice> without(List<Slice> unreadable, List<Slice> others) {
+      unreadable.forEach(segments::drop);
+      others.addAll(unreadable);
+      return others;
+    }
+
     /** Gives the slices whose copies could not be read. Those have added nothing. */
-    private List<Slice> countIn(List<Copied> copies) {
+    private List<Slice> countIn(List<Copied> copies, Map<Long, Counts> bySpan) {
       List<Slice> unreadable = new ArrayList<>();
       for (Copied copy : copies) {
         try {
-          copy.segment.count(area, requireNonNull(counts.get(copy.slice.span())));
+          copy.segment.count(area, requireNonNull(bySpan.get(copy.slice.span())));
         } catch (UncheckedIOException | FormatException e) {
           unreadable.add(copy.slice);
         }

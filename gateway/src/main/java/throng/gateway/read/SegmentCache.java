@@ -40,6 +40,7 @@ final class SegmentCache {
   private final NodeContext context;
 
   private final ManifestFollower follower;
+  private final CopyDisk disk;
   private final SegmentFiles files;
   private final Cache<SegmentId, Integer> questions =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_TALLIES).build();
@@ -49,15 +50,19 @@ final class SegmentCache {
     this.context = context;
 
     this.follower = follower;
+    disk = new CopyDisk(context.loop());
     files =
         new SegmentFiles(
-            context.loop(), context.data().resolve("segments"), SegmentFiles.MAX_BYTES);
+            disk, context.data().resolve("segments"), SegmentFiles.MAX_BYTES);
     follower.onManifest(manifest -> files.dropBefore(spans().span(manifest.expiredBefore())));
     follower.onNewHistory(() -> files.dropBefore(Long.MAX_VALUE));
   }
 
   /** The segment that a question needs, if it is here. If not, it may be for a later one. */
   @Nullable Segment find(Slice slice, ReferenceFrame frame) {
+    if (disk.isStalled()) {
+      return null;
+    }
     SegmentId key = keyOf(slice);
     Segment segment = files.find(key);
     if (segment == null
@@ -73,6 +78,10 @@ final class SegmentCache {
   /** Lets go of a copy that could not be read. */
   void drop(Slice slice) {
     files.drop(keyOf(slice));
+  }
+
+  CopyDisk disk() {
+    return disk;
   }
 
   int size() {

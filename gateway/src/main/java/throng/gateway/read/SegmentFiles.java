@@ -19,7 +19,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.Segment;
-import throng.net.loop.Loop;
 
 /**
  * A bounded folder of segments, from which the one that was used longest ago goes first. Nothing is
@@ -45,7 +44,7 @@ final class SegmentFiles {
 
   private record Written(Copy copy, long freeBytes) {}
 
-  private final Loop loop;
+  private final CopyDisk disk;
 
   private final Path folder;
   private final long maxBytes;
@@ -56,8 +55,8 @@ final class SegmentFiles {
   private long weight;
   private boolean full;
 
-  SegmentFiles(Loop loop, Path folder, long maxBytes) {
-    this.loop = loop;
+  SegmentFiles(CopyDisk disk, Path folder, long maxBytes) {
+    this.disk = disk;
 
     this.folder = folder;
     this.maxBytes = maxBytes;
@@ -142,7 +141,7 @@ final class SegmentFiles {
   }
 
   private <T> CompletableFuture<T> onDisk(Callable<T> work) {
-    return loop.offload(work)
+    return disk.run(work)
         .whenComplete(
             (done, failure) -> {
               if (failure != null) {

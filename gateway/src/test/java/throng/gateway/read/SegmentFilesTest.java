@@ -24,7 +24,7 @@ class SegmentFilesTest {
   private final NodeContext context = world.client("small", Role.GATEWAY).context();
   private final Path folder = context.data().resolve("segments");
   private final SegmentFiles files =
-      new SegmentFiles(context.loop(), folder, 2L * SegmentFiles.LEAST_WEIGHT);
+      new SegmentFiles(new CopyDisk(context.loop()), folder, 2L * SegmentFiles.LEAST_WEIGHT);
 
   @Test
   void theSegmentThatWasUsedLongestAgoMakesRoom() throws IOException {
