@@ -1,13 +1,15 @@
-# core-18: a rolling restart loses rulings within their minute
-
-**Open.** No fix has been tried yet.
+# core-18: a rolling restart lost rulings within their minute
 
 **Found by** the `clients` tester, a model, with a wire client written from the manual.
 
-**How it shows.** Two proxies were restarted in turn, with `status --check` passing between. 35 s after publication, 1,016 of 3,000 counted reports had no ruling on any proxy. The reports are counted; only their verdicts are lost, and a feed that asks that late gets `unknown`.
+**How it showed.** Two proxies were restarted in turn, with `status --check` passing between. 35 s after publication, 1,016 of 3,000 counted reports had no ruling on any proxy. The reports were counted, but a feed that asked that late got `unknown`.
 
-**Cause.** Rulings are in their two holders' memory only. `RulingStore` calls the next fault safe 3 s after a decision, though a ruling is promised for a minute.
+**Cause.** Rulings were in their two holders' memory only, and nothing replaced a lost copy. They also expired 90 s after their decision, so after an outage of storage they lasted less than the promised minute from publication.
 
-**What a fix needs.** Either a restarted proxy copies its shards' rulings as it does their tables, or the cluster is not well until the rulings that have one holder are a minute old. The second makes every rolling restart slower.
+**Fix.** A proxy copies the rulings that it lacks of its own shards, in pages, as it does their tables (`RulingFetcher`). It is not well until it has. Rulings expire 90 s after publication.
 
-**Test.** `RulingsThroughRestartsTest`, which is expected to fail.
+Waiting until the rulings with one holder are a minute old would have made each step of a rolling restart a minute longer.
+
+**Test.** `RulingsThroughRestartsTest`.
+
+**Cost.** One more call between proxies, made only after a fault or a change of the proxies. Under the feed clock, only the rulings of the last 128 epochs are copied.

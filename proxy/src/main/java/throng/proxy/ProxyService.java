@@ -213,6 +213,9 @@ public final class ProxyService implements Service {
     if (holder.lackingTables() > 0) {
       problems.add("is copying the last reports of %d shards".formatted(holder.lackingTables()));
     }
+    if (holder.lacksRulings()) {
+      problems.add("is copying the newest verdicts");
+    }
     if (Math.abs(clock.skewMillis()) > SKEW_WARNING_MILLIS) {
       problems.add(
           "its clock is %+d s off the cluster's; mend it, or run 'throng clock accept' if most proxies' clocks have moved and are right"

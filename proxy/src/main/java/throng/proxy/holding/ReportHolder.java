@@ -58,6 +58,7 @@ public final class ReportHolder {
   private final TableStore tables = new TableStore();
   private final ScanRunner runner;
   private final TableFetcher fetcher;
+  private final RulingFetcher rulingFetcher;
   private long decidedThrough = Epochs.NONE;
   private long forgottenThrough = Epochs.NONE;
   private long frozenThrough = Epochs.NONE;
@@ -92,6 +93,7 @@ public final class ReportHolder {
                             loop.offload(Executors.callable(task)), done -> {}, failure -> {})));
     runner = new ScanRunner(context, geography, buffers);
     fetcher = new TableFetcher(context, peers, tables, buffers);
+    rulingFetcher = new RulingFetcher(context, peers, rulings);
     startedAt = loop.elapsedMillis();
     stalls = new StallDetector(loop, STALL_MILLIS);
     Router router = context.router();
@@ -111,6 +113,7 @@ public final class ReportHolder {
   public void tick() {
     noticeStall();
     fetcher.poll();
+    rulingFetcher.poll();
     measureTables();
   }
 
@@ -129,6 +132,11 @@ public final class ReportHolder {
   /** How many shards' phone tables this proxy should have, and has yet to copy. */
   public long lackingTables() {
     return fetcher.lacking();
+  }
+
+  /** Whether it has yet to copy some recent verdicts that it should have. */
+  public boolean lacksRulings() {
+    return rulingFetcher.lacking();
   }
 
   public long rows() {
@@ -182,6 +190,7 @@ public final class ReportHolder {
   public void onDecided(LedgerState ledgerState) {
     ledgerState.recent().forEach(this::apply);
     rulings.onDecided(ledgerState);
+    rulingFetcher.follow(ledgerState);
     forgetThrough(ledgerState.lastEpoch());
   }
 

@@ -1,5 +1,10 @@
 package throng.proxy.holding;
 
+import throng.proxy.wire.ProxyProtocol.RulingsCopies;
+import throng.proxy.wire.ProxyProtocol.RulingsCopy;
+import throng.proxy.wire.ProxyProtocol.RulingsRequest;
+import throng.model.Epochs;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,10 +31,13 @@ import throng.proxy.metrics.ProxyMetrics;
 import throng.proxy.phones.RowOutcomes;
 import throng.proxy.wire.ProxyProtocol;
 
-/** Keeps the verdicts of what this proxy scanned, for a while after each epoch is decided. */
+/** Keeps the verdicts of what this proxy scanned, or has copied, for a while after each epoch is published. */
 public final class RulingStore {
   /** An answer has about this many numbers, in at most 5 MB. The feed asks again for the rest. */
   static final int PAGE_NUMBERS = 1_000_000;
+
+  /** A page of copies is smaller, so that new reports don't wait long behind it. */
+  private static final int COPY_NUMBERS = 250_000;
 
   private static final long KEEP_MILLIS = 90_000;
 
@@ -50,15 +58,20 @@ public final class RulingStore {
   private final ProxyMetrics metrics;
   private final NavigableMap<Long, Ruled> ruled = new TreeMap<>();
   private final NavigableMap<Long, Ruled> old = new TreeMap<>();
+  private long published = Epochs.NONE;
 
   /** Rulings by shard, then by feed. */
   private record ShardRulings(Map<Integer, Map<Long, Ruling>> byShard) {}
 
   /** One epoch's rulings. */
   private static final class Ruled {
-    final Digest manifest;
+    /** Unless it is copied, and so known to be published. */
+    final @Nullable Digest manifest;
+
     final long openedAt;
-    final long at;
+
+    /** When it was decided, and later when it was published. */
+    long at;
 
     /** For each shard, the rulings that its own are among. */
     final Map<Integer, CompletableFuture<ShardRulings>> shards = new HashMap<>();
@@ -69,7 +82,7 @@ public final class RulingStore {
     /** A decision that is not published could yet be lost with the ledger. */
     boolean published;
 
-    Ruled(Digest manifest, long openedAt, long at) {
+    Ruled(@Nullable Digest manifest, long openedAt, long at) {
       this.manifest = manifest;
       this.openedAt = openedAt;
       this.at = at;
@@ -81,6 +94,7 @@ public final class RulingStore {
     self = context.self().name();
     loop = context.loop();
     context.router().on(ProxyProtocol.RULE, this::rule);
+    context.router().answer(ProxyProtocol.FETCH_RULINGS, this::copies);
   }
 
   /**
@@ -110,23 +124,59 @@ public final class RulingStore {
     ruled.put(decision.epoch(), epoch);
   }
 
+  /** Takes what another proxy had. */
+  void add(RulingsCopy copy) {
+    long at = loop.elapsedMillis() - copy.ageMillis();
+    Ruled epoch = ruled.computeIfAbsent(copy.epoch(), unused -> new Ruled(null, Long.MAX_VALUE, at));
+    epoch.published = true;
+    epoch.shards.putIfAbsent(
+        copy.shard(),
+        CompletableFuture.completedFuture(new ShardRulings(Map.of(copy.shard(), copy.byFeed()))));
+    epoch.feeds.addAll(copy.byFeed().keySet());
+  }
+
+  /** Whether a shard's rulings are here, or being made. */
+  boolean has(long epoch, int shard) {
+    Ruled found = ruled.get(epoch);
+    return found != null && found.shards.containsKey(shard);
+  }
+
+  private RulingsCopies copies(RulingsRequest request) {
+    boolean more = request.shards().lastKey() > published;
+    List<RulingsCopy> copies = new ArrayList<>();
+    long numbers = 0;
+    for (Map.Entry<Long, Ruled> entry : ruled.headMap(published, true).entrySet()) {
+      long age = loop.elapsedMillis() - entry.getValue().at;
+      for (int shard : request.shards().getOrDefault(entry.getKey(), List.of())) {
+        CompletableFuture<ShardRulings> rules = entry.getValue().shards.get(shard);
+        if (rules != null && (!rules.isDone() || numbers >= COPY_NUMBERS)) {
+          more = true;
+        } else if (rules != null && rules.join().byShard.get(shard) != null) {
+          Map<Long, Ruling> byFeed = rules.join().byShard.getOrDefault(shard, Map.of());
+          copies.add(new RulingsCopy(entry.getKey(), shard, age, byFeed));
+          numbers += byFeed.values().stream().mapToLong(RulingStore::numbers).sum();
+        }
+      }
+    }
+    return new RulingsCopies(copies, more);
+  }
+
   /** Notes which epochs are published, and drops any that the ledger has settled otherwise. */
   void onDecided(LedgerState ledgerState) {
-    ruled
-        .headMap(ledgerState.published(), true)
-        .entrySet()
-        .removeIf(
-            entry -> {
-              Ruled epoch = entry.getValue();
-              epoch.published =
-                  epoch.published
-                      || ledgerState
-                          .settling(entry.getKey())
-                          .filter(
-                              decision -> decision.manifest().id().digest().equals(epoch.manifest))
-                          .isPresent();
-              return !epoch.published;
-            });
+    published = ledgerState.published();
+    Map<Long, Ruled> due = ruled.headMap(published, true);
+    due.forEach(
+        (number, epoch) -> {
+          if (!epoch.published
+              && ledgerState
+                  .settling(number)
+                  .filter(decision -> decision.manifest().id().digest().equals(epoch.manifest))
+                  .isPresent()) {
+            epoch.published = true;
+            epoch.at = loop.elapsedMillis();
+          }
+        });
+    due.values().removeIf(epoch -> !epoch.published);
   }
 
   void forgetOld() {
@@ -138,7 +188,7 @@ public final class RulingStore {
     }
     long expired = loop.elapsedMillis() - KEEP_MILLIS;
     old.values().removeIf(epoch -> epoch.at < expired || epoch.feeds.isEmpty());
-    ruled.values().removeIf(epoch -> epoch.at < expired);
+    ruled.values().removeIf(epoch -> epoch.published && epoch.at < expired);
   }
 
   /** Whether feeds may yet ask about an epoch that was opened by some moment. */
@@ -185,13 +235,17 @@ public final class RulingStore {
     List<Ruling> page = new ArrayList<>();
     long numbers = 0;
     for (Ruling ruling : rulings) {
-      numbers += ruling.included().length + ruling.exceptions().length;
+      numbers += numbers(ruling);
       if (numbers > PAGE_NUMBERS && !page.isEmpty()) {
         break;
       }
       page.add(ruling);
     }
     return new Rulings(page);
+  }
+
+  private static int numbers(Ruling ruling) {
+    return ruling.included().length + ruling.exceptions().length;
   }
 
   private ShardRulings rule(

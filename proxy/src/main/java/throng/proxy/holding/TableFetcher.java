@@ -109,10 +109,14 @@ final class TableFetcher {
     return decided.table() != Decision.NONE
         && decided.table() != lost[shard]
         && tables.find(shard, decided.table()).isEmpty()
-        && (decided.holders().contains(self)
-            || peers.shards().preference(shard).stream()
-                .limit(COPIES)
-                .anyMatch(node -> node.name().equals(self)));
+        && (decided.holders().contains(self) || isSentTo(self, peers.shards(), shard));
+  }
+
+  /** Whether a proxy holds a shard's reports while all are up. */
+  static boolean isSentTo(String proxy, Shards shards, int shard) {
+    return shards.preference(shard).stream()
+        .limit(COPIES)
+        .anyMatch(node -> node.name().equals(proxy));
   }
 
   /** Asks each source in turn. Gives whether the table is now here, or known to be nowhere. */

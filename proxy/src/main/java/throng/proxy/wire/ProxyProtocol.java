@@ -1,5 +1,6 @@
 package throng.proxy.wire;
 
+import throng.client.wire.FeedProtocol.Ruling;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -252,6 +253,18 @@ public final class ProxyProtocol {
 
   /** The rulings that the called proxy can prove by itself. */
   public static final RpcMethod<Ask, Rulings> RULE = cbor(116, "rule", Ask.class, Rulings.class);
+
+  /** Asks for every feed's rulings in some shards of each of some published epochs. */
+  public record RulingsRequest(SortedMap<Long, List<Integer>> shards) {}
+
+  /** One shard's rulings by feed, in an epoch that was published so long ago. */
+  public record RulingsCopy(long epoch, int shard, long ageMillis, Map<Long, Ruling> byFeed) {}
+
+  /** One page of those that a proxy has. Unless it says that there are {@code more}, that is all. */
+  public record RulingsCopies(List<RulingsCopy> copies, boolean more) {}
+
+  public static final RpcMethod<RulingsRequest, RulingsCopies> FETCH_RULINGS =
+      cbor(127, "fetch-rulings", RulingsRequest.class, RulingsCopies.class);
 
   private ProxyProtocol() {}
 
