@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -38,7 +37,6 @@ class CarryTest {
   }
 
   @Test
-  @ExpectedToFail("core-19: an epoch without a report is a gap, though earlier reports still stand")
   void aFeedThatSendsEveryTwentySecondsLeavesNoGap() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.mute("a");
@@ -48,6 +46,36 @@ class CarryTest {
     }
 
     assertThat(weights(cluster)).containsExactly(100, 100, 100, 100, 100);
+  }
+
+  @Test
+  void whenTheOnlyFeedDiesItsPhonesAreCountedWhileAllTheirReportsStand() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    cluster.sendCrowd(cluster.feed("a"), 100, cluster.world.nowMillis());
+    cluster.world.runFor(2000);
+    cluster.world.machine("a").pause();
+    cluster.world.runFor(70_000);
+
+    assertThat(weights(cluster)).containsExactly(100, 100, 100);
+  }
+
+  @Test
+  void aRecordingsHoleIsAGapUnlessEarlierReportsStandThroughAllOfIt() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.FEED);
+    Feed feed = cluster.feed("a");
+    long start = World.START_MILLIS / 10_000;
+    for (int epoch : List.of(0, 2, 5, 9)) {
+      feed.advanceTo((start + epoch) * 10_000);
+      cluster.sendCrowd(feed, 100, (start + epoch) * 10_000);
+      cluster.world.runFor(1000);
+    }
+    cluster.finish(feed);
+
+    assertThat(released(cluster))
+        .extracting(manifest -> (int) (manifest.epoch() - start))
+        .containsExactly(0, 1, 2, 3, 4, 5, 9);
+    assertThat(released(cluster)).allMatch(manifest -> manifest.coverage() == 1);
+    StorageAudit.check(cluster);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package throng.proxy;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,7 +72,7 @@ public final class StorageAudit {
     Map<Long, List<Sent>> byEpoch = cluster.sent.stream().collect(groupingBy(each -> each.epoch));
     for (Manifest manifest : cluster.archive.manifests()) {
       if (!manifest.gap()) {
-        checkEpoch(manifest, byEpoch.remove(manifest.epoch()));
+        checkEpoch(manifest, requireNonNullElse(byEpoch.remove(manifest.epoch()), List.of()));
       }
     }
     byEpoch.values().forEach(gap -> assertThat(with(gap, Set.of(Verdict.COUNTED))).isEmpty());

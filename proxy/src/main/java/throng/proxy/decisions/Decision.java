@@ -97,6 +97,11 @@ public record Decision(
         : Shedding.ALL;
   }
 
+  /** Whether the epoch had reports of its own, and not just those that it carried. */
+  public boolean hadReports() {
+    return !manifest.gap() && shards.stream().anyMatch(shard -> shard.parcels != NONE);
+  }
+
   public long epoch() {
     return manifest.epoch();
   }

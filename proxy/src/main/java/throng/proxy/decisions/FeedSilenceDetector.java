@@ -30,7 +30,7 @@ public final class FeedSilenceDetector {
     }
     long fed =
         Lists.reverse(now.recent()).stream()
-            .filter(decision -> !decision.manifest().gap())
+            .filter(Decision::hadReports)
             .findFirst()
             .map(Decision::epoch)
             .orElse(now.recent().get(0).manifest().previous());

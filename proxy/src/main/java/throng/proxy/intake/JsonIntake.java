@@ -1,5 +1,6 @@
 package throng.proxy.intake;
 
+import throng.proxy.clock.ClusterClock;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;

@@ -76,6 +76,14 @@ record EpochDraft(
     return earlier >= epoch - carryEpochs();
   }
 
+  /** Whether all that was reported in the last epoch with reports still stands in some epoch. */
+  boolean reportsStandThrough(long later) {
+    Epochs epochs = parameters.epochs();
+    long oldest = epochs.referenceMillis(later) - rules().carryMillis();
+    return before.recent().stream()
+        .anyMatch(each -> epochs.startMillis(each.epoch()) >= oldest && each.hadReports());
+  }
+
   /** The carry, rounded up. */
   int carryEpochs() {
     return (int) LongMath.divide(rules().carryMillis(), parameters.epochMillis(), RoundingMode.UP);

@@ -175,12 +175,11 @@ public final class Sealer {
       return skip(ledgerState, through);
     }
     long oldest = HolderSurvey.oldest(inventories);
-    long epoch = oldest == Epochs.NONE ? through : oldest;
-    EpochDraft draft = draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories)).fitting(inventories.values());
+    boolean carried = carries(current, ledgerState, oldest, inventories);
+    long epoch = carried ? ledgerState.lastEpoch() + 1 : oldest == Epochs.NONE ? through : oldest;
+    EpochDraft draft = draft(ledgerState, epoch, inventories);
     HolderSurvey survey = new HolderSurvey(draft.epoch(), peers.all(), peers.shards(), inventories);
-    TallyPlan plan =
-        new TallyPlan(draft, peers.shards(), inventories, current.shunned(), current.tasks)
-            .through(current.relay);
+    TallyPlan plan = plan(current, draft, inventories);
     Set<String> silent = survey.silent();
     boolean needed =
         needs(current, survey, silent) || (plan.hasReports() && plan.needsTableOf(silent));
@@ -196,9 +195,36 @@ public final class Sealer {
       attempts = null;
       return CompletableFuture.completedFuture(true);
     }
-    return plan.hasReports()
+    return plan.hasReports() || carried
         ? seal(current, draft, survey, plan)
         : decide(ledgerState, draft.gap(survey.inventories()));
+  }
+
+  /**
+   * Whether the next epoch has no reports, but earlier ones stand for their phones. In a recording
+   * they must do so until the next reports, or else the whole hole is a gap.
+   */
+  private boolean carries(
+      Attempts current, LedgerState ledgerState, long oldest, Map<String, Inventory> inventories) {
+    long next = ledgerState.lastEpoch() + 1;
+    if (ledgerState.recent().isEmpty()
+        || next <= expired(clock, 0)
+        || (oldest == Epochs.NONE ? !clock.hasDeadlines() : oldest <= next)) {
+      return false;
+    }
+    EpochDraft draft = draft(ledgerState, next, inventories);
+    return draft.reportsStandThrough(clock.hasDeadlines() ? next : oldest - 1)
+        && plan(current, draft, inventories).hasAllTables();
+  }
+
+  private EpochDraft draft(LedgerState ledgerState, long epoch, Map<String, Inventory> inventories) {
+    return draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories))
+        .fitting(inventories.values());
+  }
+
+  private TallyPlan plan(Attempts current, EpochDraft draft, Map<String, Inventory> inventories) {
+    return new TallyPlan(draft, peers.shards(), inventories, current.shunned(), current.tasks)
+        .through(current.relay);
   }
 
   /** Makes a gap of every undecided epoch up to one. */
@@ -245,7 +271,7 @@ public final class Sealer {
                 return getAround(current, draft, plan, badLinks).thenApply(done -> false);
               }
               TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
-              if (tallied.onlyNotices()) {
+              if (tallied.onlyNotices() || (!plan.hasReports() && tallied.phones() < draft.rules().k())) {
                 return decide(draft.before(), draft.gap(survey.inventories()));
               }
               CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);

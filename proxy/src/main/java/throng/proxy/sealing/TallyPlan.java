@@ -106,6 +106,10 @@ final class TallyPlan {
     return candidates.stream().flatMap(List::stream).anyMatch(each -> each.rows > 0);
   }
 
+  boolean hasAllTables() {
+    return IntStream.range(0, Shards.COUNT).allMatch(shard -> base(shard) != Decision.NONE);
+  }
+
   /** Whether one of these proxies may have a phone table that none of those that answered has. */
   boolean needsTableOf(Set<String> unheard) {
     return IntStream.range(0, Shards.COUNT)
