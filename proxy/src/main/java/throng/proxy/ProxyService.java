@@ -114,7 +114,7 @@ public final class ProxyService implements Service {
 
   /** The route for JSON feeds, which reaches the proxies as any other feed does. */
   public JsonIntake jsonIntake(NodeContext node, byte[] phoneKey) {
-    return new JsonIntake(node, phoneKey, peers, admission, sources::turnedAway);
+    return new JsonIntake(node, phoneKey, clock, peers, admission, sources::turnedAway);
   }
 
   ProxyService(

@@ -40,6 +40,7 @@ import throng.proxy.peers.PeerClient;
  */
 public final class JsonIntake implements Admission {
   private static final String PATH = "/v1/reports";
+  private static final String NO_TIME = "too few proxies answer to tell the time";
 
   /** Each request waits out its epoch, with a call open to every proxy. */
   private static final int MAX_REQUESTS = 1024;
@@ -58,7 +59,6 @@ public final class JsonIntake implements Admission {
   /** A request that has not found the other proxies by then is better sent to one of them. */
   private static final long CONNECT_MILLIS = 1000;
 
-  private static final int SERIAL_BITS = 22;
 
   private final NodeContext context;
   private final byte[] phoneKey;
@@ -71,7 +71,8 @@ public final class JsonIntake implements Admission {
   /** A body's tree takes up to twenty times its text, so each is read after the one before. */
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
 
-  private int serial;
+  private final ClusterClock clock;
+  private final RequestNumbers numbers;
 
   /** {@code detail} says what is wrong with a report. */
   private record Answer(@Nullable String epoch, String verdict, String reason, String detail) {}
@@ -82,6 +83,7 @@ public final class JsonIntake implements Admission {
   public JsonIntake(
       NodeContext context,
       byte[] phoneKey,
+      ClusterClock clock,
       PeerClient peers,
       CallAdmission admission,
       IntConsumer turnedAway) {
@@ -89,7 +91,8 @@ public final class JsonIntake implements Admission {
     this.context = context;
     this.peers = peers;
     this.turnedAway = turnedAway;
-    serial = context.random().nextInt();
+    this.clock = clock;
+    numbers = new RequestNumbers(context.self().name());
     this.phoneKey = phoneKey.clone();
     epochs = context.settings().parameters().epochs();
   }
@@ -116,12 +119,9 @@ public final class JsonIntake implements Admission {
     return Certificates.number(Objects.requireNonNull(request.caller()).name());
   }
 
-  /**
-   * Random numbers would soon clash within a source, so each proxy counts in a range of its own.
-   */
   private long nextFeed(Request request) {
     int place = Lists.transform(peers.all(), Node::name).indexOf(context.self().name());
-    int run = place << SERIAL_BITS | (serial++ & ((1 << SERIAL_BITS) - 1));
+    int run = numbers.next(place, clock.nowMillis());
     return (long) source(request) << Integer.SIZE | Integer.toUnsignedLong(run);
   }
 
@@ -169,6 +169,9 @@ public final class JsonIntake implements Admission {
       return CompletableFuture.completedFuture(
           later(request, 503, "this proxy can't pass reports on in time; try another"));
     }
+    if (clock.nowMillis() == ClusterClock.NO_TIME) {
+      return CompletableFuture.completedFuture(later(request, 503, NO_TIME));
+    }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
     return request.memory().resize(bytesForReports(body.rows().size()) + details)
         ? send(request, body.rows())
@@ -207,7 +210,7 @@ public final class JsonIntake implements Admission {
               if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
                 return feed.finish()
                     .thenApply(
-                        done -> later(request, 503, "too few proxies answer to tell the time"));
+                        done -> later(request, 503, NO_TIME));
               }
               offer(feed, rows, answers);
               return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
