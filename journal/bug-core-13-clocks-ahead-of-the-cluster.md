@@ -1,6 +1,6 @@
 # core-13: A feed or a phone whose clock is ahead of the cluster's
 
-**Found by** the `nodes`, `proxies` and `record` testers, all models. The feed's half is fixed. **The phone's half is open.**
+**Found by** the `nodes`, `proxies` and `record` testers, all models.
 
 ## A running feed, after the clocks step back
 
@@ -11,15 +11,19 @@ What a feed has heard now fades by one part in 18 of the time since, which is a 
 
 `FastClockTest.aRunningFeedFollowsTheClusterAfterItsClocksStepBack` shows it.
 
-## A phone that is 8 s fast: open
+## A phone that is 8 s fast
 
-Its report is dated in the next epoch, is taken for that epoch, and is counted up to 20 s after it was sent. Any lead of over about 3.5 s can break the 15 s.
+Its report was dated in the next epoch, waited for that epoch, and was counted up to 20 s after it was sent.
 
-Two promises meet here. A report counts in the epoch of its own time, and a report is counted within 15 s of being sent. No change was tried, because each breaks something that feeds rely on:
+Now a feed puts a report into the open epoch if its own begins more than 2 s later. The report keeps its time, so it stands in its own epoch too, and the newest report still wins.
+Its verdict names the earlier epoch. Proxies take rows that are dated up to the end of the next epoch. Two other ways lost:
 
 | Change | What it breaks |
 |---|---|
-| Date the report now | A report would count in an epoch before its own time. A fast phone's newer report could tie with an older one. The checker's model would have to follow. |
-| Refuse it as `future` | It is lost, where now it is only late. |
+| Date the report now | A redelivery would get another time, and pass for a new report. |
+| Refuse it as `future` | It is lost, where it was only late. |
 
-`FastClockTest.aPhoneWhoseClockIsFastIsCountedInTime` is marked as expected to fail.
+`FastClockTest` has both cases.
+
+**Cost.** While the cluster's own clock is over 2 s behind, reports with the right time count one epoch early as well. A new feed needs new proxies, which would otherwise call such rows `invalid`.
+A client of the wire format must move such rows itself.

@@ -27,6 +27,12 @@ final class FeedSession {
   /** Rows that come this long before their epoch closes, or later, go into the next. */
   private static final long DELIVERY_MILLIS = 300;
 
+  /**
+   * A report that waits longer for its epoch to begin is not counted within 15 s. It goes into the
+   * epoch before, and stands in its own too.
+   */
+  private static final long EARLY_MILLIS = 2000;
+
   /** A feed that stands still this long may miss reports. */
   private static final long STALL_MILLIS = 1000;
 
@@ -72,7 +78,7 @@ final class FeedSession {
     parameters = settings.parameters();
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
-    accumulator = new ReportAccumulator(loop, epochs, feedClock, this::flush);
+    accumulator = new ReportAccumulator(loop, epochs, feedClock, this::early, this::flush);
     proxies = new ProxyMetadata(settings, loop, network, this::flush, this::restarted);
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
@@ -127,6 +133,11 @@ final class FeedSession {
     } else {
       lateness.noteUnnamed();
     }
+  }
+
+  private boolean early(long epoch) {
+    long now = feedClock ? View.NO_TIME : proxies.nowMillis();
+    return now != View.NO_TIME && epochs.startMillis(epoch) - now > EARLY_MILLIS;
   }
 
   private void start() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
@@ -42,6 +43,7 @@ final class ReportAccumulator {
   private final Loop loop;
   private final Epochs epochs;
   private final boolean feedClock;
+  private final LongPredicate early;
   private final Runnable flush;
 
   private final Map<Long, PendingParcel[]> filling = new HashMap<>();
@@ -77,7 +79,10 @@ final class ReportAccumulator {
    */
   record Contents(List<PendingParcel> parcels, long moved, long position, boolean ended) {}
 
-  ReportAccumulator(Loop loop, Epochs epochs, boolean feedClock, Runnable flush) {
+  /** {@code early} says whether an epoch is too far off for its reports to wait for it. */
+  ReportAccumulator(
+      Loop loop, Epochs epochs, boolean feedClock, LongPredicate early, Runnable flush) {
+    this.early = early;
     this.loop = loop;
     this.epochs = epochs;
     this.feedClock = feedClock;
@@ -90,8 +95,8 @@ final class ReportAccumulator {
   }
 
   /**
-   * Adds a row to its own epoch or, if it is late for that, to the open one. Returns null, or why
-   * it is refused.
+   * Adds a row to its own epoch or, if it is late or early for that, to the open one. Returns null,
+   * or why it is refused.
    */
   synchronized @Nullable Verdict add(
       long tag,
@@ -128,7 +133,7 @@ final class ReportAccumulator {
             speed,
             heading,
             (int) (timeMillis - epochs.startMillis(epoch)));
-    moved += epoch == own ? 0 : 1;
+    moved += epoch > own ? 1 : 0;
     rowsAtNewest += epoch == newest ? 1 : 0;
     rowsBeforeNewest += epoch == newest - 1 ? 1 : 0;
     added();
@@ -203,6 +208,9 @@ final class ReportAccumulator {
   }
 
   private long epochFor(long own, long timeMillis, long first) {
+    if (own > first && first != Epochs.NONE && early.test(own)) {
+      return own - 1;
+    }
     return own < first && carried(timeMillis, first) ? first : own;
   }
 

@@ -65,7 +65,7 @@ class CarryTest {
     Feed feed = cluster.feed("a");
     long start = World.START_MILLIS / 10_000;
     for (int epoch : List.of(0, 2, 5, 9)) {
-      feed.advanceTo((start + epoch) * 10_000);
+      feed.advanceTo(start + epoch);
       cluster.sendCrowd(feed, 100, (start + epoch) * 10_000);
       cluster.world.runFor(1000);
     }

@@ -2,13 +2,14 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.ClockSource;
+import throng.proxy.ProxyCluster.Sent;
 import throng.testkit.World;
 
 /** Reports are counted in time though some clock is ahead of the cluster's. */
@@ -37,7 +38,6 @@ class FastClockTest {
   }
 
   @Test
-  @ExpectedToFail("core-13: a report that is dated 8 s ahead waits for its own epoch, up to 20 s")
   void aPhoneWhoseClockIsFastIsCountedInTime() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     World world = cluster.world;
@@ -47,5 +47,27 @@ class FastClockTest {
     cluster.finish(feed);
 
     assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000);
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+  }
+
+  /** There is no carry here. The report keeps its time, so its redelivery is not new. */
+  @Test
+  void anEarlyReportCountsInItsOwnEpochToo() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    World world = cluster.world;
+    Feed feed = cluster.feed("a");
+    world.runFor(12_500 - world.nowMillis() % 10_000);
+    long time = world.nowMillis() + 8000;
+    List<Sent> early = cluster.sendCrowd(feed, 50, time);
+    world.runFor(10_000);
+    List<Sent> again = cluster.sendCrowd(feed, 10, time);
+    cluster.finish(feed);
+
+    long own = cluster.parameters.epochs().at(time);
+    assertThat(early).allMatch(each -> each.verdict == Verdict.COUNTED && each.epoch == own - 1);
+    assertThat(again).allMatch(each -> each.verdict == Verdict.DUPLICATE && each.epoch == own);
+    assertThat(cluster.archive.manifests().stream().filter(each -> !each.gap()))
+        .extracting(cluster.archive::weight)
+        .containsExactly(50, 50);
   }
 }

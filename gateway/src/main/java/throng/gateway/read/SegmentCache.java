@@ -51,9 +51,7 @@ final class SegmentCache {
 
     this.follower = follower;
     disk = new CopyDisk(context.loop());
-    files =
-        new SegmentFiles(
-            disk, context.data().resolve("segments"), SegmentFiles.MAX_BYTES);
+    files = new SegmentFiles(disk, context.data().resolve("segments"), SegmentFiles.MAX_BYTES);
     follower.onManifest(manifest -> files.dropBefore(spans().span(manifest.expiredBefore())));
     follower.onNewHistory(() -> files.dropBefore(Long.MAX_VALUE));
   }

@@ -19,7 +19,8 @@ class CopyDiskTest {
   private final CopyDisk disk = new CopyDisk(loop);
 
   @Test
-  void aHungDiskHoldsUpNoQuestionAndNoOtherWorkAndIsUsedAgainWhenItAnswers() throws InterruptedException {
+  void aHungDiskHoldsUpNoQuestionAndNoOtherWorkAndIsUsedAgainWhenItAnswers()
+      throws InterruptedException {
     CountDownLatch hung = new CountDownLatch(1);
     try (loop) {
       List<CompletableFuture<Optional<String>>> reads =

@@ -68,7 +68,8 @@ public record Decision(
             .map(last -> new Shard(NONE, last.table, last.table, 0, last.holders))
             .toList();
     ImmutableIntArray failing = before.failing();
-    return new Decision(manifest, shards, 0, failing, failing, ImmutableIntArray.of(), false, memory);
+    return new Decision(
+        manifest, shards, 0, failing, failing, ImmutableIntArray.of(), false, memory);
   }
 
   /** Without the bulk of its memory, which only the next epoch's sealer needs. */
@@ -87,7 +88,8 @@ public record Decision(
 
   private Decision withMemory(UnaryOperator<CoverageMemory> change) {
     CoverageMemory changed = memory == null ? null : change.apply(memory);
-    return new Decision(manifest, shards, catalog, failedBefore, failing, denseTiles, forgotVisitors, changed);
+    return new Decision(
+        manifest, shards, catalog, failedBefore, failing, denseTiles, forgotVisitors, changed);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */

@@ -1,10 +1,5 @@
 package throng.proxy.holding;
 
-import throng.proxy.wire.ProxyProtocol.RulingsCopies;
-import throng.proxy.wire.ProxyProtocol.RulingsCopy;
-import throng.proxy.wire.ProxyProtocol.RulingsRequest;
-import throng.model.Epochs;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,11 +13,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
 import throng.model.Digest;
+import throng.model.Epochs;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.Decision;
@@ -30,8 +27,14 @@ import throng.proxy.decisions.LedgerState;
 import throng.proxy.metrics.ProxyMetrics;
 import throng.proxy.phones.RowOutcomes;
 import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.RulingsCopies;
+import throng.proxy.wire.ProxyProtocol.RulingsCopy;
+import throng.proxy.wire.ProxyProtocol.RulingsRequest;
 
-/** Keeps the verdicts of what this proxy scanned, or has copied, for a while after each epoch is published. */
+/**
+ * Keeps the verdicts of what this proxy scanned, or has copied, for a while after each epoch is
+ * published.
+ */
 public final class RulingStore {
   /** An answer has about this many numbers, in at most 5 MB. The feed asks again for the rest. */
   static final int PAGE_NUMBERS = 1_000_000;
@@ -127,7 +130,8 @@ public final class RulingStore {
   /** Takes what another proxy had. */
   void add(RulingsCopy copy) {
     long at = loop.elapsedMillis() - copy.ageMillis();
-    Ruled epoch = ruled.computeIfAbsent(copy.epoch(), unused -> new Ruled(null, Long.MAX_VALUE, at));
+    Ruled epoch =
+        ruled.computeIfAbsent(copy.epoch(), unused -> new Ruled(null, Long.MAX_VALUE, at));
     epoch.published = true;
     epoch.shards.putIfAbsent(
         copy.shard(),

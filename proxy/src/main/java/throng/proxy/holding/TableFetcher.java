@@ -142,7 +142,11 @@ final class TableFetcher {
   }
 
   private CompletableFuture<Optional<PhoneTable>> copy(
-      String source, TableRequest request, List<ByteBuffer> chunks, Visits.Copy visits, BufferPool.Arena arena) {
+      String source,
+      TableRequest request,
+      List<ByteBuffer> chunks,
+      Visits.Copy visits,
+      BufferPool.Arena arena) {
     return peers
         .call(source, ProxyProtocol.FETCH_TABLE, request)
         .thenCompose(

@@ -1,6 +1,5 @@
 package throng.proxy.intake;
 
-import throng.proxy.clock.ClusterClock;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -27,6 +26,7 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
 import throng.net.node.NodeContext;
+import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Certificates;
 import throng.proxy.intake.JsonReportParser.Body;
 import throng.proxy.intake.JsonReportParser.Row;
@@ -58,7 +58,6 @@ public final class JsonIntake implements Admission {
 
   /** A request that has not found the other proxies by then is better sent to one of them. */
   private static final long CONNECT_MILLIS = 1000;
-
 
   private final NodeContext context;
   private final byte[] phoneKey;
@@ -208,9 +207,7 @@ public final class JsonIntake implements Admission {
         .thenCompose(
             over -> {
               if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
-                return feed.finish()
-                    .thenApply(
-                        done -> later(request, 503, NO_TIME));
+                return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
               }
               offer(feed, rows, answers);
               return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));

@@ -23,6 +23,11 @@ record ScanWindow(long epoch, int start, int oldest, int end, int admitted) {
         terms.admitted());
   }
 
+  /** A fast clock's report may be of the next epoch, and of none after that. */
+  boolean tooNew(long time) {
+    return time >= 2L * end - start;
+  }
+
   boolean sheds(long rank) {
     return admitted < Shedding.ALL && !Shedding.admitsMixed(rank, epoch, admitted);
   }

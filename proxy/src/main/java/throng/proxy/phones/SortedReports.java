@@ -116,7 +116,7 @@ final class SortedReports {
       long phone = parcel.phone(row);
       boolean notice = Rows.isNotice(parcel.time(row));
       long time = window.fromMiddle(parcel.time(row) - (notice ? Rows.NOTICE : 0));
-      if (Shards.of(phone) != shard || time >= window.end()) {
+      if (Shards.of(phone) != shard || (notice ? time >= window.end() : window.tooNew(time))) {
         outcomes.refuse(first + row, Verdict.INVALID);
       } else if (window.sheds(rank(phone))) {
         outcomes.refuse(first + row, Verdict.OVERLOADED);

@@ -27,7 +27,12 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  * its place in the chain.
  */
 record EpochDraft(
-    long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before, boolean forgetsVisitors) {
+    long epoch,
+    int admitted,
+    Parameters parameters,
+    Catalog catalog,
+    LedgerState before,
+    boolean forgetsVisitors) {
   /**
    * With each decision the expiry mark moves at most an epoch and this, so no clock can make it
    * jump.
@@ -63,7 +68,8 @@ record EpochDraft(
   }
 
   Terms terms() {
-    return new Terms(epoch, rules(), catalog.version(), admitted, before.failing().toArray(), forgetsVisitors);
+    return new Terms(
+        epoch, rules(), catalog.version(), admitted, before.failing().toArray(), forgetsVisitors);
   }
 
   Headcount lastHeadcount() {

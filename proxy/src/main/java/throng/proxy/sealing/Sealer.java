@@ -217,7 +217,8 @@ public final class Sealer {
         && plan(current, draft, inventories).hasAllTables();
   }
 
-  private EpochDraft draft(LedgerState ledgerState, long epoch, Map<String, Inventory> inventories) {
+  private EpochDraft draft(
+      LedgerState ledgerState, long epoch, Map<String, Inventory> inventories) {
     return draft(ledgerState, epoch, HolderSurvey.admitted(epoch, inventories))
         .fitting(inventories.values());
   }

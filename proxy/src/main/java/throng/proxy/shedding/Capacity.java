@@ -1,9 +1,9 @@
 package throng.proxy.shedding;
 
-import java.util.stream.LongStream;
 import com.google.common.collect.EvictingQueue;
 import java.util.Collections;
 import java.util.Queue;
+import java.util.stream.LongStream;
 
 /**
  * How many reports of one epoch a proxy can take, second copies included: as many as fit its

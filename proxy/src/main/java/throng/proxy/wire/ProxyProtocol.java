@@ -1,6 +1,5 @@
 package throng.proxy.wire;
 
-import throng.client.wire.FeedProtocol.Ruling;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
 import throng.client.wire.Rows;
@@ -114,7 +114,8 @@ public final class ProxyProtocol {
    * @param failing the sources whose silent phones were missing in the epoch before, rising
    * @param forgetsVisitors named places count their visitors afresh from this epoch, to free memory
    */
-  public record Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing, boolean forgetsVisitors) {
+  public record Terms(
+      long epoch, Rules rules, long catalog, int admitted, int[] failing, boolean forgetsVisitors) {
     /** Terms that forget nobody. */
     public Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing) {
       this(epoch, rules, catalog, admitted, failing, false);
@@ -260,7 +261,9 @@ public final class ProxyProtocol {
   /** One shard's rulings by feed, in an epoch that was published so long ago. */
   public record RulingsCopy(long epoch, int shard, long ageMillis, Map<Long, Ruling> byFeed) {}
 
-  /** One page of those that a proxy has. Unless it says that there are {@code more}, that is all. */
+  /**
+   * One page of those that a proxy has. Unless it says that there are {@code more}, that is all.
+   */
   public record RulingsCopies(List<RulingsCopy> copies, boolean more) {}
 
   public static final RpcMethod<RulingsRequest, RulingsCopies> FETCH_RULINGS =

@@ -1,11 +1,11 @@
 package throng.proxy.places;
 
-import java.util.List;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.proxy.places.VisitsTest.place;
 import static throng.proxy.places.VisitsTest.units;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.model.Epochs;
