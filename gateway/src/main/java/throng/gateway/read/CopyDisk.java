@@ -1,9 +1,11 @@
 package throng.gateway.read;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import throng.net.loop.Loop;
@@ -21,7 +23,7 @@ final class CopyDisk {
 
   private final Loop loop;
   private final Queue<Runnable> waiting = new ArrayDeque<>();
-  private final Queue<CompletableFuture<Void>> impatient = new ArrayDeque<>();
+  private final Set<Runnable> onStall = new LinkedHashSet<>();
   private int running;
   private int overdue;
   private long stalledAt;
@@ -53,11 +55,10 @@ final class CopyDisk {
     if (isStalled()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    CompletableFuture<Void> stall = new CompletableFuture<>();
-    impatient.add(stall);
     CompletableFuture<Optional<T>> result = run(() -> Optional.of(work.call()));
-    stall.thenRun(() -> result.complete(Optional.empty()));
-    return result.whenComplete((value, failure) -> impatient.remove(stall));
+    Runnable giveUp = () -> result.complete(Optional.empty());
+    onStall.add(giveUp);
+    return result.whenComplete((value, failure) -> onStall.remove(giveUp));
   }
 
   private void startWaiting() {
@@ -76,7 +77,7 @@ final class CopyDisk {
         () -> {
           stalledAt = overdue++ == 0 ? loop.elapsedMillis() : stalledAt;
           done.whenComplete((value, failure) -> overdue--);
-          List.copyOf(impatient).forEach(stall -> stall.complete(null));
+          List.copyOf(onStall).forEach(Runnable::run);
         };
     loop.hedged(done, OVERDUE_MILLIS, onOverdue)
         .whenComplete(
