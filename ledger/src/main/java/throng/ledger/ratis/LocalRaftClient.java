@@ -1,5 +1,6 @@
 package throng.ledger.ratis;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,15 @@ final class LocalRaftClient {
   }
 
   CompletableFuture<?> handOver(String successor) throws IOException {
+    return transfer(RaftPeerId.valueOf(successor));
+  }
+
+  /** Leaves the lead to an ordinary election. */
+  CompletableFuture<?> stepDown() throws IOException {
+    return transfer(null);
+  }
+
+  private CompletableFuture<?> transfer(@Nullable RaftPeerId successor) throws IOException {
     return successOf(
         server.transferLeadershipAsync(
             new TransferLeadershipRequest(
@@ -103,7 +113,7 @@ final class LocalRaftClient {
                 server.getId(),
                 RaftMember.GROUP,
                 calls.incrementAndGet(),
-                RaftPeerId.valueOf(successor),
+                successor,
                 HAND_OVER_MILLIS)));
   }
 

@@ -1,5 +1,7 @@
 package throng.ledger.ratis;
 
+import com.google.common.collect.Lists;
+import java.util.HashSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -93,31 +95,59 @@ final class MembershipReconciler {
     urgent = false;
     MemberConfiguration now = member.configuration();
     MemberConfiguration goal = MemberConfiguration.of(proxies);
-    Set<String> fitToLead =
-        proxies.stream()
-            .filter(node -> node.voter() && !node.draining())
-            .map(Node::name)
-            .collect(Collectors.toSet());
-    boolean handOver = needsNewLeader || !fitToLead.contains(name);
+    boolean handOver = needsNewLeader || !fitToLead(proxies).contains(name);
     if (handOver
         || !now.voters().keySet().equals(goal.voters().keySet())
         || !now.listeners().keySet().equals(goal.listeners().keySet())) {
       changing = Sets.union(now.voters().keySet(), goal.voters().keySet());
       peers.learn(goal);
       List<MemberStatus> answers = peers.askAll(0);
-      Optional<String> successor =
-          answers.stream()
-              .filter(other -> other.state().current() && now.votes(other.name()))
-              .filter(other -> fitToLead.contains(other.name()))
-              .max(Comparator.comparing(MemberStatus::last))
-              .map(MemberStatus::name);
-      if (handOver && successor.isPresent()) {
+      Optional<String> successor = successor(name, proxies, now, answers);
+      if (needsNewLeader && !mostAnswered(name, now, answers)) {
+        begin("loses its leader, which most voters don't answer in time", member.requests().stepDown());
+      } else if (handOver && successor.isPresent()) {
         begin("hands the lead to " + successor.get(), member.requests().handOver(successor.get()));
       } else {
         change(member, now, next(name, now, goal, answers));
       }
     }
     busyNanos = System.nanoTime();
+  }
+
+  /**
+   * If not, those who did answer may be as cut off as the leader. A successor that can't win goes on
+   * raising the term, and keeps the others from electing anyone.
+   */
+  static boolean mostAnswered(String leader, MemberConfiguration now, List<MemberStatus> answers) {
+    Set<String> answered = new HashSet<>(Lists.transform(answers, MemberStatus::name));
+    answered.add(leader);
+    return now.hasMajorityIn(answered);
+  }
+
+  /** The voter with the longest log; if possible in another rack, since a rack shares its links. */
+  static Optional<String> successor(
+      String leader, List<Node> proxies, MemberConfiguration now, List<MemberStatus> answers) {
+    Set<String> fit = fitToLead(proxies);
+    Set<String> rackMates =
+        proxies.stream()
+            .filter(node -> node.name().equals(leader) && !node.rack().isEmpty())
+            .flatMap(own -> proxies.stream().filter(node -> node.rack().equals(own.rack())))
+            .map(Node::name)
+            .collect(Collectors.toSet());
+    return answers.stream()
+        .filter(other -> other.state().current() && now.votes(other.name()))
+        .filter(other -> fit.contains(other.name()))
+        .max(
+            Comparator.comparing((MemberStatus other) -> !rackMates.contains(other.name()))
+                .thenComparing(MemberStatus::last))
+        .map(MemberStatus::name);
+  }
+
+  private static Set<String> fitToLead(List<Node> proxies) {
+    return proxies.stream()
+        .filter(node -> node.voter() && !node.draining())
+        .map(Node::name)
+        .collect(Collectors.toSet());
   }
 
   private void change(RaftMember member, MemberConfiguration now, MemberConfiguration next)
