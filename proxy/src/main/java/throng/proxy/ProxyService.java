@@ -1,5 +1,7 @@
 package throng.proxy;
 
+import java.util.Optional;
+import throng.proxy.decisions.DiskProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.PrivateKey;
@@ -86,6 +88,10 @@ public final class ProxyService implements Service {
   private final LeaderCheck leaderCheck;
   private final Sealer sealer;
   private final Publisher publisher;
+
+  /** Only beside the real ledger. */
+  private Optional<DiskProbe> disk = Optional.empty();
+
   private @Nullable Catalog adopted;
 
   /**
@@ -108,6 +114,7 @@ public final class ProxyService implements Service {
                 throw new UncheckedIOException(e);
               }
             });
+    service.disk = Optional.of(new DiskProbe(context.loop(), context.data()));
     service.jsonIntake(context, credentials.phoneKey()).addTo(http);
     return service;
   }
@@ -238,6 +245,7 @@ public final class ProxyService implements Service {
               .formatted((int) (100 * admitted())));
     }
     LedgerRisks.ofDisk(context.data()).ifPresent(problems::add);
+    disk.flatMap(DiskProbe::problem).ifPresent(problems::add);
     if (leading) {
       LedgerRisks.ofVoters(ledgerClient.ledger().voters(), catalog).ifPresent(problems::add);
       FeedSilenceDetector.problem(context.settings().parameters(), ledgerClient.now())

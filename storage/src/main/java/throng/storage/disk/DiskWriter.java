@@ -1,5 +1,6 @@
 package throng.storage.disk;
 
+import throng.net.loop.SlowWrites;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -38,6 +39,10 @@ public final class DiskWriter {
   static final int MAX_QUEUED_BYTES = 64 << 20;
 
   private static final long STALLED_MILLIS = 10_000;
+
+  /** After a slow write, the disk is tried again once it has been idle for this long. */
+  private static final long RECHECK_MILLIS = 3000;
+
   private static final int TRIAL_BYTES = 1 << 20;
 
   /** The JDK copies each transfer through a native buffer of its size, and keeps that buffer. */
@@ -68,6 +73,8 @@ public final class DiskWriter {
   private long queuedBytes;
   private boolean busy;
   private long busySince;
+  private final SlowWrites slowWrites = new SlowWrites();
+  private long idleSince;
   private @Nullable String failure;
 
   public DiskWriter(Loop loop, StorageFiles folder, Device device) {
@@ -113,9 +120,10 @@ public final class DiskWriter {
     return submit(Kind.QUARANTINE, file, new byte[0]);
   }
 
-  /** If the disk has failed, finds out whether it works again. */
+  /** If the disk has failed or was slow, finds out whether that is still so. */
   public void retry() {
-    if (failure != null && !busy) {
+    boolean recheck = slowWrites.lastWasSlow() && loop.elapsedMillis() - idleSince > RECHECK_MILLIS;
+    if ((failure != null || recheck) && !busy) {
       enqueue(
           new Change(
               Kind.TRIAL, folder.scratch(), new byte[TRIAL_BYTES], new CompletableFuture<>()));
@@ -127,6 +135,11 @@ public final class DiskWriter {
       return Optional.of("a disk write has taken over " + STALLED_MILLIS / 1000 + " s");
     }
     return Optional.ofNullable(failure);
+  }
+
+  /** A slow disk is still used, so this is no {@link #problem}. */
+  public Optional<String> slowness() {
+    return slowWrites.problem();
   }
 
   /** Reads part of a file, on any thread. The length may be a damaged one, from the file itself. */
@@ -187,7 +200,10 @@ public final class DiskWriter {
   }
 
   private void succeeded(List<Change> batch, long offset) {
-    if (batch.get(0).kind == Kind.TRIAL) {
+    if (batch.get(0).kind != Kind.DELETE) {
+      slowWrites.took(loop.elapsedMillis() - busySince);
+    }
+    if (batch.get(0).kind == Kind.TRIAL && failure != null) {
       LOG.info("the disk works again");
       failure = null;
     }
@@ -212,6 +228,7 @@ public final class DiskWriter {
   private void finish(List<Change> batch) {
     batch.forEach(change -> queuedBytes -= change.bytes.length);
     busy = false;
+    idleSince = loop.elapsedMillis();
     startNext();
   }
 
