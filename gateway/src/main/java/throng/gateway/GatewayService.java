@@ -14,6 +14,7 @@ import throng.gateway.camara.Camara;
 import throng.gateway.map.MapPage;
 import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Partners;
+import throng.gateway.read.HistoryReader;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
 import throng.model.ClockSource;
@@ -31,6 +32,7 @@ import throng.net.tls.Credentials;
 public final class GatewayService implements Service {
   private final NodeContext context;
   private final ManifestFollower follower;
+  private final HistoryReader past;
   private final Partners partners;
   private final AuditLog audit;
   private final WarmUp warmUp;
@@ -42,6 +44,7 @@ public final class GatewayService implements Service {
 
     StorageReaders readers = StorageReaders.open(context);
     follower = readers.follower();
+    past = readers.past();
     partners = new Partners(context.loop(), follower);
     audit = new AuditLog(context.loop(), context.data().resolve("audit"), AuditLog.MAX_FILE_BYTES);
     NamedPlaces places = new NamedPlaces(follower);
@@ -96,6 +99,7 @@ public final class GatewayService implements Service {
     if (context.settings().parameters().clock() == ClockSource.WALL) {
       follower.majority().clockProblem().ifPresent(problems::add);
     }
+    past.diskProblem().ifPresent(problems::add);
     if (audit.problem() != null) {
       problems.add(audit.problem());
     }

@@ -126,6 +126,9 @@ class SegmentsTest {
     cluster.gateways.get(0).disk().hangReadsOf(fetchOneCopy());
 
     ask(GatewayCluster.BOUNDS);
+    cluster.world.runFor(4000);
+    assertThat(cluster.gateways.get(0).service().status().problems())
+        .anyMatch(problem -> problem.startsWith("its disk does not answer"));
   }
 
   /** The copy has yet to be read. */

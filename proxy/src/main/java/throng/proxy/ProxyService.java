@@ -1,12 +1,11 @@
 package throng.proxy;
 
-import java.util.Optional;
-import throng.proxy.decisions.DiskProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.PrivateKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol;
@@ -31,6 +30,7 @@ import throng.proxy.catalog.CatalogHandler;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.DiskProbe;
 import throng.proxy.decisions.FeedSilenceDetector;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerRisks;

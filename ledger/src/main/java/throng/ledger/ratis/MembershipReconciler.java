@@ -1,13 +1,13 @@
 package throng.ledger.ratis;
 
 import com.google.common.collect.Lists;
-import java.util.HashSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,7 +104,9 @@ final class MembershipReconciler {
       List<MemberStatus> answers = peers.askAll(0);
       Optional<String> successor = successor(name, proxies, now, answers);
       if (needsNewLeader && !mostAnswered(name, now, answers)) {
-        begin("loses its leader, which most voters don't answer in time", member.requests().stepDown());
+        begin(
+            "loses its leader, which most voters don't answer in time",
+            member.requests().stepDown());
       } else if (handOver && successor.isPresent()) {
         begin("hands the lead to " + successor.get(), member.requests().handOver(successor.get()));
       } else {
@@ -115,8 +117,8 @@ final class MembershipReconciler {
   }
 
   /**
-   * If not, those who did answer may be as cut off as the leader. A successor that can't win goes on
-   * raising the term, and keeps the others from electing anyone.
+   * If not, those who did answer may be as cut off as the leader. A successor that can't win goes
+   * on raising the term, and keeps the others from electing anyone.
    */
   static boolean mostAnswered(String leader, MemberConfiguration now, List<MemberStatus> answers) {
     Set<String> answered = new HashSet<>(Lists.transform(answers, MemberStatus::name));

@@ -30,7 +30,8 @@ class SuccessorTest {
 
   @Test
   void aLeaderThatOnlyItsSiteMateAnswersNamesNoSuccessor() {
-    assertThat(MembershipReconciler.mostAnswered("a1", MEMBERS, List.of(answer("a2", 9)))).isFalse();
+    assertThat(MembershipReconciler.mostAnswered("a1", MEMBERS, List.of(answer("a2", 9))))
+        .isFalse();
   }
 
   private static MemberStatus answer(String name, long index) {

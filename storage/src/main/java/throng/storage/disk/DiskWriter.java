@@ -1,6 +1,5 @@
 package throng.storage.disk;
 
-import throng.net.loop.SlowWrites;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -25,6 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.net.CallException;
 import throng.net.loop.Loop;
+import throng.net.loop.SlowWrites;
 import throng.storage.common.StorageErrors;
 
 /**
