@@ -99,6 +99,9 @@ public final class GatewayService implements Service {
     if (context.settings().parameters().clock() == ClockSource.WALL) {
       follower.majority().clockProblem().ifPresent(problems::add);
     }
+    if (follower.majority().current() && !follower.majority().unreachable().isEmpty()) {
+      problems.add("can't reach " + String.join(", ", follower.majority().unreachable()));
+    }
     past.diskProblem().ifPresent(problems::add);
     if (audit.problem() != null) {
       problems.add(audit.problem());

@@ -84,6 +84,7 @@ public final class ProxyService implements Service {
   private final PeerClient peers;
   private final ReportHolder holder;
   private final LedgerClient ledgerClient;
+  private final StorageClient storage;
   private final LedgerReconciler reconciler;
   private final LeaderCheck leaderCheck;
   private final Sealer sealer;
@@ -135,7 +136,7 @@ public final class ProxyService implements Service {
     epochs = context.settings().parameters().epochs();
     ProxyMetrics metrics = new ProxyMetrics(context.metrics());
     ledgerClient = new LedgerClient(context, ledger, this::onDecided);
-    StorageClient storage = new StorageClient(context, ledgerClient);
+    storage = new StorageClient(context, ledgerClient);
     clock = ClusterClock.of(context, storage);
     shedder = new LoadShedder(epochs, capacity, clock.hasDeadlines());
     peers = new PeerClient(context, clock, shedder, this::heldMillis, this::onTime);
@@ -247,6 +248,9 @@ public final class ProxyService implements Service {
     LedgerRisks.ofDisk(context.data()).ifPresent(problems::add);
     disk.flatMap(DiskProbe::problem).ifPresent(problems::add);
     if (leading) {
+      if (!storage.unreachable().isEmpty()) {
+        problems.add("can't reach " + String.join(", ", storage.unreachable()));
+      }
       LedgerRisks.ofVoters(ledgerClient.ledger().voters(), catalog).ifPresent(problems::add);
       FeedSilenceDetector.problem(context.settings().parameters(), ledgerClient.now())
           .ifPresent(problems::add);

@@ -28,6 +28,7 @@ public final class MajorityWatcher implements AutoCloseable {
   static final long LEASE_MILLIS = 3000;
 
   private static final long CALL_MILLIS = ReadProtocol.WATCH_MILLIS + 1500;
+  private static final long UNREACHABLE_MILLIS = 8000;
   private static final long RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 500;
 
@@ -50,6 +51,9 @@ public final class MajorityWatcher implements AutoCloseable {
 
     /** Its wall clock, less our elapsed time. */
     long clockOffset;
+
+    /** When it last answered, or was first asked. */
+    long heardAt;
 
     boolean prompted;
     long retryMillis = RETRY_MILLIS;
@@ -89,6 +93,7 @@ public final class MajorityWatcher implements AutoCloseable {
     for (Node node : nodes) {
       if (!servers.containsKey(node)) {
         Server server = new Server(node);
+        server.heardAt = loop.elapsedMillis();
         servers.put(node, server);
         loop.execute(() -> poll(server));
       }
@@ -135,6 +140,15 @@ public final class MajorityWatcher implements AutoCloseable {
         : Optional.of(
             "it goes by the storage servers' clocks, and %s's is %d s ahead of %s's; mend the wrong one"
                 .formatted(first.node.name(), apart / 1000, last.node.name()));
+  }
+
+  /** The servers that have long been silent. A majority may then not outlive the next failure. */
+  public List<String> unreachable() {
+    long since = loop.elapsedMillis() - UNREACHABLE_MILLIS;
+    return servers.values().stream()
+        .filter(server -> server.heardAt < since)
+        .map(server -> server.node.name())
+        .toList();
   }
 
   /** How many servers have spoken lately. */
@@ -248,6 +262,7 @@ public final class MajorityWatcher implements AutoCloseable {
     boolean waitedOut = news.manifest() == null && news.catalog() == null;
     long spokeAt = Math.min(now, askedAt + (waitedOut ? ReadProtocol.WATCH_MILLIS : 0));
     server.spokeAt = Math.max(server.spokeAt, spokeAt);
+    server.heardAt = now;
     server.answeredCall = Math.max(server.answeredCall, call);
     server.clockOffset = news.wallMillis() - now;
     server.retryMillis = RETRY_MILLIS;

@@ -23,6 +23,7 @@ public final class StorageClient {
   private final NodeContext context;
   private final Loop loop;
   private final LedgerClient ledgerClient;
+  private final StorageReach reach;
   private final Set<String> suspects = new HashSet<>();
   private Consumer<Node> onReturn = server -> {};
 
@@ -30,11 +31,17 @@ public final class StorageClient {
     this.context = context;
     this.ledgerClient = ledgerClient;
     loop = context.loop();
+    reach = new StorageReach(context, ledgerClient);
   }
 
   /** Whether a server failed or was slow, and has not answered since. */
   public boolean suspect(Node server) {
     return suspects.contains(server.name());
+  }
+
+  /** The servers that have not answered this proxy for some seconds, while it leads. */
+  public List<String> unreachable() {
+    return reach.unreachable();
   }
 
   /** Tells a listener when a suspect answers again. */
@@ -54,7 +61,11 @@ public final class StorageClient {
             (response, failure) -> {
               if (failure != null) {
                 suspects.add(server.name());
-              } else if (suspects.remove(server.name())) {
+                reach.failed(server);
+                return;
+              }
+              reach.answered(server);
+              if (suspects.remove(server.name())) {
                 onReturn.accept(server);
               }
             });
