@@ -140,6 +140,7 @@ public final class StorageService implements Service {
     List<String> problems =
         Stream.of(
                 store.disk().problem(),
+                store.disk().slowness(),
                 forks.problem(),
                 catchUp.problem(),
                 writes.problem(),
