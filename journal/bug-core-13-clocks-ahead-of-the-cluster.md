@@ -26,4 +26,4 @@ Its verdict names the earlier epoch. Proxies take rows that are dated up to the 
 `FastClockTest` has both cases.
 
 **Cost.** While the cluster's own clock is over 2 s behind, reports with the right time count one epoch early as well. A new feed needs new proxies, which would otherwise call such rows `invalid`.
-A client of the wire format must move such rows itself.
+With a `carry` of under half an epoch nothing changes, since a row that missed the earlier epoch could not be sent again. A client of the wire format must move such rows itself.

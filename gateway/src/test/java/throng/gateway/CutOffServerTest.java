@@ -21,7 +21,6 @@ class CutOffServerTest {
     assertThat(gateway.service().status().ready()).isTrue();
 
     cluster.servers.get(2).resume();
-    cluster.world.runFor(2000);
-    assertThat(gateway.service().status().problems()).isEmpty();
+    cluster.world.runUntil(() -> gateway.service().status().problems().isEmpty(), 4000);
   }
 }

@@ -50,10 +50,10 @@ class FastClockTest {
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
   }
 
-  /** There is no carry here. The report keeps its time, so its redelivery is not new. */
+  /** The report keeps its time, so its redelivery is not new. */
   @Test
   void anEarlyReportCountsInItsOwnEpochToo() {
-    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     World world = cluster.world;
     Feed feed = cluster.feed("a");
     world.runFor(12_500 - world.nowMillis() % 10_000);
