@@ -209,7 +209,10 @@ final class ReportAccumulator {
 
   private long epochFor(long own, long timeMillis, long first) {
     // Should the earlier epoch turn out to be closed, it takes a carry to send the row again.
-    if (own > first && first != Epochs.NONE && carried(epochs.startMillis(own), own) && early.test(own)) {
+    if (own > first
+        && first != Epochs.NONE
+        && carried(epochs.startMillis(own), own)
+        && early.test(own)) {
       return own - 1;
     }
     return own < first && carried(timeMillis, first) ? first : own;

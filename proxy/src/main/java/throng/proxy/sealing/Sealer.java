@@ -272,7 +272,8 @@ public final class Sealer {
                 return getAround(current, draft, plan, badLinks).thenApply(done -> false);
               }
               TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
-              if (tallied.onlyNotices() || (!plan.hasReports() && tallied.phones() < draft.rules().k())) {
+              if (tallied.onlyNotices()
+                  || (!plan.hasReports() && tallied.phones() < draft.rules().k())) {
                 return decide(draft.before(), draft.gap(survey.inventories()));
               }
               CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);
