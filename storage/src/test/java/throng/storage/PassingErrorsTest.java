@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.testkit.SimMachine;
 
 /** What goes wrong with the files of running servers, and comes right, needs no restart. */
@@ -66,27 +65,6 @@ class PassingErrorsTest {
 
   @Test
   void aDeletedFolderIsMadeAgainAndRefilled() throws IOException {
-    refillAndRestartAfter(5000);
-    cluster.checkCopies();
-  }
-
-  @Test
-  void aRestartJustAfterARefillLosesNothing() throws IOException {
-    refillAndRestartAfter(0);
-    cluster.checkReads();
-    cluster.world.runFor(5000);
-    cluster.checkNoProblems();
-    cluster.checkCopies();
-  }
-
-  @Test
-  @ExpectedToFail("test-5: a refilled server is well a round before it deletes a compacted log")
-  void aRefilledServerThatIsWellHasNoLogOfAFinishedSpan() throws IOException {
-    refillAndRestartAfter(0);
-    cluster.checkCopies();
-  }
-
-  private void refillAndRestartAfter(long millis) throws IOException {
     SimMachine<StorageService> server = cluster.server(2);
     List<Path> before = StorageCluster.files(server, "");
     server.disk().wipe();
@@ -97,12 +75,11 @@ class PassingErrorsTest {
 
     assertThat(StorageCluster.files(server, "")).containsAll(before);
     cluster.checkReads();
-    if (millis > 0) {
-      cluster.world.runFor(millis);
-    }
     server.restart();
     assertThat(server.service().status().catalog()).isEqualTo(2);
     assertThat(server.service().status().newest()).isEqualTo(cluster.releases.all().lastKey());
+    cluster.checkCopies();
+    cluster.checkReads();
   }
 
   private static Path aside(Path file) {

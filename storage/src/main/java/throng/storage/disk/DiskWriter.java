@@ -70,6 +70,7 @@ public final class DiskWriter {
   /** Logs whose names are known to be synced. Only the batch under way touches it. */
   private final Set<Path> linked = new HashSet<>();
 
+  private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
   private long queuedBytes;
   private boolean busy;
   private long busySince;
@@ -113,6 +114,11 @@ public final class DiskWriter {
   /** Works on a failed disk too, and a file that can't be deleted is found again at a restart. */
   public void delete(Path file) {
     enqueue(new Change(Kind.DELETE, file, new byte[0], new CompletableFuture<>()));
+  }
+
+  /** Completes once all the changes asked for so far have been made, or have failed. */
+  public CompletableFuture<?> caughtUp() {
+    return last.handle((done, failed) -> null);
   }
 
   /** Completes once a file can be deleted or replaced, and is still in the {@link Quarantine}. */
@@ -175,6 +181,7 @@ public final class DiskWriter {
 
   private void enqueue(Change change) {
     queue.add(change);
+    last = change.done;
     queuedBytes += change.bytes.length;
     startNext();
   }

@@ -159,8 +159,9 @@ public final class SpanMaintenance {
       }
     }
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
+        .thenCompose(
             answered -> {
+              boolean hadLog = blockStore.hasLog(span);
               boolean unchanged =
                   layoutStands.getAsBoolean() && blockStore.logVersion(span) == logVersion;
               int lacking = assigned.blocksLacking();
@@ -168,10 +169,14 @@ public final class SpanMaintenance {
                 drop(held, released);
               }
               boolean done = finished ? !blockStore.hasLog(span) : asItIs || !chain.isWhole(span);
-              return new Outcome(
+              Outcome outcome = new Outcome(
                   !unchanged || released.size() < held.size(),
                   unchanged && done && lacking == 0 && released.size() == asked.size(),
                   !finished && !asItIs);
+              // A refill is not over while its log is still on the disk.
+              return hadLog && !blockStore.hasLog(span)
+                  ? tools.store.disk().caughtUp().thenApply(deleted -> outcome)
+                  : CompletableFuture.completedFuture(outcome);
             });
   }
 
