@@ -93,7 +93,8 @@
           <argLine>-XX:TieredStopAtLevel=1</argLine>
           <!-- One cluster at a time for each eight cores, and always at least one. -->
           <forkCount>0.125C</forkCount>
-          <runOrder>alphabetical</runOrder>
+          <!-- So that the longest, PromisesIT, starts early. -->
+          <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
             <throng.archive>${project.build.directory}/throng-${project.version}.tar.gz</throng.archive>
           </systemPropertyVariables>

@@ -38,4 +38,17 @@
       <artifactId>jts-core</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- These tests run in virtual time, so sharing the machine can't change their results. -->
+          <forkCount>0.125C</forkCount>
+          <argLine>-Xmx6g</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
