@@ -1,6 +1,9 @@
 package throng.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static throng.cli.CheckedRuns.PHONES;
+import static throng.cli.CheckedRuns.PROMISED;
+import static throng.cli.CheckedRuns.SEED;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,27 +16,21 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import throng.checker.ChaosRun;
 import throng.checker.LoadPlan;
-import throng.checker.SeedOutcome;
 import throng.checker.evidence.OldHours;
 import throng.checker.fault.FaultKind;
 import throng.checker.fault.Schedule;
 import throng.checker.fault.Schedule.Severity;
 import throng.city.Scenario;
-import throng.cluster.folder.ClusterSpec;
-import throng.model.ClockSource;
 import throng.model.Parameters;
 
 /**
  * Short runs of {@code chaos}: real processes, with every report, answer and stored byte checked
- * against every promise. The assertions here add that each run did what it was meant to.
+ * against every promise. The assertions here add that each run did what it was meant to. Epochs are
+ * short, so that many pass; {@link FreshnessIT} has the usual ones.
  */
 class PromisesIT {
-  private static final long SEED = 1;
-  private static final int PHONES = 30_000;
   private static final long EPOCH_MILLIS = 2_000;
-  private static final Duration PROMISED = Duration.ofSeconds(15);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
@@ -150,26 +147,6 @@ class PromisesIT {
   }
 
   private Map<String, Long> run(LoadPlan plan, int maxCell, Schedule schedule) throws IOException {
-    Parameters parameters =
-        new Parameters(
-                ClusterSpec.HALVERN,
-                Parameters.DEFAULT_K,
-                Parameters.DEFAULT_MIN_CELL,
-                maxCell,
-                Parameters.DEFAULT_SPEEDS,
-                EPOCH_MILLIS,
-                Parameters.DEFAULT_GRACE_MILLIS,
-                Parameters.DEFAULT_RETENTION_MILLIS,
-                ClockSource.WALL)
-            .withCarry(ChaosRun.usualCarryMillis(EPOCH_MILLIS));
-    ClusterSpec spec = ClusterSpec.of(parameters);
-    SeedOutcome outcome =
-        new ChaosRun(plan, schedule, folder, System.err::println)
-            .run(
-                schedule.uses(FaultKind.SITE)
-                    ? spec.withNodes(spec.proxies(), ChaosRun.FEWEST_SERVERS_IN_SITES, 1)
-                    : spec);
-    assertThat(outcome.examples()).as("broken promises; the record is in %s", folder).isEmpty();
-    return outcome.figures();
+    return CheckedRuns.run(folder, plan, maxCell, EPOCH_MILLIS, schedule);
   }
 }
