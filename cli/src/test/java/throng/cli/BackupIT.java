@@ -50,7 +50,6 @@ class BackupIT {
         "up",
         "--dir",
         DIR,
-        Crowd.NO_HOLDBACK,
         Crowd.NO_CARRY,
         "--clock",
         "feed",
@@ -104,8 +103,8 @@ class BackupIT {
     assertThat(dump(0, 30)).isEqualTo(dump);
     assertThat(throng.ok("key", "list", "--dir", DIR).out()).containsPattern("leaked .*revoked");
     throng.ok("reopen", "--after", Crowd.epoch(31 * STEP), "--dir", DIR);
-    assertThat(feed(30, 32)).contains("late 80");
-    assertThat(feed(32, 34)).containsPattern("counted +80");
+    assertThat(feed(30, 32)).contains("late " + 2 * Crowd.LARGE);
+    assertThat(feed(32, 34)).containsPattern("counted +" + 2 * Crowd.LARGE);
     throng.ok("backup", BACKUP, "--dir", OPERATOR);
   }
 
@@ -223,7 +222,7 @@ class BackupIT {
   private String feed(int from, int to) throws Exception {
     List<String> rows =
         IntStream.range(from, to)
-            .mapToObj(epoch -> Crowd.rows(epoch * STEP, epoch * STEP + 1))
+            .mapToObj(epoch -> Crowd.rows(Crowd.LARGE, epoch * STEP, epoch * STEP + 1))
             .flatMap(List::stream)
             .toList();
     return throng.run("feed", "--dir", DIR, Crowd.write(home, rows)).out();

@@ -11,9 +11,16 @@ import java.util.stream.IntStream;
 final class Crowd {
   static final String HEADER = "phone,time,lat,lon,speed,heading";
   static final int SIZE = 40;
+
+  /** Enough phones to be released whatever the default holdback keeps. */
+  static final int LARGE = 400;
+
   static final String CIRCLE = "--circle=10.2004,45.1004,3000";
 
-  /** Options of {@code up} under which so few phones are released, each in its own epoch. */
+  /**
+   * Options of {@code up} under which {@link #SIZE} phones are released, each in its own epoch.
+   * They are for tests that hold a count to the very phone.
+   */
   static final String NO_HOLDBACK = "--holdback=0";
 
   static final String NO_CARRY = "--carry=0s";
@@ -35,8 +42,13 @@ final class Crowd {
 
   /** The rows of the epochs {@code [from, to)}, in order of time. */
   static List<String> rows(int from, int to) {
-    return IntStream.range(from * SIZE, to * SIZE)
-        .mapToObj(i -> row("p" + i % SIZE, epoch(i / SIZE).plusMillis(i % SIZE * 200L)))
+    return rows(SIZE, from, to);
+  }
+
+  static List<String> rows(int phones, int from, int to) {
+    return IntStream.range(from * phones, to * phones)
+        .mapToObj(
+            i -> row("p" + i % phones, epoch(i / phones).plusMillis(i % phones * 8_000L / phones)))
         .toList();
   }
 

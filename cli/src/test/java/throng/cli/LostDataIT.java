@@ -34,11 +34,10 @@ class LostDataIT {
   @BeforeEach
   void feedSomeHours() throws Exception {
     throng = new Installed(home);
-    throng.ok(
-        "up", "--dir", DIR, Crowd.NO_HOLDBACK, Crowd.NO_CARRY, "--clock", "feed", "--storage", 5);
+    throng.ok("up", "--dir", DIR, Crowd.NO_CARRY, "--clock", "feed", "--storage", 5);
     List<String> rows = new ArrayList<>();
     for (int hour = 0; hour < HOURS; hour++) {
-      rows.addAll(Crowd.rows(hour * EPOCHS_PER_HOUR + 1, hour * EPOCHS_PER_HOUR + 3));
+      rows.addAll(Crowd.rows(Crowd.LARGE, hour * EPOCHS_PER_HOUR + 1, hour * EPOCHS_PER_HOUR + 3));
     }
     throng.ok("feed", "--dir", DIR, Crowd.write(home, rows));
     awaitCompaction();
