@@ -169,10 +169,11 @@ public final class SpanMaintenance {
                 drop(held, released);
               }
               boolean done = finished ? !blockStore.hasLog(span) : asItIs || !chain.isWhole(span);
-              Outcome outcome = new Outcome(
-                  !unchanged || released.size() < held.size(),
-                  unchanged && done && lacking == 0 && released.size() == asked.size(),
-                  !finished && !asItIs);
+              Outcome outcome =
+                  new Outcome(
+                      !unchanged || released.size() < held.size(),
+                      unchanged && done && lacking == 0 && released.size() == asked.size(),
+                      !finished && !asItIs);
               // A refill is not over while its log is still on the disk.
               return hadLog && !blockStore.hasLog(span)
                   ? tools.store.disk().caughtUp().thenApply(deleted -> outcome)
