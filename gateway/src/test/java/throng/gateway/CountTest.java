@@ -164,6 +164,7 @@ class CountTest {
     String body = question(BOX, START + 4, START + 6, ",'step':10");
     JsonNode answer = cluster.count(body).json();
     JsonNode point = answer.at("/series/0");
+    JsonNode estimate = point.get("estimate");
     String caveats = "," + answer.get("coverage") + "," + answer.get("withheld_at_most");
 
     GatewayCluster.Reply reply = cluster.post("/v1/count?format=csv", body);
@@ -175,7 +176,8 @@ class CountTest {
             "2027-01-05T16:00:40Z,%s,%s,%s,%1$s,false,"
                     .formatted(point.get("count"), point.get("min"), point.get("max"))
                 + caveats
-                + ",1,,,",
+                + ",1,%s,%s,%s"
+                    .formatted(estimate.get("value"), estimate.get("low"), estimate.get("high")),
             "2027-01-05T16:00:50Z,,,,,false,,,,0,,,");
   }
 

@@ -19,7 +19,6 @@ class CoverageAnswerTest {
   @Test
   void anEpochOfUnknownCoverageHasCountsButNoCoverageAndNoEstimate() {
     GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
-    cluster.publisher.follow(cluster.world.parameters().initialRules());
     cluster.publisher.publish(START);
     cluster.publisher.wholeShards = 0;
     cluster.publisher.publish(START + 1);
@@ -51,7 +50,6 @@ class CoverageAnswerTest {
   void aWideHeatMapIsAnsweredWhilePhonesAreMissing() {
     Parameters parameters = Parameters.defaults(new Bounds(-10, 35, 30, 60), ClockSource.FEED);
     GatewayCluster cluster = new GatewayCluster(1, parameters);
-    cluster.publisher.follow(parameters.initialRules());
     cluster.publisher.districts = List.of(new District(0, 0, 300));
     cluster.publisher.publish(START, new CloakedObjects.Builder().build());
 

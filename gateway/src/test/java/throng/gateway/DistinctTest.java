@@ -15,7 +15,10 @@ import throng.model.ClockSource;
 import throng.model.Place;
 import throng.model.PlaceCount;
 
-/** Six slots from 16:00. The fourth has no manifest, and in the sixth the proxies lost the past. */
+/**
+ * Version 1's counts of places, for six slots from 16:00. The fourth has no manifest, and in the
+ * sixth the proxies lost the past.
+ */
 class DistinctTest {
   private static final int SLOT = 30;
   private static final long FIRST_SLOT = START / SLOT;
@@ -24,6 +27,7 @@ class DistinctTest {
   @BeforeAll
   static void publish() {
     cluster = new GatewayCluster(1, ClockSource.FEED);
+    cluster.publisher.followVersionOne();
     cluster.publisher.change(
         List.of(
             cluster.world.catalog().places().get(0),

@@ -10,12 +10,13 @@ import org.junit.jupiter.api.Test;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 
-/** Three epochs of version 1, then eight of version 2 across the turn of an hour. */
+/** Three epochs of version 1, then eight of today's across the turn of an hour. */
 class EstimateAnswerTest {
   private final GatewayCluster cluster = new GatewayCluster(4, ClockSource.FEED);
 
   @BeforeEach
   void publish() {
+    cluster.publisher.followVersionOne();
     cluster.publisher.publish(START - 7, START - 4);
     cluster.publisher.follow(cluster.world.parameters().initialRules());
     cluster.publisher.publish(START - 4, START + 4);

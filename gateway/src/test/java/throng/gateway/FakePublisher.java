@@ -85,7 +85,7 @@ public final class FakePublisher {
   FakePublisher(World world) {
     this.world = world;
     parameters = world.parameters();
-    rules = parameters.versionOneRules();
+    rules = parameters.initialRules();
     grid = parameters.grid(rules);
     catalog = world.catalog();
     network = world.client("proxy", Role.PROXY).network();
@@ -95,7 +95,17 @@ public final class FakePublisher {
     return releases;
   }
 
-  /** Makes the coming epochs under other rules than version 1's. */
+  /** The grid of the coming epochs. */
+  public Grid grid() {
+    return grid;
+  }
+
+  /** Makes the coming epochs as release 0.3.0 did. */
+  public void followVersionOne() {
+    follow(parameters.versionOneRules());
+  }
+
+  /** Makes the coming epochs under other rules than a new cluster's. */
   public void follow(Rules next) {
     rules = next;
     grid = parameters.grid(next);

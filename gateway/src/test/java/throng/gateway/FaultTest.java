@@ -18,9 +18,11 @@ import throng.model.ClockSource;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
+import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
+import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Signed;
@@ -164,7 +166,10 @@ class FaultTest {
     GatewayCluster cluster = published(ClockSource.FEED);
     Placement placement =
         new Placement(cluster.world.catalog(), cluster.world.parameters().epochs());
-    for (Node home : placement.rank(0, placement.span(START - 1)).subList(0, Placement.COPIES)) {
+    for (Node home :
+        placement
+            .rank(cornerPartition(cluster), placement.span(START - 1))
+            .subList(0, Placement.COPIES)) {
       cluster.world.machine(home.name()).crash();
     }
 
@@ -178,7 +183,7 @@ class FaultTest {
         new Placement(cluster.world.catalog(), cluster.world.parameters().epochs());
     String corner = question(new Bounds(10.01, 45.01, 10.02, 45.02), START - 6, START, "");
     String before = cluster.count(1, corner).text();
-    List<Node> ranking = placement.rank(0, placement.span(START - 1));
+    List<Node> ranking = placement.rank(cornerPartition(cluster), placement.span(START - 1));
     ranking.subList(2, ranking.size()).forEach(node -> cluster.world.cut(node.name(), "gateway-0"));
 
     cluster.world.runFor(3100);
@@ -403,6 +408,11 @@ class FaultTest {
     cluster.publisher.publish(START - 6, START);
     cluster.world.runFor(100);
     return cluster;
+  }
+
+  private static int cornerPartition(GatewayCluster cluster) {
+    Grid grid = cluster.publisher.grid();
+    return Partitions.ofTile(grid, grid.nearestTile(grid.x(10.015), grid.y(45.015)));
   }
 
   private static void assertUnavailable(GatewayCluster.Reply reply) {

@@ -106,7 +106,7 @@ class KeysTest {
   void oneKeysBacklogDoesNotHoldUpAnother() {
     setKeys(key("greedy", 1e6, 1e9), key("modest", 1e6, 1e9));
     List<CompletableFuture<GatewayCluster.Reply>> backlog = new ArrayList<>();
-    for (int i = 0; i < 80; i++) {
+    for (int i = 0; i < 160; i++) {
       backlog.add(
           send(
               "greedy",
@@ -116,7 +116,7 @@ class KeysTest {
     assertThat(count("modest", LIGHT).status()).isEqualTo(200);
     assertThat(count("modest", HEAVY).status()).isEqualTo(200);
 
-    assertThat(backlog).filteredOn(reply -> !reply.isDone()).hasSizeGreaterThan(40);
+    assertThat(backlog).filteredOn(reply -> !reply.isDone()).hasSizeGreaterThan(120);
     assertThat(backlog).map(reply -> cluster.world.await(reply).status()).containsOnly(200, 429);
   }
 

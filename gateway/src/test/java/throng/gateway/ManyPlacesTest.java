@@ -19,7 +19,7 @@ import throng.net.CallException;
 import throng.protocol.AnchoredRead;
 import throng.protocol.ReadProtocol;
 
-/** Three hours in which every slot has the counts of 2,000 places. */
+/** Three hours in which every slot has version 1's counts of 2,000 places. */
 class ManyPlacesTest {
   private static final int SLOT = 30;
   private static final long END = START + 36 * SLOT;
@@ -28,6 +28,7 @@ class ManyPlacesTest {
   @BeforeAll
   static void publish() {
     cluster = new GatewayCluster(1, ClockSource.FEED);
+    cluster.publisher.followVersionOne();
     cluster.publisher.places =
         IntStream.rangeClosed(1, 2000)
             .mapToObj(id -> new PlaceCount(id, Collections.nCopies(PlaceCount.SLOTS, 20 * id)))

@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import throng.model.Bounds;
 import throng.model.Box;
@@ -31,26 +33,31 @@ class OrderTest {
   private static final Parameters SMALL_TOWN =
       Parameters.defaults(new Bounds(10, 45, 10.023, 45.0163), ClockSource.FEED);
 
-  static LongStream seeds() {
-    return LongStream.range(0, 16);
+  static Stream<Arguments> seeds() {
+    return LongStream.range(0, 16)
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void everyCountIsWithinItsBounds(long seed) {
+  void everyCountIsWithinItsBounds(long seed, boolean versionOne) {
     RandomGenerator random = new SplittableRandom(seed);
     Parameters parameters = oddParameters(random);
-    Grid grid = parameters.grid();
     GatewayCluster cluster = new GatewayCluster(seed, parameters);
+    if (versionOne) {
+      cluster.publisher.followVersionOne();
+    }
+    Grid grid = cluster.publisher.grid();
     for (long epoch = START; epoch < END; epoch++) {
       int tiles = grid.tiles();
       int leftOver = tiles * parameters.mostLeftOver() - random.nextInt(tiles);
       Rest rest = new Rest(grid.extent(), Math.max(parameters.k(), leftOver));
-      cluster.publisher.publish(epoch, oneInEachTile(parameters, random), () -> rest);
+      cluster.publisher.publish(epoch, oneInEachTile(parameters, grid, random), () -> rest);
     }
 
     for (int i = 0; i < 12; i++) {
-      Bounds box = degrees(grid, grid.tileBox(i % 2 * random.nextInt(grid.tiles())));
+      Bounds box = degrees(grid, grid.servedTileBox(i % 2 * random.nextInt(grid.tiles())));
       long first = START + random.nextInt(-3, EPOCHS + 5);
       long end = first + random.nextInt(1, 20);
       String series = question(box, first, end, ",'step':'" + random.nextInt(1, 4) + "0s'");
@@ -90,11 +97,12 @@ class OrderTest {
         .contains("TIME_INTERVAL_NO_DATA_FOUND");
   }
 
-  /** In each epoch, the first tile has k more people who stand still. */
+  /** In each epoch of version 1, the first tile has k more people who stand still. */
   private static GatewayCluster crowdGathers() {
     Parameters town = SMALL_TOWN;
     Grid grid = town.grid();
     GatewayCluster cluster = new GatewayCluster(1, town);
+    cluster.publisher.followVersionOne();
     for (int i = 0; i < 4; i++) {
       CloakedObjects.Builder objects = new CloakedObjects.Builder();
       objects.add(CloakedObjects.key(grid.region(0, 0, 0), 0), town.k() * (i + 1));
@@ -127,11 +135,13 @@ class OrderTest {
         .withMargin(random.nextInt(k));
   }
 
-  private static CloakedObjects oneInEachTile(Parameters parameters, RandomGenerator random) {
-    Grid grid = parameters.grid();
+  private static CloakedObjects oneInEachTile(
+      Parameters parameters, Grid grid, RandomGenerator random) {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     for (int tile = 0; tile < grid.tiles(); tile++) {
-      long region = grid.region(tile, random.nextInt(grid.topLevel() + 1), 0);
+      long[] cells = grid.cells(grid.servedTileBox(tile)).toArray();
+      long cell = cells[random.nextBoolean() ? 0 : random.nextInt(cells.length)];
+      long region = grid.regionOfCell(cell, random.nextInt(grid.topLevel() + 1));
       int motion = random.nextBoolean() ? 0 : random.nextInt(parameters.motions().size());
       objects.add(CloakedObjects.key(region, motion), parameters.k() * random.nextInt(1, 4));
     }

@@ -47,6 +47,7 @@ class OwnCountsTest {
   @BeforeAll
   static void publish() {
     cluster = start();
+    cluster.publisher.followVersionOne();
     cluster.publisher.publish(START, START + SLOT);
     cluster.publisher.follow(cluster.world.parameters().initialRules());
     cluster.publisher.publish(START + SLOT, START + GAP);
@@ -217,7 +218,6 @@ class OwnCountsTest {
   @Test
   void aServerThatWasAskedBeforeRepairFilledItsHoleAnswersInFull() {
     GatewayCluster torn = start();
-    torn.publisher.follow(torn.world.parameters().initialRules());
     Placement placement = new Placement(torn.world.catalog(), torn.world.parameters().epochs());
     List<SimMachine<StorageService>> ranked =
         placement.rank(PlaceBlock.partitionOf(1), placement.span(START)).stream()
@@ -244,7 +244,6 @@ class OwnCountsTest {
   @Test
   void aBusyGatewayAnswersForTheLastHourWithoutStorage() {
     GatewayCluster busy = start();
-    busy.publisher.follow(busy.world.parameters().initialRules());
     int end = MARKET_FROM + 40;
     for (int epoch = end - 50; epoch < end; epoch++) {
       busy.publisher.publish(START + epoch);

@@ -36,6 +36,7 @@ class RulesByEpochTest {
   private int fanOuts;
 
   private void upgrade() {
+    publisher.followVersionOne();
     publisher.publish(START - 8, START - 5);
     publisher.follow(parameters.initialRules());
     publisher.publishGap(START - 4);
@@ -169,6 +170,7 @@ class RulesByEpochTest {
 
   @Test
   void aHeatMapOfAnEpochWithoutAManifestKeepsItsGridThroughTheUpgradeAndAWidening() {
+    publisher.followVersionOne();
     publisher.publish(START - 2000);
     publisher.publish(START - 10);
     String old = "{'time':'" + time(START - 1500) + "'}";

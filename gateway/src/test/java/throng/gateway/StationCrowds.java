@@ -56,7 +56,6 @@ final class StationCrowds {
     cluster.publisher.change(
         List.of(new Place(1, "Quay Station", shape, Place.ALWAYS, Place.FOREVER, minStayMillis)),
         cluster.world.catalog().keys());
-    cluster.publisher.follow(cluster.world.parameters().initialRules());
     cluster.publisher.placeBlocks = epoch -> List.of(block(epoch - START));
   }
 

@@ -18,7 +18,7 @@ class WarmUpTest {
   /** With someone in every cell, there are objects enough for a thousand questions. */
   @BeforeEach
   void restartInALargeCity() {
-    Grid grid = cluster.world.parameters().grid();
+    Grid grid = cluster.publisher.grid();
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     for (int tile = 0; tile < grid.tiles(); tile++) {
       for (int cell = 0; cell < grid.regionsPerTile(0); cell++) {

@@ -157,7 +157,6 @@ class DeviceCountTest extends OperationTest {
 
   @Test
   void aCityTooThinToReleaseIsBelowTheThreshold() {
-    cluster.publisher.follow(cluster.world.parameters().initialRules());
     cluster.publisher.publish(NOW, CloakedObjects.NONE);
     cluster.world.runFor(100);
     Bounds most = new Bounds(10.001, 45.001, 10.19, 45.12);

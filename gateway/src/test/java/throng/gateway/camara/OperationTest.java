@@ -72,7 +72,7 @@ abstract class OperationTest {
 
   /** Crowds that grow, some on the move: in the square, and at the western edge. */
   private CloakedObjects crowds(long epoch) {
-    Grid grid = cluster.world.parameters().grid();
+    Grid grid = cluster.publisher.grid();
     Collection<Long> keys = new TreeSet<>();
     for (double longitude : new double[] {10.0001, 10.0995, 10.101}) {
       long cell = grid.nearestCell((int) grid.x(longitude), (int) grid.y(45.07));
