@@ -82,7 +82,9 @@ class LostDataIT {
         () -> throng.run("gap", "declare", "--dir", DIR, hour(1), hour(2)).code() == 0);
     awaitHealthy();
     JsonNode withGaps = count().json();
-    assertThat(withGaps.get("mean")).isEqualTo(whole.get("mean"));
+    for (String kept : List.of("/mean/count", "/series/0", "/series/3", "/series/4")) {
+      assertThat(withGaps.requiredAt(kept)).isEqualTo(whole.requiredAt(kept));
+    }
     assertThat(withGaps.get("series").findValues("count"))
         .map(JsonNode::isNull)
         .containsExactly(false, true, true, false, false);
