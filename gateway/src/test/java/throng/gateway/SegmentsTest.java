@@ -53,7 +53,7 @@ class SegmentsTest {
     Placement placement =
         new Placement(cluster.world.catalog(), cluster.world.parameters().epochs());
     long span = placement.span(START - 1);
-    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+    for (int partition : Partitions.cells(cluster.publisher.grid())) {
       List<Node> homes = placement.rank(partition, span);
       for (Node home : homes.subList(0, Placement.COPIES - 1)) {
         Path folder = cluster.world.machine(home.name()).disk().folder();
