@@ -160,7 +160,7 @@ class ForecastAnswerTest {
   }
 
   private void publish(long epoch, int people) {
-    Grid grid = cluster.world.parameters().grid();
+    Grid grid = cluster.publisher.grid();
     long region = grid.regionAt(0, grid.columns() / 2, grid.rows() / 2);
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     // The city has enough phones for the crowd to grow.
