@@ -89,7 +89,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-6: A slow leader, or a rolling restart, makes counts late](bug-core-6-a-slow-leader-makes-counts-late.md)
 - [core-7: a damaged length in a segment ended its server](bug-core-7-damaged-length-ends-a-server.md)
 - [core-8: a server whose history filled its disk never expired any of it](bug-core-8-full-disk-never-expires.md)
-- [core-9: the places' visitors are in no memory budget](bug-core-9-visitors-in-no-budget.md)
+- [core-9: the places' visitors were in no memory budget](bug-core-9-visitors-in-no-budget.md)
 - [core-10: Many verdicts, and a paused replay's, are `unknown`](bug-core-10-large-and-old-verdicts-are-unknown.md)
 - [core-11: a passing read error deleted the ledger's open segment](bug-core-11-read-error-deletes-the-ledgers-log.md)
 - [core-12: Slow name look-ups block disk writes and sealing](bug-core-12-slow-name-look-ups.md)
@@ -98,14 +98,19 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-15: a shed share could be lost with its proxy](bug-core-15-a-shed-share-lost-with-its-proxy.md)
 - [core-16: Four failures that were not shown again](bug-core-16-four-failures-not-shown-again.md)
 - [core-17: A slow disk on the leader stops counting](bug-core-17-a-slow-disk-on-the-leader.md)
-- [core-18: a rolling restart loses rulings within their minute](bug-core-18-rolling-restart-loses-rulings.md)
-- [core-19: a feed that sends every 20 s makes every other epoch a gap](bug-core-19-batches-leave-gaps.md)
+- [core-18: a rolling restart lost rulings within their minute](bug-core-18-rolling-restart-loses-rulings.md)
+- [core-19: a feed that sent every 20 s made every other epoch a gap](bug-core-19-batches-leave-gaps.md)
 - [core-20: an epoch that committed late had lost its reports and tables](bug-core-20-late-commit-loses-its-tables.md)
 - [core-21: an epoch was decided while one proxy alone could make its tables](bug-core-21-decided-with-one-holder.md)
 - [core-22: JSON that is sent to a cut-off site hangs, and is lost](bug-core-22-json-to-a-cut-off-site.md)
-- [core-23: a gateway whose disk hangs never answers about old hours](bug-core-23-gateways-hung-disk.md)
+- [core-23: a gateway whose disk hung never answered about old hours](bug-core-23-gateways-hung-disk.md)
 - [core-24: a bad sector in an open block log was refetched without end](bug-core-24-bad-sector-refetched-without-end.md)
 - [core-25: a leader that was cut off from two followers dropped their reports](bug-core-25-leader-cut-from-two-holders.md)
+- [core-26: an hour's summaries could pass the limit of a call](bug-core-26-an-hours-summaries-pass-the-call-limit.md)
+- [core-27: a restarted proxy could give a JSON request the number of an earlier one](bug-core-27-json-requests-share-a-number.md)
+- [core-28: a leader whose site was slow handed the lead to its site-mate](bug-core-28-the-lead-goes-to-a-slow-site-mate.md)
+- [core-29: "All is well" with a slow disk on a follower or a storage server](bug-core-29-a-slow-disk-is-called-well.md)
+- [core-30: "All is well" while a storage server was cut off from every proxy, or every gateway](bug-core-30-a-cut-off-server-is-called-well.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -133,6 +138,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-20: A small town lost each file's last epoch, with exit 0](bug-feed-20-small-town-loses-last-epoch.md)
 - [feed-21: A file that ended in a quieter stretch lost it](bug-feed-21-quiet-ending-refused.md)
 - [feed-22: A file whose every row was `inaccurate` passed for a success](bug-feed-22-all-rows-inaccurate-exit-0.md)
+- [feed-23: A good recording was refused as `sparse`, with exit 0](bug-feed-23-crowd-refused-as-sparse.md)
+- [feed-24: Rows with a quoted note of several lines were `invalid`](bug-feed-24-quoted-note-refused.md)
 
 ### The operator's tools
 
@@ -155,6 +162,12 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-17: a node whose disk had failed could not be removed, even with `--force`](bug-ops-17-failed-disk-blocks-removal.md)
 - [ops-18: under the feed clock, a recovery made a gap of the next epoch that was fed](bug-ops-18-recovery-costs-the-next-epoch.md)
 - [ops-19: `status` was ready while feeds were refused](bug-ops-19-ready-while-feeds-are-refused.md)
+- [ops-20: after a restore, one old disk undid `set k`](bug-ops-20-an-old-disk-undoes-changes.md)
+- [ops-21: "All is well" with half of storage in one site](bug-ops-21-half-of-storage-in-one-site.md)
+- [ops-22: a storage server with a full disk let a revoked certificate in](bug-ops-22-full-storage-serves-the-revoked.md)
+- [ops-23: the documented upgrade counted phones twice](bug-ops-23-upgrade-counts-phones-twice.md)
+- [ops-24: with one of four servers dead, the other three never got ready after a restart](bug-ops-24-restart-with-a-server-down.md)
+- [ops-25: an interrupted `node add` left a node that could never start](bug-ops-25-interrupted-node-add.md)
 
 ### Coverage
 
@@ -210,5 +223,6 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-1: the run with mixed faults failed on coverage now and then](bug-test-1-coverage-failed-ci.md)
 - [test-2: `gap declare` raced servers that were starting](bug-test-2-gap-declare-races-starting-servers.md)
 - [test-3: the check of availability could get no epoch to check](bug-test-3-availability-check-had-no-epoch.md)
+- [test-4: CI's fault runs passed over known failures](bug-test-4-the-fault-runs-passed-over-known-failures.md)
 - [test-5: tests that had been loosened](bug-test-5-loosened-tests.md)
 - [test-6: the build still called itself 0.3.0](bug-test-6-build-called-itself-0.3.0.md)
