@@ -8,8 +8,8 @@
 
 **Fix.** After a recovery, if storage has notice of an epoch that the ledger has yet to publish, the notice may be of another release. The ledger then drops its unpublished releases, and goes on from storage's newest manifest.
 
-Not covered: if storage has no manifest at all, there is nothing to go on from, and the release is sent. That takes a lost majority during a cluster's very first epoch.
+In a cluster's very first epoch storage has no manifest to go on from, so there the ledger starts over from nothing (`StartOver`), and those epochs become a gap.
 
-**Test.** `LostHistoryTest.aRecoveredLedgerSendsNoReleaseInPlaceOfOneThatMayHaveLeft`.
+**Test.** `LostHistoryTest.aRecoveredLedgerSendsNoReleaseInPlaceOfOneThatMayHaveLeft` and `norDoesItWhenThatIsTheClustersFirst`.
 
 **Cost.** An epoch that was being published as the majority was lost becomes a gap. None of its reports had been acknowledged.

@@ -87,6 +87,14 @@ public sealed interface LedgerEntry {
     }
   }
 
+  /** As {@link Resume}, for a recovered ledger whose storage has no manifest yet. */
+  record StartOver() implements LedgerEntry {
+    @Override
+    public void write(Output out) {
+      out.unsigned(6);
+    }
+  }
+
   /** Writes the entry's kind, then its fields. */
   void write(Output out);
 
@@ -101,13 +109,14 @@ public sealed interface LedgerEntry {
   }
 
   static LedgerEntry read(Input in, int version) {
-    return switch (in.upTo(5)) {
+    return switch (in.upTo(6)) {
       case 0 -> Release.read(in, version);
       case 1 -> new Published(in.signed());
       case 2 -> new Change(Catalog.decode(in.bytes()));
       case 3 -> new Resume(Manifest.decode(in.bytes()));
       case 4 -> Closed.read(in);
-      default -> new NothingLost(in.signed());
+      case 5 -> new NothingLost(in.signed());
+      default -> new StartOver();
     };
   }
 }

@@ -18,6 +18,7 @@ import throng.proxy.decisions.LedgerEntry.NothingLost;
 import throng.proxy.decisions.LedgerEntry.Published;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerEntry.Resume;
+import throng.proxy.decisions.LedgerEntry.StartOver;
 
 /**
  * All that the ledger's entries add up to, as an immutable value.
@@ -115,6 +116,8 @@ public record LedgerState(
       // Releases that it drops may have begun to leave, so their epochs must become a gap.
       boolean drops = resume.manifest().epoch() <= lastEpoch();
       return new LedgerState(catalog, resume.manifest(), List.of(), List.of(), recovered || drops);
+    } else if (entry instanceof StartOver && mayStartOver()) {
+      return new LedgerState(catalog, null, List.of(), List.of(), true);
     }
     return this;
   }
@@ -133,6 +136,11 @@ public record LedgerState(
   public boolean mayResumeFrom(Manifest manifest) {
     return lacks(manifest)
         || (recovered && !unpublished.isEmpty() && manifest.epoch() >= published());
+  }
+
+  /** As {@link #mayResumeFrom}, if those releases are the cluster's first. */
+  public boolean mayStartOver() {
+    return recovered && !unpublished.isEmpty() && published() == Epochs.NONE;
   }
 
   LedgerState afterDisaster() {

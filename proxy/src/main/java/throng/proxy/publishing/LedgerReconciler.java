@@ -29,6 +29,7 @@ import throng.proxy.decisions.LedgerEntry;
 import throng.proxy.decisions.LedgerEntry.Change;
 import throng.proxy.decisions.LedgerEntry.NothingLost;
 import throng.proxy.decisions.LedgerEntry.Resume;
+import throng.proxy.decisions.LedgerEntry.StartOver;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.storage.StorageClient;
 import throng.proxy.storage.StorageHighWatermark;
@@ -138,6 +139,7 @@ public final class LedgerReconciler {
       if (ledgerClient.ledger().leading()) {
         lost.<LedgerEntry>map(Change::new)
             .or(() -> lostManifest().map(Resume::new))
+            .or(this::firstReleasesInDoubt)
             .or(this::endOfRecovery)
             .ifPresent(this::append);
       } else if (loop.elapsedMillis() - catalogAgreedAt > PROBE_MILLIS) {
@@ -268,7 +270,9 @@ public final class LedgerReconciler {
   }
 
   private boolean isBehind() {
-    return lostCatalog().isPresent() || lostManifest().isPresent();
+    return lostCatalog().isPresent()
+        || lostManifest().isPresent()
+        || firstReleasesInDoubt().isPresent();
   }
 
   /**
@@ -286,6 +290,13 @@ public final class LedgerReconciler {
     Map<String, Manifest> others = Maps.filterValues(heads, now::lacks);
     return majority(others.keySet())
         ? others.values().stream().max(Comparator.comparingLong(Manifest::epoch))
+        : Optional.empty();
+  }
+
+  /** The last case of {@link #lostManifest}, when storage has no manifest to go on from. */
+  private Optional<LedgerEntry> firstReleasesInDoubt() {
+    return ledgerClient.now().mayStartOver() && noticed != Epochs.NONE
+        ? Optional.of(new StartOver())
         : Optional.empty();
   }
 

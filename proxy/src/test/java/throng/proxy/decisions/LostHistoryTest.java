@@ -65,6 +65,25 @@ class LostHistoryTest {
   void aRecoveredLedgerSendsNoReleaseInPlaceOfOneThatMayHaveLeft() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
     assertCounts(cluster, EPOCH * 10_000);
+
+    recoverWithAReleaseInDoubt(cluster);
+
+    assertThat(cluster.archive.hasBlocksOf(EPOCH + 1)).isFalse();
+    cluster.reopen(EPOCH + 1);
+    assertCounts(cluster, (EPOCH + 2) * 10_000);
+  }
+
+  @Test
+  void norDoesItWhenThatIsTheClustersFirst() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+
+    recoverWithAReleaseInDoubt(cluster);
+
+    assertThat(cluster.archive.hasBlocksOf(EPOCH + 1)).isFalse();
+    assertCounts(cluster, (EPOCH + 2) * 10_000);
+  }
+
+  private static void recoverWithAReleaseInDoubt(ProxyCluster cluster) {
     cluster.archive.refuseNotices(true);
     Feed feed = cluster.feed("second");
     cluster.sendCrowd(feed, 8, (EPOCH + 1) * 10_000);
@@ -78,10 +97,6 @@ class LostHistoryTest {
     cluster.world.runFor(100);
     cluster.archive.refuseNotices(false);
     cluster.world.runFor(10_000);
-
-    assertThat(cluster.archive.hasBlocksOf(EPOCH + 1)).isFalse();
-    cluster.reopen(EPOCH + 1);
-    assertCounts(cluster, (EPOCH + 2) * 10_000);
   }
 
   @Test
