@@ -22,7 +22,7 @@ The same mistake stood in one more place: the body of a GET, of up to 2 MiB, was
 
 **Cost.** Each question that is not a repeat passes to a worker thread and back once more. The street grid costs about 500 units, not 19.
 
-## Two more shapes
+## More shapes
 
 **Found by** the `clients3` tester, a model.
 
@@ -30,5 +30,7 @@ The same mistake stood in one more place: the body of a GET, of up to 2 MiB, was
 |---|---|---|
 | One valid ring of 4,004 positions, with teeth 10 nm apart, that reaches over the service area's edge. It ran a gateway out of memory. | Crossings were counted before vertices are rounded to 0.1 mm. Rounding made millions, and clipping mended them all. | Before an area is clipped, its pairs of edges within 0.1 mm are counted. Over 2,000 get a 400. |
 | 25 polygons, each with streets for holes: 9,700 positions became 230,000 vertices. | The limit on crossings was for each polygon. | It is for the whole area, as the manual said. |
+| A ring of 4,004 positions that lies mostly outside, asked about epochs before a `set`. Other keys waited 12 s. | Little was left to count, so the question was light, and the area was read again for the older rules on the loop. | It is always read again off the loop. |
+| Two holes that only cross were refused as an island in a hole. | One point of the smaller stood for all of it. | All its vertices must be in the larger. |
 
-**Test.** `CrossingsTest`. **Cost.** An area that is clipped has its edges compared once more.
+**Tests.** `CrossingsTest` and `OlderRulesTest`. **Cost.** An area that is clipped has its edges compared once more.

@@ -89,7 +89,9 @@ public final class HistoryReader {
     if (area.isIn(run.frame())) {
       return new Read(area, run, timeouts, worker).start();
     }
+    // That is as slow as reading the area was, however little of it is left to count.
     return worker
+        .offLoop()
         .compute(() -> covered(area, run.frame()))
         .thenCompose(
             then ->

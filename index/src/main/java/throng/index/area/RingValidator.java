@@ -1,5 +1,6 @@
 package throng.index.area;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.locationtech.jts.algorithm.InteriorPointArea;
@@ -74,7 +75,8 @@ final class RingValidator {
       for (int j = 0; j < holes.size(); j++) {
         if (areas[j] * (1 - NEGLIGIBLE_PART_OF_A_HOLE) > areas[i]
             && holes.get(j).getEnvelopeInternal().covers(inside)
-            && locators.get(j).locate(inside) == Location.INTERIOR) {
+            && locators.get(j).locate(inside) == Location.INTERIOR
+            && holdsEveryVertex(locators.get(j), holes.get(i))) {
           throw AreaException.invalid(
               field + "[" + (i + 1) + "]",
               "lies inside a hole, at %s; make an island a polygon of its own in a MultiPolygon"
@@ -82,6 +84,12 @@ final class RingValidator {
         }
       }
     }
+  }
+
+  /** One that only crosses a hole is a hole too. */
+  private static boolean holdsEveryVertex(IndexedPointInAreaLocator hole, Polygon ring) {
+    return Arrays.stream(ring.getCoordinates())
+        .noneMatch(vertex -> hole.locate(vertex) == Location.EXTERIOR);
   }
 
   static String text(Coordinate point) {

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.locationtech.jts.geom.Polygon;
 import throng.model.Json;
 
 /** Valid shapes that would have far more vertices than they were drawn with. */
@@ -37,6 +38,17 @@ class CrossingsTest {
     assertThatThrownBy(() -> blocks(2))
         .isInstanceOf(AreaException.class)
         .hasMessageContaining("meet more than 10000 times");
+  }
+
+  @Test
+  void aLaneThatCrossesAnAvenueAtItsOwnMiddleIsNoIsland() {
+    List<double[]> town = box(10, 45, 0.1, 0.1);
+    List<double[]> avenue = box(10.01, 45.04, 0.08, 0.02);
+    List<double[]> lane = box(10.049, 45.01, 0.002, 0.08);
+
+    Polygon left = (Polygon) read(List.of(List.of(town, avenue, lane))).geometry();
+
+    assertThat(left.getNumInteriorRing()).isOne();
   }
 
   /** One simple ring over the service area's edge, with slanted teeth so many degrees apart. */
