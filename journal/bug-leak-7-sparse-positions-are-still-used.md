@@ -1,24 +1,51 @@
 # leak-7: positions that were refused as `sparse` are still used
 
-**Open. No fix has been attempted yet.** A real attempt needs an observer in the privacy study, and there was no time for one.
+**Open. Five fixes were tried in the privacy study, and each shows more of one phone than the bug does.**
 
 **Found by** the `privacy` tester, a model.
 
-**How it shows.** P7 says that refusal drops the position. But 360 refused phones in a suburb's named place gave an estimate of 358. A lone clinic's 240 visitors,
+**How it shows.** Refusal was said to drop the position. But 360 refused phones in a suburb's named place gave an estimate of 358. A lone clinic's 240 visitors,
 all refused, gave 250. And 19 refused phones added about 18 to their cell's weight when 110 others came in the next epoch. Refused phones also show in
-coverage's districts. Every such number keeps its holdback and k. What is false is what the verdict tells the operator.
+coverage's districts. Every such number keeps its holdback and k. What was false is what the verdict told the operator.
 
 **Cause.** A tile is known to be sparse only once all shards are summed. By then `ShardScan` has given the position to the places, and kept it for
 carrying and for coverage. `RowOutcomes` only labels the verdict afterwards.
 
-**What an attempt must solve.** These are from reading, and none is measured.
+## Why the promises can't all hold
 
-- It needs two passes: tally the cells, sum them, and only then count places and build the next table. Both holders of a shard must be told the dense tiles.
-- The threshold of k is exact. If it decides what is stored, the twentieth phone in a tile decides whether nineteen are carried and counted in a place. That is a jump of 20
-  against noise of 15, where today a phone moves a count by 1. So the threshold needs fresh noise of its own, and an observer must show that it leaks less than today.
-- Phones that report at different times make k only through the carry. If refused positions are not carried, such a tile may never become dense.
-- The checker's `CarryModel` carries sparse reports too.
+With 19 phones in a tile, all must be refused. With 20, all must be `counted`, and so be carried and be in their places' counts. If a refused position has no effect, the twentieth phone moves a
+stored number by 20, where every holdback was sized for 1. Hiding that takes twenty times the noise, so a place would be blank under some 1,300 people. The only other way is a noisy threshold, which refuses reports in fuller tiles.
 
-**Done so far.** feeds.md and privacy.md say what really happens.
+## The attempts
 
-**Tests.** `RefusedPositionsTest` has one for the carry, one for places and one for coverage. All are expected to fail.
+```sh
+./study RefusalStudy    # about half an hour of CPU
+```
+
+Each rule drops a refused tile's positions before the shipped `PlaceCloak` and the carry see them. The observer tests one phone's stay in a thin tile, from the tile's objects and the `present` of a named suburb around it.
+It knows every other report, and the tile has the number of phones that suits it, which phones of its own can ensure. Each figure is of 200 stays. The last two columns are of Halvern at 03:00, with 400,000 phones and with 4 million.
+
+| A tile's positions are dropped | Others in it | Sure of 5 minutes | An hour | 8 hours | Wrongly sure, of 150 | Reports refused | Tiles of k or more, refused |
+|---|---|---|---|---|---|---|---|
+| **Never, as shipped** | 19, 82 or 99 | **0** | **0** | **0** | 0 | 0.68%, 0.03% | 0 |
+| Under k | 19 | 99% | 99.5% | 100% | 0 | 0.68%, 0.04% | 0 |
+| Under k + 20 ± 4 | 39 | 0 | 7% | 62.5% | 4% | 1.3%, 0.12% | 13%, 11% |
+| Under k + 40 ± 8 | 59 | 0 | 2.5% | 70.5% | 0.7% | 2.1%, 0.21% | 22%, 18% |
+| Under k + 80 ± 15 | 99 | 0 | 2% | 71.5% | 0.7% | 3.5%, 0.37% | 32%, 25% |
+| If it releases nothing, which storage sees anyway | 82 | 0 | 4.5% | 75.5% | 0 | 3.4%, 0.38% | 31%, 26% |
+
+The target for a single stay is 2%. More noise in the threshold does not help, and the last rule's decision is public already, so it is not the threshold that leaks. A tile near a noisy threshold comes and goes, and the observer sees when.
+While it is out, the suburb's number shows its own slow noise without the phone. That noise is what hides a long stay.
+
+The rules were built in the study, and not in the sealer, where they would also need a second scan of every shard. The study counts a phone in a place in just the epochs that its tile is taken. The shipped anchors would keep it there for up to two minutes more,
+and the ration would stop counting it, and all its neighbours, after six returns. That would weaken the observer by making the place's count wrong.
+
+| Not built | Why not |
+|---|---|
+| Keep the verdict at k, and use a position only past a noisy threshold | It comes and goes in the same way, and drops reports that were acknowledged. |
+| Give the verdict only once the carry is over, and call a report `counted` if a later epoch or a place used it | It stores what is stored today, under another name. A lone visitor would be `counted`, where the promise is to refuse it. |
+| Drop only the carry | The same step of 20 shows in the next epoch's regions, once others come. Phones that report in turn might never make k. |
+
+**What was done.** feeds.md and privacy.md say what really happens.
+
+**Tests.** `RefusedPositionsTest` has one for the carry, one for places and one for coverage, all expected to fail. `ObserversTest.droppingPositionsAtExactlyKShowsTheLastPhoneAndKeepingThemDoesNot` keeps the observer working.
