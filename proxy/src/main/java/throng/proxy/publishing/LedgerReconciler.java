@@ -138,8 +138,7 @@ public final class LedgerReconciler {
     if (heardEnough && !appending) {
       if (ledgerClient.ledger().leading()) {
         lost.<LedgerEntry>map(Change::new)
-            .or(() -> lostManifest().map(Resume::new))
-            .or(this::firstReleasesInDoubt)
+            .or(this::lostHistory)
             .or(this::endOfRecovery)
             .ifPresent(this::append);
       } else if (loop.elapsedMillis() - catalogAgreedAt > PROBE_MILLIS) {
@@ -270,9 +269,7 @@ public final class LedgerReconciler {
   }
 
   private boolean isBehind() {
-    return lostCatalog().isPresent()
-        || lostManifest().isPresent()
-        || firstReleasesInDoubt().isPresent();
+    return lostCatalog().isPresent() || lostHistory().isPresent();
   }
 
   /**
@@ -280,24 +277,17 @@ public final class LedgerReconciler {
    * ledger has decided: they will refuse all that it has yet to publish. Or any, after a recovery,
    * if storage has notice of an unpublished epoch: that may have been of another release.
    */
-  private Optional<Manifest> lostManifest() {
+  private Optional<LedgerEntry> lostHistory() {
     LedgerState now = ledgerClient.now();
     boolean inDoubt = now.recovered() && noticed > now.published();
     if (newest != null
         && (newest.epoch() > now.lastEpoch() || (inDoubt && now.mayResumeFrom(newest)))) {
-      return Optional.of(newest);
+      return Optional.of(new Resume(newest));
     }
     Map<String, Manifest> others = Maps.filterValues(heads, now::lacks);
     return majority(others.keySet())
-        ? others.values().stream().max(Comparator.comparingLong(Manifest::epoch))
-        : Optional.empty();
-  }
-
-  /** The last case of {@link #lostManifest}, when storage has no manifest to go on from. */
-  private Optional<LedgerEntry> firstReleasesInDoubt() {
-    return ledgerClient.now().mayStartOver() && noticed != Epochs.NONE
-        ? Optional.of(new StartOver())
-        : Optional.empty();
+        ? others.values().stream().max(Comparator.comparingLong(Manifest::epoch)).map(Resume::new)
+        : Optional.<LedgerEntry>of(new StartOver()).filter(first -> inDoubt && now.mayStartOver());
   }
 
   /**
