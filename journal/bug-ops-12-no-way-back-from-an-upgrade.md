@@ -1,6 +1,6 @@
 # ops-12: after the upgrade, 0.3.0 could not read its own folders
 
-**Found by** the `backup` and `leads` testers, both models. Fixed, but for the edited bounds.
+**Found by** the `backup` and `leads` testers, both models. Fixed, but for the edited bounds, which can't be noticed.
 
 **How it showed.** After one `key create`, a feed of 0.3.0 did not start, and the guide's way back started no node: `Unrecognized field "carryMillis"`.
 
@@ -11,6 +11,10 @@ whole folders, which also covers those, and keeps a node from going back with a 
 
 **Test.** `LocalClusterTest.aNewCatalogLeavesTheRestOfAnOlderReleasesSettingsAsItIs`.
 
+The guide's steps and its way back were then run on real processes: from a build of version 2, and from 0.3.0 with one storage server dead. Closed counts were the same before, after and back.
+
 **Still open.** `bounds` that were edited alike in every folder, before the first start on this release, go unnoticed and change closed answers. 0.3.0
-[recorded no parameters](fixed-parameters.md) beside its data, so there is nothing to compare them with. No fix was tried.
+[recorded no parameters](fixed-parameters.md) beside its data, so there is nothing to compare them with.
+Nor can the data tell. Two clusters of 0.3.0 were fed one crowd, the second with its bounds and its phones 0.125° further west. Their block logs were the same byte for byte; of storage's files, only the signed
+manifests and notice differed, and neither states the bounds. So bounds that were moved look like a cluster that was made there. The guide has the operator check them.
 `ParameterCheckTest.boundsThatWereEditedEverywhereBeforeAnyRecordAreNoticed` is expected to fail. Its history is a stand-in: it shows only that a node with data and no record takes its peer's word.
