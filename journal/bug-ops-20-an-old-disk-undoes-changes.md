@@ -11,4 +11,6 @@ For that, `set` no longer deletes a change that it replaces within the hour: oth
 
 **Tests.** `CatalogLineageTest`, `RevocationTest.aHigherVersionOnOneOldDiskDoesNotLowerK`, and the gateway's `RestoreTest.aHigherCatalogOnOneOldDiskTakesNoPlaceAway`.
 
-**Cost.** `restore` refuses a backup that an earlier build made between two `set`s for the same hour, if the folder or cluster has the second. Which proxies vote or drain is still not compared.
+Builds that wrote version 2 did delete such a change. So `restore`, and a server that has only its settings' catalog, also take one whose last change was replaced for the same hour (`CatalogChoiceTest`).
+
+**Left.** In those two places, two histories that each ran `set` for the same hour are taken for one, and the higher version wins. Which proxies vote or drain is still not compared.

@@ -83,6 +83,25 @@ public record Catalog(
         && keepsAll(earlier.places);
   }
 
+  /**
+   * As {@link #follows}, but the other's last change may have been deleted for one of the same
+   * hour, as builds that wrote version 2 did. That looks the same as two histories that each set
+   * it.
+   */
+  public boolean mayFollow(Catalog earlier) {
+    int last = earlier.changes.size() - 1;
+    boolean replaced =
+        version > earlier.version
+            && last >= 0
+            && last < changes.size()
+            && changes.get(last).from() <= earlier.changes.get(last).from();
+    return follows(replaced ? earlier.withChanges(earlier.changes.subList(0, last)) : earlier);
+  }
+
+  private Catalog withChanges(List<RuleChange> others) {
+    return new Catalog(version, nodes, places, keys, revoked, gaps, others);
+  }
+
   private boolean hasOrRemoved(Node old) {
     return node(old.name())
         .map(now -> now.host().equals(old.host()) && now.port() == old.port())

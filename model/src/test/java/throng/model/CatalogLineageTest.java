@@ -21,6 +21,16 @@ class CatalogLineageTest {
   }
 
   @Test
+  void anOlderBuildMayHaveDeletedTheLastSettingButOnlyForAnotherOfItsHour() {
+    Catalog earlier = withChanges(2, k(40));
+
+    assertThat(withChanges(3, k(30)).mayFollow(earlier)).isTrue();
+    assertThat(withChanges(3).mayFollow(earlier)).isFalse();
+    assertThat(withChanges(3, k(30).startingAt(720)).mayFollow(earlier)).isFalse();
+    assertThat(withChanges(2, k(30)).mayFollow(earlier)).isFalse();
+  }
+
+  @Test
   void aNodeStaysWhereItIsUntilItIsRevoked() {
     Catalog earlier = withNodes(2, List.of(), SERVER);
     Node elsewhere = new Node("s1", Role.STORAGE, "b", 1, "", false, false);

@@ -23,7 +23,7 @@ final class CatalogChoice {
     all.add(known);
     all.sort(Comparator.comparingLong(Catalog::version));
     for (int i = 1; i < all.size(); i++) {
-      if (!all.get(i).follows(all.get(i - 1))) {
+      if (!all.get(i).mayFollow(all.get(i - 1))) {
         throw new IOException(
             "nodes, keys or places were changed after the cluster had lost its catalog, and a"
                 + " restore would undo those changes or the backup's. Stop every node, empty each"

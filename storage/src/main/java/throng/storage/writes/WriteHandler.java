@@ -136,8 +136,11 @@ public final class WriteHandler {
     }
     Catalog theirs = Catalog.decode(signed.content());
     Catalog ours = store.catalogs().current();
+    // Until one is published here, ours is the settings', which an older build may have written.
+    Predicate<Catalog> follows =
+        store.catalogs().published() < 0 ? theirs::mayFollow : theirs::follows;
     return theirs.version() > store.catalogs().published()
-            && (theirs.version() <= ours.version() || theirs.follows(ours))
+            && (theirs.version() <= ours.version() || follows.test(ours))
         ? catalog(signed)
         : CompletableFuture.completedFuture(null);
   }

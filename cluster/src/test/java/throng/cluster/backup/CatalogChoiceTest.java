@@ -1,0 +1,48 @@
+package throng.cluster.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import throng.model.Bounds;
+import throng.model.Catalog;
+import throng.model.RuleChange;
+import throng.model.Signed;
+
+class CatalogChoiceTest {
+  private final Signed backup = new Signed(catalog(2, k(40)).encode(), new byte[64]);
+
+  @Test
+  void aBackupFromBetweenTwoSetsOfAnOlderBuildIsRestoredWithTheSecond() throws IOException {
+    Catalog second = catalog(3, k(30));
+    Signed signed = new Signed(second.encode(), new byte[64]);
+
+    assertThat(CatalogChoice.newest(List.of(backup, signed), second, noServers(second)))
+        .containsSame(signed);
+  }
+
+  @Test
+  void aFolderThatLacksTheBackupsSettingIsRefused() {
+    Catalog other = catalog(3);
+
+    assertThatIOException()
+        .isThrownBy(() -> CatalogChoice.newest(List.of(backup), other, noServers(other)))
+        .withMessageContaining("would undo");
+  }
+
+  private static StorageHeads noServers(Catalog catalog) {
+    return new StorageHeads(catalog, Map.of(), "");
+  }
+
+  private static RuleChange k(int k) {
+    return new RuleChange(360, new Bounds(10, 45, 11, 46), k, 0, 3_600_000);
+  }
+
+  private static Catalog catalog(long version, RuleChange... changes) {
+    return new Catalog(
+        version, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(changes));
+  }
+}
