@@ -12,6 +12,7 @@ The hour of its own newest manifest always stays, so that it can still tell whic
 **Test.** `FullDiskTest`, with and without a restart.
 
 **What is left.** The mark comes with published manifests. If so many disks are full that no epoch can be published, it stands still, and the operator must make room.
-From reading; it was not run.
+`FullDiskTest.soDoServersThatAreAllFull` shows it, and is expected to fail. No fix was built. The mark could travel apart from the manifests, but gateways and repair go by the newest published one,
+so they would take the deleted hours for lost until publishing had caught up. They would all have to learn the new mark too.
 
 **Cost.** None.

@@ -1,12 +1,14 @@
 package throng.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static throng.storage.StorageCluster.FIRST;
 import static throng.storage.StorageCluster.SPAN;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.testkit.SimMachine;
 
 class FullDiskTest {
@@ -39,6 +41,25 @@ class FullDiskTest {
     cluster.world.runFor(10_000);
     cluster.checkNoProblems();
     cluster.checkReads(mark, cluster.nextEpoch());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-8: the expiry mark comes only with a published epoch, which needs room",
+      withExceptions = AssertionError.class)
+  void soDoServersThatAreAllFull() {
+    cluster.publish(2 * SPAN + 3);
+    cluster.world.runFor(10_000);
+    for (int each = 0; each < 4; each++) {
+      cluster.device(cluster.server(each)).set(FaultyDevice.Fault.FULL);
+    }
+
+    cluster.releases.expireBefore(cluster.nextEpoch());
+    catchThrowable(() -> cluster.publish(1));
+    cluster.world.runFor(60_000);
+
+    assertThat(StorageCluster.files(server, cluster.placement().span(FIRST) + ".manifests"))
+        .isEmpty();
   }
 
   @Test
