@@ -215,6 +215,28 @@ abstract class MapPageChecks {
     browser.awaitText("#chart-readout", ": withheld");
   }
 
+  /** The answers are those of a gateway whose storage was too slow for a forecast. */
+  @Test
+  void aCrowdWithNoForecastIsNotCalledWithheld() throws Exception {
+    alterFigures(
+        "name === 'withheld_at_most' && !value?.map ? 0 : value?.method === 'predicted'"
+            + " ? {...value, estimate: null, count: 600, min: 0} : value");
+
+    assertThat(browser.awaitText("#future", "No estimate")).doesNotContain("Withheld");
+  }
+
+  @Test
+  void cellsWithNoEstimateAreHatchedAndNotColoured() throws Exception {
+    alterFigures(
+        "value?.map && ['value', 'withheld_at_most'].includes(name)"
+            + " ? value.map(row => row.map(() => name === 'value' ? null : 0)) : value");
+
+    Installed.await(
+        "no cell is coloured",
+        () -> browser.run("return document.querySelector(arguments[0])", ".heat" + DRAWN) == null);
+    browser.find(".heat-withheld" + DRAWN);
+  }
+
   @Test
   void aWithheldPeakIsNotZero() throws Exception {
     alterFigures("value?.over ? {...value, estimate: null, count: 0, min: 0} : value");
@@ -261,6 +283,20 @@ abstract class MapPageChecks {
 
     browser.find("body:not(.fresh)");
     assertThat(browser.find("#mode").isDisplayed()).isFalse();
+  }
+
+  @Test
+  void liveEndsByItselfThoughNoQuestionFails() throws Exception {
+    browser.awaitText("footer", "Live");
+    // The next lease is short, and no later one is answered.
+    browser.run(
+        "const real = setTimeout; setTimeout = (task, ms) => real(task, ms > 10000 ? 300 : ms)");
+    alterAnswers(
+        "request.body.includes('max_staleness') && (window.leases = (window.leases ?? 0) + 1) > 1"
+            + " ? new Promise(() => {}) : response");
+    feed(1);
+
+    browser.find("body:not(.fresh)");
   }
 
   @Test

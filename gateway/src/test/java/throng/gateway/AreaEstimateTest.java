@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
@@ -104,6 +106,26 @@ class AreaEstimateTest {
     assertThat(people.at("/estimate/value").asInt()).isBetween(Math.min(20_000, all - 300), all);
   }
 
+  /** It takes so many epochs to walk in, and has gone by the newest. */
+  @ParameterizedTest
+  @CsvSource({"-28, 6", "-18, 12", "-9, 6"})
+  void aCrowdThatHasPassedOnceIsNoStream(int first, int epochs) {
+    long cell = grid.region(tile, 0, 0);
+    weights.put(CloakedObjects.key(grid.region(0, 0, 255), Motions.STILL), 1_000_000);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 600);
+    publish(-31, first);
+    weights.put(walkingInto(cell), 8000);
+    publish(first, first + epochs);
+    weights.remove(walkingInto(cell));
+    publish(first + epochs, 1);
+
+    JsonNode people = nextHour(cell).get("people");
+
+    assertNear(people, 600 + LEFT_OVER, 0.1);
+    // It may be the first of many.
+    assertHolds(people, 10 * ask(circle(cell, 500), -30, 1).at("/people/count").asInt() / 2);
+  }
+
   /** The key of walkers who are crossing the western edge of 500 m around a cell. */
   private long walkingInto(long cell) {
     Box box = grid.box(cell);
@@ -178,6 +200,21 @@ class AreaEstimateTest {
 
     assertNear(people, 3000 + LEFT_OVER, 0.02);
     assertHolds(people, 12_000);
+  }
+
+  /** Those who seem to stand come from a feed without velocities. */
+  @Test
+  @ExpectedToFail("est-6: where only some feeds have velocities, the others' walkers are missed")
+  void peopleWithoutVectorsMayBeWalkingBesideSomeWhoHaveThem() {
+    long cell = grid.region(tile, 0, 0);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 20_000);
+    weights.put(walkingInto(cell), 2000);
+    publish(0, 120);
+
+    JsonNode people = ask(circle(cell, 500), 0, 120).get("people");
+
+    // In 20 minutes, walkers at 1.4 m/s renew a circle of 500 m twice.
+    assertHolds(people, 3 * 20_000);
   }
 
   @Test

@@ -124,6 +124,21 @@ class ForecastAnswerTest {
     assertThat(answer.at("/mean/estimate").isNull()).isTrue();
   }
 
+  /** No new epoch comes, as after a recording, so the question's plan stays the same. */
+  @Test
+  void aForecastThatStorageWasTooSlowForComesOnceItAnswers() {
+    grow(0);
+    cluster.count(NEXT.formatted(""));
+    cluster.servers.forEach(server -> server.pause());
+    for (int asked = 0; asked < 2; asked++) {
+      assertExactOnly(cluster.count(BY_STEPS).json());
+    }
+    cluster.servers.forEach(server -> server.resume());
+    cluster.world.runFor(2000);
+
+    assertThat(cluster.count(BY_STEPS).json().at("/forecast/mean").isNumber()).isTrue();
+  }
+
   @Test
   void theForecastIsTheEstimateOfTheFutureWhetherOrNotItIsAskedFor() {
     grow(0);

@@ -8,6 +8,7 @@ import static throng.gateway.StationCrowds.assertNear;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is no trend at a named place. The city is large, so its total hides no mistake. */
@@ -35,6 +36,21 @@ class PlaceForecastAnswerTest {
       assertThat(answer.at("/series/14/estimate/low").asInt()).isLessThan(330);
     }
     assertHolds(station.nextQuarter().get("peak"), 1400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "30, 1", "0, 200", "30, 200"})
+  void aBlankPlaceHasNoForecast(int phones, int epochs) {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", phones, 0, ALWAYS);
+    station.publish(0, epochs);
+
+    JsonNode answer = station.nextQuarter();
+
+    assertThat(answer.at("/forecast/peak").isNull()).isTrue();
+    assertThat(answer.get("series").findValues("estimate")).hasSize(15).allMatch(JsonNode::isNull);
+    for (String field : new String[] {"people", "peak", "mean"}) {
+      assertThat(answer.get(field).get("estimate").isNull()).as(field).isTrue();
+    }
   }
 
   @Test

@@ -36,6 +36,11 @@ public record Answer(
     @JsonProperty("data_share") BigDecimal dataShare,
     boolean clipped) {
 
+  /** Whether asking again may give more, though no epoch is added: storage may have been slow. */
+  public boolean lacksForecast() {
+    return !closed && Estimate.UNKNOWN.equals(peak.estimate());
+  }
+
   Answer with(Outlook outlook, @Nullable List<Point> points) {
     return new Answer(
         from,

@@ -2,6 +2,7 @@ package throng.gateway.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceForecast;
 import throng.index.places.PlaceSample;
 import throng.index.places.SettledHistory;
+import throng.index.prediction.Course;
 import throng.index.prediction.Forecast;
 import throng.index.prediction.Prediction;
 import throng.index.prediction.StraightLines;
@@ -44,6 +46,7 @@ record Forecaster(
     long recently = epoch - Forecast.trendEpochs(plan.epochs());
     Map<Long, Double> stored = new HashMap<>();
     EntryEstimator entries = new EntryEstimator();
+    List<Double> entered = new ArrayList<>();
     for (SpanCounts span : Forecast.isWhole(reached) ? past.cells() : List.<SpanCounts>of()) {
       Counts counts = span.counts().get();
       for (EpochSummary summary : span.present()) {
@@ -54,6 +57,7 @@ record Forecaster(
           stored.put(summary.epoch(), present.value() * reached / then);
           if (summary.epoch() >= recently) {
             entries.add(span.area(), counts, summary.epoch(), summary.totals(), present.value());
+            entered.add(entries.entries().value());
           }
         }
       }
@@ -73,9 +77,16 @@ record Forecaster(
         later,
         forecast.hasTrend(),
         forecast.earlierDays(),
-        entries.carriedOn(ahead(), (epoch - recently) / 2, most - atFirst),
+        entries.carriedOn(ahead(), (epoch - recently) / 2, steady(entered), most - atFirst),
         elsewhere(now, later),
         false);
+  }
+
+  /** Of the entries by each epoch, those that are no step. */
+  private double steady(List<Double> entered) {
+    return entered.isEmpty()
+        ? 0
+        : new Course(plan.epochs(), at -> entered.get((int) at)).trend(0, entered.size() - 1);
   }
 
   private Projection fromPlace(ForecastInputs.OwnCounts own) {

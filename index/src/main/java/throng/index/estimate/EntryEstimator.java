@@ -112,12 +112,14 @@ public final class EntryEstimator {
    * whether a crowd goes on growing is for a forecast to say. With fewer than {@code enough}
    * epochs, the rate is mostly noise, and only widens the range.
    *
+   * @param steady those of the entries that came as a stream, and not all at once
    * @param growth by how many those present are forecast to grow
    */
-  public Approximation carriedOn(long ahead, long enough, double growth) {
-    Approximation all = atThisRate(ahead);
-    double grown = Math.max(0, lastPresent - firstPresent) * ahead / Math.max(1, epochs - 1);
-    return all.at(epochs < enough ? 0 : Math.max(0, all.value() - grown) + growth);
+  public Approximation carriedOn(long ahead, long enough, double steady, double growth) {
+    double grown = Math.max(0, lastPresent - firstPresent);
+    double turnover = Math.max(0, Math.min(steady, entries().value() - grown));
+    return atThisRate(ahead)
+        .at(epochs < enough ? 0 : turnover * ahead / Math.max(1, epochs - 1) + growth);
   }
 
   /** Future entries, from those whom straight lines bring. Many will turn or stop. */
