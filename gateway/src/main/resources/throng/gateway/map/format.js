@@ -44,7 +44,10 @@ export const WITHHELD = "Withheld";
  */
 export function inPlaceOf({ estimate, count, min }, about, k) {
   if (count === null || about.coverage === null) return "No data";
-  if (estimate === null) return min < k && about.coverage > 0 ? WITHHELD : "No estimate";
+  if (estimate === null) {
+    const few = min < k && count < k + about.withheld_at_most;
+    return few && about.coverage > 0 ? WITHHELD : "No estimate";
+  }
   return !estimate && min === 0 && count < about.withheld_at_most ? WITHHELD : null;
 }
 
