@@ -21,5 +21,5 @@ the rework of estimates, and were not tried again on the map.
 
 **Cost.** One more small count for each epoch and open page. "Live" goes 20 s early.
 
-**Left.** The API does not say why an estimate is `null`. If storage is too slow for a forecast and `min` is under k, the page says "Withheld" until it next asks.
-The hatching of cells and the expiry of the lease have no test.
+**Why an estimate is `null`.** The API does not say. A crowd whose forecast storage was too slow for read "Withheld" if its `min` was under k. The page now says that only where the count is small too
+(`aCrowdWithNoForecastIsNotCalledWithheld`). `cellsWithNoEstimateAreHatchedAndNotColoured` and `liveEndsByItselfThoughNoQuestionFails` were written after their fixes.

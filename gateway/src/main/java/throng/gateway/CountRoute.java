@@ -22,6 +22,8 @@ import throng.net.http.Response;
 final class CountRoute implements RequestPipeline.Handler {
   private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
 
+  private record Written(Response response, boolean repeatable) {}
+
   private final ManifestFollower follower;
   private final CountExecutor countExecutor;
   private final AnswerCache answerCache = new AnswerCache();
@@ -66,11 +68,19 @@ final class CountRoute implements RequestPipeline.Handler {
   private CompletableFuture<Response> count(
       Caller caller, AnswerCache.Asking asking, Question question, QuestionPlan plan) {
     return countExecutor
-        .count(caller, plan, asking.csv() ? CountRoute::csv : AnswerJson::response)
+        .count(
+            caller,
+            plan,
+            answer ->
+                new Written(
+                    asking.csv() ? csv(answer) : AnswerJson.response(answer),
+                    !answer.lacksForecast()))
         .thenApply(
-            response -> {
-              answerCache.offer(asking, new AnswerCache.Last(question, plan, response));
-              return response;
+            written -> {
+              if (written.repeatable) {
+                answerCache.offer(asking, new AnswerCache.Last(question, plan, written.response));
+              }
+              return written.response;
             });
   }
 
