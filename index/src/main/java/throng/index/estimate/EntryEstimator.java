@@ -35,7 +35,7 @@ public final class EntryEstimator {
   /** An outline of fewer cells than these may miss every road, or lie along one. */
   private static final double SHORT_BELOW = 21;
 
-  private static final double SHORT_ABOVE = 14;
+  private static final double SHORT_ABOVE = 12.5;
 
   /** In metres a second. People who walk every way cross a line as if at 1 / π of it. */
   private static final double WALKING = 1.4;

@@ -13,12 +13,21 @@ import throng.index.geometry.Figure;
  */
 public record PlaceErrors(Figure figure, long minStayMillis) {
   // These are fitted to simulated phones, at a place of the usual breadth.
-  private static final Fit PRESENT_BELOW = new Fit(0.35, 0.02, 1.5);
-  private static final Fit PRESENT_ABOVE = new Fit(0.8, 0.022, 2.5);
-  private static final Fit VISITORS_BELOW = new Fit(0.2, 0.012, 2);
-  private static final Fit VISITORS_ABOVE = new Fit(1, 0.022, 3.1);
-  private static final Fit PASSING_BELOW = new Fit(0, 0.063, 2);
-  private static final Fit PASSING_ABOVE = new Fit(0, 0.04, 1);
+  private static final Fit PRESENT_BELOW = new Fit(0.55, 0.021, 0.5);
+  private static final Fit PRESENT_ABOVE = new Fit(0.2, 0.018, 3);
+  private static final Fit VISITORS_BELOW = new Fit(0.8, 0.015, 1);
+  private static final Fit VISITORS_ABOVE = new Fit(0.3, 0.033, 1);
+  private static final Fit PASSING_BELOW = new Fit(0, 0.08, 0.5);
+  private static final Fit PASSING_ABOVE = new Fit(0, 0.09, 0.5);
+
+  /** A stay that barely lasts a {@code min_stay} is missed if one report is outside. */
+  private static final Fit BRIEF_ABOVE = new Fit(0, 0.029, 3.5);
+
+  /** At a quiet place, most who seem to pass may be stray fixes from a road beside it. */
+  private static final Fit STRAYS_BELOW = new Fit(0, 0.165, 1.4);
+
+  /** A place that so many pass in an hour is half as quiet as can be. */
+  private static final double QUIET = 300;
 
   // In metres. The fits say nothing of narrower or broader places.
   private static final double USUAL_BREADTH = 250;
@@ -48,14 +57,22 @@ public record PlaceErrors(Figure figure, long minStayMillis) {
         counted.plus(error(PRESENT_BELOW, PRESENT_ABOVE, counted.value(), narrowness)), admitted);
   }
 
-  /** A share of the visitors may only have been {@code passing}. */
-  Approximation visitors(Approximation counted, double passing, double admitted) {
-    double passers = minStayMillis > 0 ? 0 : passing * counted.value();
+  /** Of a window of so many hours. A share of its visitors may only have been {@code passing}. */
+  Approximation visitors(Approximation counted, double passing, double hours, double admitted) {
     return withShed(
         counted
             .plus(error(VISITORS_BELOW, VISITORS_ABOVE, counted.value(), narrowness()))
-            .plus(error(PASSING_BELOW, PASSING_ABOVE, passers, narrowness())),
+            .plus(errorOfPassers(passing * counted.value(), hours)),
         admitted);
+  }
+
+  private Approximation errorOfPassers(double passers, double hours) {
+    if (minStayMillis > 0) {
+      return new Approximation(0, 0, BRIEF_ABOVE.reach(passers, narrowness()));
+    }
+    double strays = STRAYS_BELOW.reach(passers / (1 + passers / hours / QUIET), narrowness());
+    return error(PASSING_BELOW, PASSING_ABOVE, passers, narrowness())
+        .plus(new Approximation(0, strays, 0));
   }
 
   private static Approximation error(Fit below, Fit above, double phones, double narrowness) {

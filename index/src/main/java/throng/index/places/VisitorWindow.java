@@ -22,6 +22,8 @@ final class VisitorWindow {
   /** How unevenly the returns of earlier visitors may be spread over a stretch of time. */
   private static final double RETURNS_ERROR = 0.15;
 
+  private static final double HOUR_MILLIS = 3_600_000;
+
   private final Epochs epochs;
   private final PlaceHistory history;
   private final VisitFlow flow;
@@ -89,7 +91,8 @@ final class VisitorWindow {
       back += from.present().expected() * Math.max(0, end.admitted() / from.admitted() - 1) / most;
       from = end;
     }
-    Approximation taken = errors.visitors(counted, passing, most);
+    double hours = (last.epoch() + 1 - first.epoch()) * epochs.lengthMillis() / HOUR_MILLIS;
+    Approximation taken = errors.visitors(counted, passing, hours, most);
     return taken
         .holding(taken.low() - back)
         .holding(taken.plus(missed).high())

@@ -137,8 +137,7 @@ final class FutureTrial {
       long first = spell.first - TREND - ago;
       for (long epoch = first; epoch < spell.end + FURTHEST - ago; epoch += EPOCHS_APART) {
         EpochSnapshot snapshot = pipeline.release(pipeline.census(simulation, epoch));
-        List<SpanCounts> stored =
-            areas.stream().map(area -> Pipeline.stored(snapshot, area)).toList();
+        List<SpanCounts> stored = StoredSpan.counts(snapshot, areas);
         moments.put(epoch, new Moment(snapshot, stored, Entries.present(simulation, zones, epoch)));
       }
     }

@@ -135,9 +135,12 @@ final class MoversTrial {
   }
 
   private double estimate(EpochSnapshot release, List<Envelope> halls) {
-    return halls.stream()
-        .map(hall -> Area.of(pipeline.frame, new GeometryFactory().toGeometry(hall), "area"))
-        .map(area -> requireNonNull(Pipeline.people(Pipeline.stored(release, area)).estimate()))
+    List<Area> areas =
+        halls.stream()
+            .map(hall -> Area.of(pipeline.frame, new GeometryFactory().toGeometry(hall), "area"))
+            .toList();
+    return StoredSpan.counts(release, areas).stream()
+        .map(counts -> requireNonNull(Pipeline.people(counts).estimate()))
         .mapToDouble(estimate -> Math.max(0, estimate.value()))
         .sum();
   }

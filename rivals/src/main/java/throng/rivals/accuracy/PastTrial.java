@@ -10,16 +10,8 @@ import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.Estimate;
-import throng.gateway.read.EpochSnapshot;
-import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
-import throng.index.counts.Counts;
-import throng.index.history.LiveHistory;
-import throng.index.history.Segment;
-import throng.model.Block;
-import throng.model.Digest;
 import throng.model.Placement;
-import throng.protocol.EpochSummary;
 
 /**
  * Stores every epoch of a match day's evening peak from 17:00, and asks about it. Answers come from
@@ -48,8 +40,7 @@ final class PastTrial {
   private final Samples<AccuracyMeasure> samples;
   private final long end;
   private final Zones zones;
-  private final List<EpochSummary> summaries = new ArrayList<>();
-  private final Map<Integer, LiveHistory> partitions = new TreeMap<>();
+  private final StoredSpan stored = new StoredSpan();
 
   /** The true people present in each zone, in every epoch that is asked about. */
   private final Map<Long, int[]> present = new TreeMap<>();
@@ -74,24 +65,13 @@ final class PastTrial {
   void run() {
     Entries entries = new Entries(simulation, zones);
     for (long epoch = START; epoch < end; epoch++) {
-      store(pipeline.release(pipeline.census(simulation, epoch)));
+      stored.add(pipeline.release(pipeline.census(simulation, epoch)));
       entries.advanceTo(epoch);
       if ((end - 1 - epoch) % EPOCHS_APART == 0) {
         present.put(epoch, Entries.present(simulation, zones, epoch));
       }
     }
     score(entries.visits());
-  }
-
-  private void store(EpochSnapshot release) {
-    summaries.add(release.summary());
-    long span = START / pipeline.frame.epochsPerSpan();
-    for (Block block : release.blocks()) {
-      partitions
-          .computeIfAbsent(
-              block.partition(), partition -> new LiveHistory(pipeline.frame, partition, span))
-          .add(block);
-    }
   }
 
   private void score(int[] visits) {
@@ -111,11 +91,9 @@ final class PastTrial {
         add(VISITS + group, people(areas.get(zone), START, end), visits[zone]);
       }
     }
-    Segment.Origin origin = new Segment.Origin(Digest.NONE, Block.FORMAT.current());
-    long bytes = partitions.values().stream().mapToLong(each -> each.compact(origin).length).sum();
     double days = (double) (end - START) / Population.EPOCHS_A_MINUTE / 60 / 24;
     AccuracyMeasure.addRatio(
-        samples, BYTES, (double) Placement.COPIES * bytes, simulation.phones() * days);
+        samples, BYTES, (double) Placement.COPIES * stored.bytes(), simulation.phones() * days);
   }
 
   /** A missing estimate counts as nobody, and as out of range. */
@@ -136,14 +114,6 @@ final class PastTrial {
   }
 
   private Answer.People people(Area area, long first, long until) {
-    return Pipeline.people(read(area, first, until));
-  }
-
-  private SpanCounts read(Area area, long first, long until) {
-    Counts counts = new Counts(first, (int) (until - first));
-    area.partitions()
-        .forEach(partition -> requireNonNull(partitions.get(partition)).count(area, counts));
-    return new SpanCounts(
-        area, summaries.subList((int) (first - START), (int) (until - START)), () -> counts);
+    return Pipeline.people(stored.read(area, first, until));
   }
 }

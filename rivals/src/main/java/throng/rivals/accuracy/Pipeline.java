@@ -17,7 +17,6 @@ import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
-import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
@@ -43,12 +42,6 @@ final class Pipeline {
   /** A question with no series about the epochs {@code [first, end)}. */
   static QuestionPlan plan(Area area, long first, long end, long newest) {
     return QuestionPlan.of(Population.EPOCHS, area, null, new Window(first, end, newest), 0);
-  }
-
-  static SpanCounts stored(EpochSnapshot snapshot, Area area) {
-    Counts counts = new Counts(snapshot.summary().epoch(), 1);
-    snapshot.index().count(area, counts);
-    return new SpanCounts(area, List.of(snapshot.summary()), () -> counts);
   }
 
   /** The gateway's answer about some stored epochs. */

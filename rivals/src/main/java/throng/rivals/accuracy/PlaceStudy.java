@@ -20,7 +20,7 @@ import throng.rivals.accuracy.PlaceTrial.Score;
  */
 public final class PlaceStudy {
   /** The ranges and the forecast were tuned on seeds under this. */
-  private static final long FIRST_SEED = 101;
+  private static final long FIRST_SEED = 201;
 
   /** Each recording is released under so many secrets. */
   private static final int SECRETS = 6;
@@ -59,7 +59,7 @@ public final class PlaceStudy {
 
   public static void main(String[] arguments) {
     PlaceStudy study = new PlaceStudy();
-    for (Cohort cohort : Cohort.parse(arguments, FIRST_SEED, "400000/1", "4000000/1")) {
+    for (Cohort cohort : Cohort.parse(arguments, FIRST_SEED, "400000/4", "4000000/1")) {
       System.err.println("places: " + cohort);
       study.add(cohort, PlaceRecording::of);
     }

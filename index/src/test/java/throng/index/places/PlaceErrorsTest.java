@@ -1,0 +1,30 @@
+package throng.index.places;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import throng.index.counts.Approximation;
+import throng.index.geometry.Figure;
+
+/** Squares whose visitors all pass. Their truths are those of squares in the simulated cities. */
+class PlaceErrorsTest {
+  @Test
+  void aQuietSquareBesideARoadMayCountMostlyStrayFixes() {
+    assertThat(visitors(110, 2760, 24).low()).isLessThan(1040);
+  }
+
+  @Test
+  void aSquareWithARoadJustInsideItsOutlineMayMissMany() {
+    assertThat(visitors(220, 4070, 1).high()).isGreaterThan(4730);
+  }
+
+  @Test
+  void aBusySquaresVisitorsAreNoStrays() {
+    assertThat(visitors(110, 22_000, 1).low()).isGreaterThan(17_000);
+  }
+
+  private static Approximation visitors(double side, double counted, double hours) {
+    return new PlaceErrors(new Figure(4 * side, side * side), 0)
+        .visitors(Approximation.normal(counted, 20), 1, hours, 1);
+  }
+}
