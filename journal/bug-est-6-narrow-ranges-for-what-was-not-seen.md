@@ -12,6 +12,8 @@ Where next to no entries are seen, the range holds everybody present being on th
 **Tests.** `AreaEstimateTest.groundThatReleasedNothingMayHoldACrowdThatIsHeldBack`, `manyStopsInOneQuestionAreAsTheyAreOneByOne`, `peopleWithoutVectorsMayBeWalkingThrough` and `theRangeAllowsForLostReports`.
 The stops now read 10,698 (8,846 to 12,550), and the walkers 2,975 (2,664 to 12,855).
 
-**What is left.** Storage can't tell standing from no velocity, so the value stays low, and CAMARA's device count has no range. Where one feed has velocities and another has none, the range does not allow for it.
+**What is left.** Storage can't tell standing from no velocity, so the value stays low, and CAMARA's device count has no range. Where one feed has velocities and another has none, the range does not allow for it:
+`AreaEstimateTest.peopleWithoutVectorsMayBeWalkingBesideSomeWhoHaveThem` is expected to fail. No gateway can mend that, since the same objects are stored if those people stand. It needs the proxies to publish
+how many reports had no velocity, which is a new format and a new number for the privacy study. That was not tried.
 
 **Cost.** A crowd that really stands has the same wide range of visitors. An area of many pieces is followed to single cells, which takes storage longer.

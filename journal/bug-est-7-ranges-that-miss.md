@@ -82,44 +82,50 @@ Widths are medians, as shares of the truth. Forecasts are 5 / 15 minutes ahead.
 | Halvern, 4,000,000 | Forecast: steady, 1 and 2 km | 89.5% / 93.9% | 91.4% / 93.7% | 10.6% / 13.4% | 12.0% / 17.5% |
 | Port Ansel, 4,000,000 | Forecast: steady, 250 and 500 m | 79.7% / 84.6% | 91.5% / 94.0% | 27.2% / 28.5% | 31.4% / 39.4% |
 | Port Ansel, 4,000,000 | Forecast: steady, 1 and 2 km | 92.8% / 94.2% | 95.9% / 96.7% | 9.6% / 12.6% | 11.3% / 20.8% |
-| Halvern, 400,000 | Place: Landmarks: present, 500+ | 98.8% | 99.3% | 7.4% | 6.4% |
-| Halvern, 400,000 | Place: Landmarks: present, 150 to 499 | 75.6% | 82.5% | 22.3% | 27.5% |
-| Halvern, 400,000 | Place: Landmarks: visitors, 500+ | 90.4% | 94.7% | 15.8% | 19.9% |
-| Halvern, 400,000 | Place: Landmarks: stayers, 500+ | 90.5% | 94.3% | 4.7% | 7.3% |
-| Halvern, 400,000 | Place: Landmarks: stayers, 150 to 499 | 81.9% | 82.0% | 37.9% | 39.8% |
-| Halvern, 400,000 | Place: Streets: visitors, 500+ | 49.9% | 99.7% | 15.1% | 90.7% |
-| Port Ansel, 400,000 | Place: Landmarks: present, 500+ | 96.9% | 99.7% | 10.8% | 14.8% |
-| Port Ansel, 400,000 | Place: Landmarks: present, 150 to 499 | 91.0% | 97.5% | 17.4% | 22.3% |
-| Port Ansel, 400,000 | Place: Landmarks: visitors, 500+ | 97.0% | 98.9% | 15.4% | 21.8% |
-| Port Ansel, 400,000 | Place: Landmarks: stayers, 500+ | 96.0% | 98.3% | 4.8% | 8.4% |
-| Port Ansel, 400,000 | Place: Landmarks: stayers, 150 to 499 | 93.1% | 96.7% | 29.0% | 28.8% |
-| Port Ansel, 400,000 | Place: Streets: present, 150+ | 57.5% | 99.0% | 20.9% | 44.3% |
-| Port Ansel, 400,000 | Place: Streets: visitors, 500+ | 90.8% | 99.7% | 17.7% | 82.4% |
-| Port Ansel, 400,000 | Place: Streets: stayers, 500+ | 85.3% | 100.0% | 16.6% | 63.1% |
-| Halvern, 4,000,000 | Place: Landmarks: present, 500+ | 86.5% | 88.4% | 8.5% | 9.9% |
-| Halvern, 4,000,000 | Place: Landmarks: present, 150 to 499 | 89.9% | 95.6% | 19.6% | 24.1% |
-| Halvern, 4,000,000 | Place: Landmarks: visitors, 500+ | 77.1% | 83.1% | 14.9% | 18.0% |
-| Halvern, 4,000,000 | Place: Landmarks: stayers, 500+ | 87.6% | 90.4% | 5.4% | 8.5% |
-| Halvern, 4,000,000 | Place: Landmarks: stayers, 150 to 499 | 92.8% | 97.1% | 34.5% | 34.7% |
-| Halvern, 4,000,000 | Place: Streets: present, 150+ | 61.8% | 93.4% | 19.0% | 30.7% |
-| Halvern, 4,000,000 | Place: Streets: visitors, 500+ | 36.1% | 86.5% | 16.1% | 76.1% |
-| Halvern, 4,000,000 | Place: Streets: stayers, 500+ | 60.1% | 95.9% | 9.1% | 48.0% |
-| Port Ansel, 4,000,000 | Place: Landmarks: present, 500+ | 91.4% | 96.2% | 7.5% | 9.3% |
-| Port Ansel, 4,000,000 | Place: Landmarks: present, 150 to 499 | 90.2% | 95.7% | 20.4% | 24.9% |
-| Port Ansel, 4,000,000 | Place: Landmarks: visitors, 500+ | 94.3% | 97.2% | 15.1% | 17.0% |
-| Port Ansel, 4,000,000 | Place: Landmarks: stayers, 500+ | 95.9% | 98.8% | 4.5% | 8.3% |
-| Port Ansel, 4,000,000 | Place: Landmarks: stayers, 150 to 499 | 92.6% | 97.4% | 36.6% | 35.0% |
-| Port Ansel, 4,000,000 | Place: Streets: present, 150+ | 71.1% | 98.7% | 16.7% | 36.8% |
-| Port Ansel, 4,000,000 | Place: Streets: visitors, 500+ | 92.3% | 99.4% | 16.4% | 70.2% |
-| Port Ansel, 4,000,000 | Place: Streets: stayers, 500+ | 70.4% | 99.5% | 6.9% | 47.1% |
-| Halvern, 400,000 | Place forecast: The stadium, filling and emptying | 97% / 96% | 97% / 96% | 38.4% / 77.0% | 44.4% / 85.3% |
-| Halvern, 400,000 | Place forecast: Anywhere else | 97% / 88% | 97% / 88% | 7.1% / 17.8% | 9.6% / 19.0% |
-| Port Ansel, 400,000 | Place forecast: The stadium, filling and emptying | 98% / 95% | 98% / 96% | 38.2% / 76.6% | 44.4% / 85.3% |
-| Port Ansel, 400,000 | Place forecast: The main station | 99% / 98% | 100% / 99% | 25.5% / 34.8% | 28.8% / 37.3% |
-| Port Ansel, 400,000 | Place forecast: Anywhere else | 97% / 88% | 97% / 88% | 7.1% / 17.8% | 9.6% / 18.9% |
-| Halvern, 4,000,000 | Place forecast: The stadium, filling and emptying | 93% / 88% | 93% / 88% | 48.5% / 83.4% | 53.9% / 92.0% |
-| Halvern, 4,000,000 | Place forecast: The main station | 99% / 95% | 99% / 93% | 18.7% / 27.3% | 22.3% / 29.7% |
-| Halvern, 4,000,000 | Place forecast: Anywhere else | 81% / 93% | 99% / 98% | 24.7% / 34.6% | 45.3% / 51.5% |
-| Port Ansel, 4,000,000 | Place forecast: The stadium, filling and emptying | 93% / 88% | 93% / 90% | 47.8% / 83.4% | 52.4% / 91.9% |
-| Port Ansel, 4,000,000 | Place forecast: The main station | 93% / 96% | 100% / 95% | 8.9% / 18.7% | 13.1% / 21.0% |
-| Port Ansel, 4,000,000 | Place forecast: Anywhere else | 86% / 95% | 99% / 97% | 16.6% / 25.9% | 41.9% / 46.4% |
+| Halvern, 400,000 | Place: Landmarks: present, 500+ | 99.1% | 99.6% | 7.4% | 6.0% |
+| Halvern, 400,000 | Place: Landmarks: present, 150 to 499 | 84.7% | 89.1% | 20.6% | 23.3% |
+| Halvern, 400,000 | Place: Landmarks: visitors, 500+ | 94.1% | 99.0% | 15.7% | 31.6% |
+| Halvern, 400,000 | Place: Landmarks: stayers, 500+ | 96.5% | 99.3% | 4.7% | 11.1% |
+| Halvern, 400,000 | Place: Landmarks: stayers, 150 to 499 | 89.9% | 95.9% | 35.1% | 37.3% |
+| Halvern, 400,000 | Place: Streets: visitors, 500+ | 56.4% | 89.9% | 17.3% | 47.6% |
+| Halvern, 400,000 | Place: Streets: stayers, 500+ | 32.2% | 99.6% | 17.3% | 73.6% |
+| Halvern, 400,000 | Place: A quiet day: visitors, 400 to 1,200 | 21.5% | 91.7% | 26.4% | 65.2% |
+| Halvern, 400,000 | Place: A quiet day: stayers, 400 to 1,200 | 47.2% | 85.4% | 16.3% | 50.6% |
+| Port Ansel, 400,000 | Place: Landmarks: present, 500+ | 97.4% | 98.4% | 7.4% | 6.1% |
+| Port Ansel, 400,000 | Place: Landmarks: present, 150 to 499 | 90.7% | 93.2% | 20.0% | 23.0% |
+| Port Ansel, 400,000 | Place: Landmarks: visitors, 500+ | 97.3% | 99.4% | 15.8% | 31.9% |
+| Port Ansel, 400,000 | Place: Landmarks: stayers, 500+ | 95.2% | 99.6% | 4.6% | 12.4% |
+| Port Ansel, 400,000 | Place: Landmarks: stayers, 150 to 499 | 92.4% | 97.4% | 37.8% | 37.7% |
+| Port Ansel, 400,000 | Place: Streets: present, 150+ | 71.4% | 99.0% | 22.1% | 48.1% |
+| Port Ansel, 400,000 | Place: Streets: visitors, 500+ | 82.8% | 98.0% | 17.6% | 46.3% |
+| Port Ansel, 400,000 | Place: Streets: stayers, 500+ | 78.9% | 96.4% | 12.1% | 76.1% |
+| Port Ansel, 400,000 | Place: A quiet day: visitors, 400 to 1,200 | 67.0% | 100.0% | 19.9% | 103.6% |
+| Port Ansel, 400,000 | Place: A quiet day: stayers, 400 to 1,200 | 62.3% | 94.0% | 12.8% | 86.7% |
+| Halvern, 4,000,000 | Place: Landmarks: present, 500+ | 88.1% | 88.6% | 7.9% | 8.3% |
+| Halvern, 4,000,000 | Place: Landmarks: present, 150 to 499 | 92.5% | 93.6% | 18.7% | 21.0% |
+| Halvern, 4,000,000 | Place: Landmarks: visitors, 500+ | 79.7% | 91.2% | 14.3% | 24.9% |
+| Halvern, 4,000,000 | Place: Landmarks: stayers, 500+ | 86.5% | 94.2% | 5.6% | 10.7% |
+| Halvern, 4,000,000 | Place: Landmarks: stayers, 150 to 499 | 90.9% | 97.3% | 30.8% | 31.2% |
+| Halvern, 4,000,000 | Place: Streets: present, 150+ | 41.8% | 77.6% | 15.1% | 38.3% |
+| Halvern, 4,000,000 | Place: Streets: visitors, 500+ | 24.7% | 69.7% | 14.7% | 37.8% |
+| Halvern, 4,000,000 | Place: Streets: stayers, 500+ | 29.8% | 72.6% | 7.6% | 24.9% |
+| Port Ansel, 4,000,000 | Place: Landmarks: present, 500+ | 89.5% | 90.8% | 8.0% | 9.2% |
+| Port Ansel, 4,000,000 | Place: Landmarks: present, 150 to 499 | 95.5% | 97.2% | 17.2% | 19.4% |
+| Port Ansel, 4,000,000 | Place: Landmarks: visitors, 500+ | 91.8% | 98.3% | 15.3% | 27.4% |
+| Port Ansel, 4,000,000 | Place: Landmarks: stayers, 500+ | 91.9% | 99.3% | 5.4% | 11.6% |
+| Port Ansel, 4,000,000 | Place: Landmarks: stayers, 150 to 499 | 94.0% | 98.7% | 28.4% | 27.9% |
+| Port Ansel, 4,000,000 | Place: Streets: present, 150+ | 76.3% | 97.1% | 13.0% | 37.4% |
+| Port Ansel, 4,000,000 | Place: Streets: visitors, 500+ | 81.9% | 97.7% | 15.7% | 41.3% |
+| Port Ansel, 4,000,000 | Place: Streets: stayers, 500+ | 63.4% | 94.2% | 6.8% | 24.2% |
+| Halvern, 400,000 | Place forecast: The stadium, filling and emptying | 97% / 96% | 96% / 95% | 39.7% / 76.5% | 45.9% / 85.2% |
+| Halvern, 400,000 | Place forecast: The main station | 98% / 96% | 99% / 97% | 27.0% / 37.1% | 29.0% / 38.6% |
+| Halvern, 400,000 | Place forecast: Anywhere else | 97% / 88% | 97% / 88% | 7.1% / 17.8% | 9.3% / 18.8% |
+| Port Ansel, 400,000 | Place forecast: The stadium, filling and emptying | 97% / 94% | 96% / 94% | 39.5% / 76.7% | 45.5% / 85.3% |
+| Port Ansel, 400,000 | Place forecast: The main station | 98% / 94% | 99% / 94% | 28.0% / 39.2% | 30.4% / 40.7% |
+| Port Ansel, 400,000 | Place forecast: Anywhere else | 97% / 88% | 97% / 88% | 7.1% / 17.8% | 9.3% / 18.8% |
+| Halvern, 4,000,000 | Place forecast: The stadium, filling and emptying | 93% / 88% | 93% / 88% | 47.1% / 84.4% | 52.8% / 92.5% |
+| Halvern, 4,000,000 | Place forecast: The main station | 99% / 96% | 99% / 94% | 13.1% / 21.5% | 16.1% / 23.2% |
+| Halvern, 4,000,000 | Place forecast: Anywhere else | 86% / 92% | 98% / 97% | 22.9% / 32.4% | 47.3% / 53.2% |
+| Port Ansel, 4,000,000 | Place forecast: The stadium, filling and emptying | 91% / 86% | 91% / 88% | 45.6% / 82.0% | 51.0% / 90.5% |
+| Port Ansel, 4,000,000 | Place forecast: The main station | 94% / 88% | 94% / 82% | 19.6% / 27.9% | 24.4% / 30.4% |
+| Port Ansel, 4,000,000 | Place forecast: Anywhere else | 90% / 97% | 99% / 98% | 17.2% / 26.1% | 45.4% / 50.4% |
