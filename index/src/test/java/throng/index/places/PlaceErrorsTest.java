@@ -3,6 +3,7 @@ package throng.index.places;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.index.counts.Approximation;
 import throng.index.geometry.Figure;
 
@@ -16,6 +17,12 @@ class PlaceErrorsTest {
   @Test
   void aSquareWithARoadJustInsideItsOutlineMayMissMany() {
     assertThat(visitors(220, 4070, 1).high()).isGreaterThan(4730);
+  }
+
+  @Test
+  @ExpectedToFail("est-7: a square with busy roads along its edges reads low, outside its range")
+  void aSquareWithBusyRoadsAlongItsEdgesMayMissAQuarter() {
+    assertThat(visitors(220, 3010, 2).high()).isGreaterThan(3920);
   }
 
   @Test
