@@ -17,11 +17,11 @@ That made ranges wider than a gateway's, and a leaving crowd's look better held.
 Places were fitted on seeds 1, 2 and 101, and measured on 201 to 204. One change was undone after that run: a narrower forecast, which held less often.
 The simulated epochs were cached between runs, and are from before version 3 of the grid, which changes only cells on the service area's edge. "Before" is commit 3e19f53.
 
-**Result.** The aim was 85% in every row of 100 answers or more, with rows that already held at most a quarter wider. Named places miss it.
+**Result.** The aim was 85% in every row of 100 answers or more, with rows that already held at most a quarter wider. Areas meet it, and named places miss it.
 
 | | Rows | Under 85% before | Under 85% | Held before | Of those, over a quarter wider |
 |---|---|---|---|---|---|
-| Areas | 49 | 11 | 0 | 38 | 4 |
+| Areas | 49 | 11 | 0 | 38 | 0 |
 | Named places | 47 | 17 | 4 | 30 | 11 |
 
 **What is open.**
@@ -49,54 +49,54 @@ Widths are medians, as shares of the truth. Forecasts are 5 / 15 minutes ahead.
 | City, phones | Row | Held before | After | Width before | After |
 |---|---|---|---|---|---|
 | Halvern, 400,000 | Present: all four widths | 90.6% | 94.5% | 17.9% | 20.0% |
-| Halvern, 400,000 | Visits: all four widths | 80.2% | 92.8% | 50.2% | 67.3% |
+| Halvern, 400,000 | Visits: all four widths | 80.2% | 92.3% | 50.2% | 66.1% |
 | Halvern, 400,000 | Present: 500 m | 85.4% | 91.0% | 32.3% | 35.8% |
 | Halvern, 400,000 | Present: 1000 m | 94.0% | 96.6% | 24.2% | 26.8% |
-| Halvern, 400,000 | Visits: 1000 m | 88.8% | 92.9% | 68.0% | 76.0% |
+| Halvern, 400,000 | Visits: 1000 m | 88.8% | 92.0% | 68.0% | 73.8% |
 | Halvern, 400,000 | Present: 2000 m | 89.1% | 93.6% | 12.6% | 14.2% |
-| Halvern, 400,000 | Visits: 2000 m | 75.6% | 93.4% | 43.0% | 56.5% |
+| Halvern, 400,000 | Visits: 2000 m | 75.6% | 93.4% | 43.0% | 56.0% |
 | Halvern, 400,000 | Present: 1000 m, 100 to 499 people | 90.4% | 94.3% | 47.8% | 52.8% |
-| Halvern, 400,000 | Visits: 1000 m, 100 to 499 people | 52.0% | 89.1% | 62.6% | 124.7% |
+| Halvern, 400,000 | Visits: 1000 m, 100 to 499 people | 52.0% | 88.5% | 62.6% | 122.1% |
 | Port Ansel, 400,000 | Present: all four widths | 94.2% | 96.9% | 16.5% | 18.4% |
-| Port Ansel, 400,000 | Visits: all four widths | 91.6% | 98.3% | 56.4% | 69.4% |
+| Port Ansel, 400,000 | Visits: all four widths | 91.6% | 97.9% | 56.4% | 68.1% |
 | Port Ansel, 400,000 | Present: 500 m | 91.5% | 94.5% | 30.1% | 33.3% |
-| Port Ansel, 400,000 | Visits: 500 m | 85.6% | 91.2% | 118.8% | 153.6% |
+| Port Ansel, 400,000 | Visits: 500 m | 85.6% | 89.0% | 118.8% | 146.4% |
 | Port Ansel, 400,000 | Present: 1000 m | 93.8% | 96.7% | 19.5% | 21.7% |
-| Port Ansel, 400,000 | Visits: 1000 m | 97.5% | 99.6% | 70.6% | 78.8% |
+| Port Ansel, 400,000 | Visits: 1000 m | 97.5% | 99.2% | 70.6% | 76.1% |
 | Port Ansel, 400,000 | Present: 2000 m | 95.3% | 97.6% | 10.4% | 11.7% |
-| Port Ansel, 400,000 | Visits: 2000 m | 88.8% | 99.0% | 44.4% | 51.3% |
+| Port Ansel, 400,000 | Visits: 2000 m | 88.8% | 99.0% | 44.4% | 50.6% |
 | Port Ansel, 400,000 | Present: 1000 m, 100 to 499 people | 93.2% | 95.9% | 45.6% | 50.5% |
-| Port Ansel, 400,000 | Visits: 1000 m, 100 to 499 people | 65.0% | 98.2% | 68.6% | 113.1% |
+| Port Ansel, 400,000 | Visits: 1000 m, 100 to 499 people | 65.0% | 98.2% | 68.6% | 112.0% |
 | Halvern, 4,000,000 | Present: all four widths | 81.6% | 89.6% | 13.2% | 15.4% |
-| Halvern, 4,000,000 | Visits: all four widths | 86.7% | 90.0% | 70.6% | 75.0% |
+| Halvern, 4,000,000 | Visits: all four widths | 86.7% | 89.0% | 70.6% | 72.4% |
 | Halvern, 4,000,000 | Present: 250 m | 85.6% | 95.2% | 40.1% | 48.9% |
-| Halvern, 4,000,000 | Visits: 250 m | 88.8% | 95.0% | 233.9% | 274.8% |
+| Halvern, 4,000,000 | Visits: 250 m | 88.8% | 92.5% | 233.9% | 256.9% |
 | Halvern, 4,000,000 | Present: 500 m | 81.6% | 87.6% | 22.5% | 25.7% |
-| Halvern, 4,000,000 | Visits: 500 m | 76.1% | 89.6% | 116.0% | 150.0% |
+| Halvern, 4,000,000 | Visits: 500 m | 76.1% | 87.5% | 116.0% | 142.9% |
 | Halvern, 4,000,000 | Present: 1000 m | 84.7% | 91.2% | 11.8% | 13.6% |
-| Halvern, 4,000,000 | Visits: 1000 m | 90.5% | 88.4% | 69.9% | 73.1% |
+| Halvern, 4,000,000 | Visits: 1000 m | 90.5% | 88.4% | 69.9% | 70.6% |
 | Halvern, 4,000,000 | Present: 2000 m | 77.0% | 87.1% | 4.8% | 6.0% |
-| Halvern, 4,000,000 | Visits: 2000 m | 89.9% | 89.7% | 44.9% | 42.8% |
+| Halvern, 4,000,000 | Visits: 2000 m | 89.9% | 89.2% | 44.9% | 42.2% |
 | Port Ansel, 4,000,000 | Present: all four widths | 87.6% | 94.1% | 12.9% | 15.6% |
-| Port Ansel, 4,000,000 | Visits: all four widths | 95.8% | 97.4% | 75.9% | 82.3% |
+| Port Ansel, 4,000,000 | Visits: all four widths | 95.8% | 97.0% | 75.9% | 79.0% |
 | Port Ansel, 4,000,000 | Present: 250 m | 85.3% | 93.2% | 36.5% | 44.7% |
-| Port Ansel, 4,000,000 | Visits: 250 m | 93.3% | 95.5% | 232.1% | 266.8% |
+| Port Ansel, 4,000,000 | Visits: 250 m | 93.3% | 94.6% | 232.1% | 248.8% |
 | Port Ansel, 4,000,000 | Present: 500 m | 85.9% | 90.2% | 20.2% | 24.1% |
-| Port Ansel, 4,000,000 | Visits: 500 m | 92.3% | 95.7% | 133.2% | 171.5% |
+| Port Ansel, 4,000,000 | Visits: 500 m | 92.3% | 94.9% | 133.2% | 163.3% |
 | Port Ansel, 4,000,000 | Present: 1000 m | 87.8% | 94.9% | 9.9% | 11.8% |
-| Port Ansel, 4,000,000 | Visits: 1000 m | 98.5% | 98.7% | 71.0% | 75.0% |
+| Port Ansel, 4,000,000 | Visits: 1000 m | 98.5% | 98.5% | 71.0% | 72.1% |
 | Port Ansel, 4,000,000 | Present: 2000 m | 90.2% | 97.3% | 4.5% | 5.6% |
-| Port Ansel, 4,000,000 | Visits: 2000 m | 97.5% | 98.8% | 44.4% | 42.2% |
-| Halvern, 400,000 | Forecast: around the stadium, filling | 97.2% / 95.8% | 95.1% / 89.5% | 44.7% / 84.7% | 41.1% / 73.5% |
+| Port Ansel, 4,000,000 | Visits: 2000 m | 97.5% | 98.8% | 44.4% | 41.4% |
+| Halvern, 400,000 | Forecast: around the stadium, filling | 97.2% / 95.8% | 95.1% / 89.5% | 44.7% / 84.7% | 40.3% / 70.4% |
 | Halvern, 400,000 | Forecast: steady, 250 and 500 m | 99.3% / 99.3% | 99.5% / 98.8% | 36.6% / 38.1% | 39.7% / 40.7% |
-| Halvern, 400,000 | Forecast: steady, 1 and 2 km | 95.6% / 95.8% | 96.8% / 96.9% | 20.1% / 21.9% | 21.5% / 23.4% |
-| Port Ansel, 400,000 | Forecast: around the stadium, filling | 98.6% / 93.1% | 92.4% / 90.3% | 42.1% / 81.7% | 39.0% / 78.2% |
+| Halvern, 400,000 | Forecast: steady, 1 and 2 km | 95.6% / 95.8% | 96.8% / 96.0% | 20.1% / 21.9% | 21.5% / 22.8% |
+| Port Ansel, 400,000 | Forecast: around the stadium, filling | 98.6% / 93.1% | 92.4% / 90.3% | 42.1% / 81.7% | 39.0% / 77.4% |
 | Port Ansel, 400,000 | Forecast: steady, 250 and 500 m | 95.0% / 95.2% | 96.8% / 96.3% | 34.2% / 35.4% | 37.3% / 39.0% |
-| Port Ansel, 400,000 | Forecast: steady, 1 and 2 km | 96.7% / 97.1% | 97.5% / 97.6% | 19.0% / 20.7% | 20.3% / 22.0% |
-| Halvern, 4,000,000 | Forecast: steady, 250 and 500 m | 80.9% / 81.7% | 90.7% / 91.8% | 24.8% / 26.4% | 29.9% / 34.9% |
-| Halvern, 4,000,000 | Forecast: steady, 1 and 2 km | 89.5% / 93.9% | 91.4% / 93.7% | 10.6% / 13.4% | 12.0% / 17.5% |
-| Port Ansel, 4,000,000 | Forecast: steady, 250 and 500 m | 79.7% / 84.6% | 91.5% / 94.0% | 27.2% / 28.5% | 31.4% / 39.4% |
-| Port Ansel, 4,000,000 | Forecast: steady, 1 and 2 km | 92.8% / 94.2% | 95.9% / 96.7% | 9.6% / 12.6% | 11.3% / 20.8% |
+| Port Ansel, 400,000 | Forecast: steady, 1 and 2 km | 96.7% / 97.1% | 97.5% / 97.5% | 19.0% / 20.7% | 20.3% / 21.3% |
+| Halvern, 4,000,000 | Forecast: steady, 250 and 500 m | 80.9% / 81.7% | 90.7% / 90.5% | 24.8% / 26.4% | 29.6% / 30.5% |
+| Halvern, 4,000,000 | Forecast: steady, 1 and 2 km | 89.5% / 93.9% | 91.0% / 93.3% | 10.6% / 13.4% | 11.4% / 13.6% |
+| Port Ansel, 4,000,000 | Forecast: steady, 250 and 500 m | 79.7% / 84.6% | 91.5% / 91.6% | 27.2% / 28.5% | 31.0% / 31.7% |
+| Port Ansel, 4,000,000 | Forecast: steady, 1 and 2 km | 92.8% / 94.2% | 95.8% / 96.5% | 9.6% / 12.6% | 10.5% / 12.8% |
 | Halvern, 400,000 | Place: Landmarks: present, 500+ | 99.1% | 99.6% | 7.4% | 6.0% |
 | Halvern, 400,000 | Place: Landmarks: present, 150 to 499 | 84.7% | 89.1% | 20.6% | 23.3% |
 | Halvern, 400,000 | Place: Landmarks: visitors, 500+ | 94.1% | 99.0% | 15.7% | 31.6% |
