@@ -6,11 +6,13 @@
 
 **Cause.** `Sealer.choose` decided a gap when no proxy held a report of the epoch, whatever the tables carried.
 
-**Fix.** Such an epoch is sealed like any other while every report of the last epoch that had any still stands, and no table is lost. If it then counts under k phones, it is a gap after all.
+**Fix.** Such an epoch is sealed like any other while every report of the last epoch that had any still stands, and no table is lost. If it then counts under k phones, or under 99% of that epoch's, it is a gap after all.
 A recording's hole is sealed only if that holds for all of it, so longer holes stay gaps from their start. `FeedSilenceDetector` counts epochs without reports, not gaps, so its alert comes no later.
 
-Sealing until the last report expires would add an epoch with half of the phones. After a feed has closed, nothing would show that they are missing.
+A first fix lacked the 99%. The `core4` tester, a model, showed that phones of earlier epochs then run out unseen: 6,000 of 10,000 at coverage 1 after a feed closed. A JSON source's were called missing, though they had switched off.
 
-**Tests.** Three in `CarryTest`. `StorageAudit` now checks epochs without reports too.
+**What is left.** If over 1% of the phones run out in an epoch between two batches, it is still a gap. Without a report, the proxies can't tell phones that switched off from a feed that has ended. `CarryTest.batchesWhosePhonesSwitchOffLeaveNoGap` is expected to fail.
+
+**Tests.** Five in `CarryTest`. `StorageAudit` now checks epochs without reports too.
 
 **Cost.** When every feed stops, counts go on from carried reports for 20 s before the gap begins, as they always did when only some feeds stopped.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -57,6 +58,44 @@ class CarryTest {
     cluster.world.runFor(70_000);
 
     assertThat(weights(cluster)).containsExactly(100, 100, 100);
+  }
+
+  @Test
+  void anEpochWithoutReportsIsAGapOnceEarlierEpochsPhonesRunOut() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(11_000 - cluster.world.nowMillis() % 10_000);
+    cluster.sendCrowd(feed, 100, cluster.world.nowMillis());
+    cluster.world.runFor(10_000);
+    cluster.sendCrowd(feed, 60, cluster.world.nowMillis());
+    cluster.finish(feed);
+    cluster.world.runFor(60_000);
+
+    assertThat(weights(cluster)).containsExactly(100, 100, 100);
+  }
+
+  @Test
+  void batchesWhosePhonesSwitchOffNeverShowThemAsMissingBetweenBatches() {
+    assertThat(released(afterShrinkingBatches())).allMatch(manifest -> manifest.coverage() >= 0.99);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "core-19: an epoch between batches is a gap if over 1% of the phones run out in it")
+  void batchesWhosePhonesSwitchOffLeaveNoGap() {
+    assertThat(released(afterShrinkingBatches())).hasSize(7);
+  }
+
+  /** A batch every 20 s, as by JSON, each with 3% fewer phones. */
+  private static ProxyCluster afterShrinkingBatches() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.mute("a");
+    cluster.world.runFor(12_500 - cluster.world.nowMillis() % 10_000);
+    for (int batch = 0; batch < 4; batch++) {
+      cluster.sendCrowd(feed, 1000 - 30 * batch, cluster.world.nowMillis());
+      cluster.world.runFor(batch < 3 ? 20_000 : 12_000);
+    }
+    return cluster;
   }
 
   @Test

@@ -1,5 +1,6 @@
 package throng.proxy.sealing;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import java.math.RoundingMode;
 import java.util.Collection;
@@ -40,6 +41,7 @@ record EpochDraft(
   private static final long CATCH_UP_MILLIS = 60_000;
 
   private static final long HOUR_MILLIS = 3_600_000;
+  private static final double NEARLY_ALL = 0.99;
 
   EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
     this(epoch, admitted, parameters, catalog, before, false);
@@ -88,6 +90,21 @@ record EpochDraft(
     long oldest = epochs.referenceMillis(later) - rules().carryMillis();
     return before.recent().stream()
         .anyMatch(each -> epochs.startMillis(each.epoch()) >= oldest && each.hadReports());
+  }
+
+  /**
+   * Whether an epoch without reports still counts nearly all the phones of the last that had any.
+   * If more have run out, nothing tells whether they are off or their reports are yet to come.
+   */
+  boolean carriesEnough(long phones) {
+    long had =
+        Lists.reverse(before.recent()).stream()
+            .filter(Decision::hadReports)
+            .limit(1)
+            .flatMap(decision -> decision.shards().stream())
+            .mapToLong(Decision.Shard::phones)
+            .sum();
+    return phones >= Math.max(rules().k(), NEARLY_ALL * had);
   }
 
   /** The carry, rounded up. */

@@ -273,7 +273,7 @@ public final class Sealer {
               }
               TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
               if (tallied.onlyNotices()
-                  || (!plan.hasReports() && tallied.phones() < draft.rules().k())) {
+                  || (!plan.hasReports() && !draft.carriesEnough(tallied.phones()))) {
                 return decide(draft.before(), draft.gap(survey.inventories()));
               }
               CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);
