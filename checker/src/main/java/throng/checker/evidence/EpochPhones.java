@@ -35,9 +35,7 @@ public final class EpochPhones {
     /** Its last position may be outside the service area, so no fault is needed to lose it. */
     OPTIONAL,
     /** It would be, but for a fault or overload. Its row says where it is missed. */
-    KEPT_OUT,
-    /** It was shed, and has switched off since. Coverage may miss it or not. */
-    GONE
+    KEPT_OUT
   }
 
   /** The phone's first row. */
@@ -167,9 +165,7 @@ public final class EpochPhones {
 
   /** Whether the phone may be counted at this row's position. */
   public boolean positioned(int row) {
-    return !is(NOWHERE, row)
-        && presence(row) != Presence.KEPT_OUT
-        && presence(row) != Presence.GONE;
+    return !is(NOWHERE, row) && presence(row) != Presence.KEPT_OUT;
   }
 
   /** The number of phones with a presence. */

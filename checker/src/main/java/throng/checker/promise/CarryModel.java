@@ -111,7 +111,6 @@ public final class CarryModel {
     private final long epoch;
     private final long oldest;
     private final long closeMillis;
-    private final List<ReportSheet> later;
 
     /** What the proxies took before this epoch may have been forgotten. */
     private final long rememberedFrom;
@@ -125,9 +124,6 @@ public final class CarryModel {
       oldest = oldestMillis(parameters, epoch);
       closeMillis = epochs.endMillis(epoch) + parameters.graceMillis();
 
-      later =
-          reports.takenBetween(
-              epochs.endMillis(epoch), epochs.endMillis(epoch) + parameters.carryMillis());
       // An epoch is sealed during the next, or later if a fault is quick to follow.
       rememberedFrom =
           times.carryAtRisk().stream()
@@ -244,10 +240,7 @@ public final class CarryModel {
           .filter(row -> !row.taken || row.sheet.sentMillis(row.phone) < epochs.endMillis(epoch))
           .limit(1)
           .forEach(this::offer);
-      boolean wasShed = lastShed != Epochs.NONE && lastShed < epoch && !rows.isEmpty();
-      return wasShed && later.stream().noneMatch(sheet -> sheet.sent(rows.get(0).phone))
-          ? Presence.GONE
-          : Presence.KEPT_OUT;
+      return Presence.KEPT_OUT;
     }
 
     /** Adds where a report puts its phone, unless that is outside the service area. */

@@ -49,11 +49,9 @@ public final class CoverageCheck {
     int keptOut;
     int unknown;
     int optional;
-    int gone;
 
     void add(Presence presence) {
-      gone += presence == Presence.GONE ? 1 : 0;
-      all += presence == Presence.GONE ? 0 : 1;
+      all++;
       keptOut += presence == Presence.KEPT_OUT ? 1 : 0;
       unknown += presence == Presence.UNKNOWN ? 1 : 0;
       optional += presence == Presence.OPTIONAL ? 1 : 0;
@@ -119,9 +117,8 @@ public final class CoverageCheck {
     long fewest = in.keptOut + Math.max(0, missing - out.unknown - in.optional - out.optional);
     long most = in.keptOut + Math.max(0, Math.min(in.unknown, missing));
     boolean nobody =
-        in.keptOut + out.keptOut + in.gone + out.gone == 0
-            && (missing <= 0 || in.unknown + out.unknown == 0);
-    double lowest = (double) (in.all - most) / (in.all + in.gone);
+        in.keptOut + out.keptOut == 0 && (missing <= 0 || in.unknown + out.unknown == 0);
+    double lowest = (double) (in.all - most) / in.all;
     double highest = (double) (in.all - fewest) / in.all;
     boolean wrong =
         in.all >= FEWEST_PHONES && (coverage < lowest - DOUBT || coverage > highest + DOUBT);
