@@ -337,6 +337,22 @@ class TownCoverageTest extends TwoTowns {
 
   /** With most tables lost, each phone that was remembered used to stand for several. */
   @Test
+  void noListedTileHasFewerThanKPhones() {
+    cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    Feed dead = cluster.feed("east");
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    east = new Town(cluster, Town.EAST, ProxyCluster.K - 1, dead);
+    west.periodMillis = 10_000;
+    east.periodMillis = 10_000;
+    run(30_000);
+    killEast();
+    restart(2, false);
+    run(40_000);
+
+    assertThat(released()).allMatch(each -> ProxyCluster.coverage(each).districts().isEmpty());
+  }
+
+  @Test
   void aTotalUnderKLeavesNoTraceInCoverage() {
     List<List<EpochCoverage>> seen =
         LongStream.range(1, ProxyCluster.K)
