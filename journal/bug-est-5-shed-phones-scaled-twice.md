@@ -6,7 +6,7 @@
 
 **Cause.** The scan drops a shed phone from the table. `Visits` took that for silence, which a phone at rest outlasts by four carries. The gateway then divided the whole count by the share taken.
 
-**Fix.** `Visits` is told who is shed. Such a phone's visit ends at once, and it is watched on like a silent one. When it is taken again it enters at once, with the ration that it got back.
+**Fix.** `Visits` is told who is shed. Such a phone's visit ends at once, and it is watched on like a silent one. With the next report that is taken it enters at once, with the ration that it got back.
 
 **Test.** `VisitsTest.aShedPhoneIsNotPresentAndIsAgainOnceItIsTaken`.
 

@@ -242,7 +242,9 @@ final class WatchedPhone {
     }
     int seconds = stay < 0 || unseen ? 0 : Math.min(LONG_ENOUGH, stay + elapsedSeconds);
     long needed = index.minStayMillis(place);
-    if (sign == Sign.SHED || (needed > 0 && (sign != Sign.SHOWN || seconds * 1000L < needed))) {
+    // With no min_stay, a stay is waiting only if its phone was shed. It may have left since.
+    boolean waits = needed > 0 || stay >= 0;
+    if (sign == Sign.SHED || (waits && (sign != Sign.SHOWN || seconds * 1000L < needed))) {
       return seconds;
     }
     return counter.enter(phone, place, driven) ? COUNTED : RATIONED;

@@ -118,6 +118,18 @@ class VisitsTest {
     assertThat(visits.tally().visitorsToday(1)).isOne();
   }
 
+  @Test
+  void aShedPhoneMakesNoNewVisitUntilItReports() {
+    index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 0)));
+    report(100, false);
+    visits = visits.step(++epoch, index, CARRY, phone -> true).finish();
+
+    PlaceTally eased = silence();
+    assertThat(eased.present(1)).isZero();
+    assertThat(eased.visits(1)).isOne();
+    assertThat(report(100, false).present(1)).isOne();
+  }
+
   /** It drives along a road 6 m outside, 120 m an epoch, and one fix errs by 10 m. */
   @Test
   @ExpectedToFail(
