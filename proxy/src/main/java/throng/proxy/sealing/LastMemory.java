@@ -73,7 +73,7 @@ final class LastMemory {
   }
 
   /** Drops the tiles that are no longer served. */
-  private static <T> SortedMap<Integer, T> moved(SortedMap<Integer, T> tiles, Grid from, Grid to) {
+  static <T> SortedMap<Integer, T> moved(SortedMap<Integer, T> tiles, Grid from, Grid to) {
     SortedMap<Integer, T> moved = new TreeMap<>();
     tiles.forEach(
         (tile, value) -> {
