@@ -242,6 +242,13 @@ final class MissingPhones {
 
   private void miss(SourceHealth health) {
     Source source = health.next(sources);
+    if (source.forgotten()
+        && health.dead()
+        && health.phones() == 0
+        && !lacksForgottenPhones(SourceHealth::dead, SLACK)) {
+      // New sources have as many phones. That their number may fall again is no loss.
+      return;
+    }
     if (source.forgotten() && known()) {
       // Over a longer silence, the number of phones that are on may well have changed.
       boolean recent = source.heard() > source.forgottenIn() - draft.missingEpochs();

@@ -87,6 +87,29 @@ class SwitchedOffPhonesTest extends TwoTowns {
     assertThat(afterFault()).noneMatch(each -> Double.isNaN(each.coverage()));
   }
 
+  /** The count then rises and falls each minute, and is never at its peak for a whole carry. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 30_000, 40_000})
+  void norDoPhonesThatReportEarlyInEachMinuteAfterALostLedger(int intoMinuteMillis) {
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    east = new Town(cluster, Town.EAST, PHONES, null);
+    east.periodMillis = 30_000;
+    runByMinutes(240_000 - cluster.world.nowMillis() % 60_000 + intoMinuteMillis + 2000);
+    restart(3, true);
+    runByMinutes(130_000);
+    before = released().size();
+    runByMinutes(100_000);
+
+    assertThat(afterFault()).hasSize(10).allMatch(each -> each.coverage() == 1);
+  }
+
+  private void runByMinutes(long millis) {
+    for (long left = millis; left > 0; left -= 500) {
+      east.feed = cluster.world.nowMillis() % 60_000 < 30_000 ? west.feed : null;
+      run(500);
+    }
+  }
+
   @Test
   void aSuccessorThatLacksAThinTownDoesNotEmptyIt() {
     Feed both = cluster.feed("both");
