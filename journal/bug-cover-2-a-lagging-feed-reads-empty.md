@@ -17,12 +17,12 @@ missing unless it is counted. So is one whose report comes in the last epoch tha
 |---|---|
 | A source fails if it refuses over a third as late | The first fix. A smaller lag did not show, and a lower threshold would keep an hour of switched-off phones for a feed with a few stragglers. |
 | Notices for `future` reports, and for any age | Phones whose own clocks are wrong would lower coverage for good, and CAMARA gives no answer under 0.99. A recording that is fed by mistake would load the proxies. These are [counted](bug-cover-9-a-feed-of-refused-rows-reads-empty.md) instead. |
-| Any source's notice | A late copy of another feed would take its phones over. While a table has the phone, only its own source's notices hold. |
+| Only the notices of a phone's own source | A feed that [starts again with a lag](bug-cover-14-restarted-feed-that-lags.md) is another source. |
 
 **Tests.** `TownCoverageTest.aFeedThatRunsBehindOrAheadLacksThePhonesThatItRefuses`, and `RefusedReportsCoverageTest`.
 
 **Cost.** An open feed whose every phone really switches off at once is taken to have failed. Close it instead. A late report costs the proxies a row, once a phone and epoch, and
 a feed or JSON request with such rows ends only when their epoch is published. If 1% of an area's phones are always too late, CAMARA has no answer there.
 
-**Limits.** A feed that is only a late copy of another makes phones that have switched off missing, for as long as it lags. A report that counts in two epochs is taken to be in time,
+**Limits.** Late reports can make [phones that have switched off missing](bug-cover-15-late-reports-lower-coverage.md). A report that counts in two epochs is taken to be in time,
 so a lag of 15 to 20 s can cost phones that report every 30 s without showing.

@@ -133,8 +133,7 @@ final class ShardScan {
         if (Rows.isNotice(time)) {
           outcomes.refuse(row, Verdict.LATE);
           sources.addNotice(high(reports[at + MOTION]));
-          // Another source may only be a late copy of the phone's own.
-          notice = !known || high(reports[at + MOTION]) == source ? at : notice;
+          notice = at;
           continue;
         }
         if (!known) {
@@ -174,7 +173,9 @@ final class ShardScan {
       } else if (heardTime >= window.oldest() && (fixTime != SILENT || reported)) {
         countNowhere(rank, position, motion, fixTime, heardTime, noticed);
       } else if (notice != NO_ROW && high(reports[notice + POSITION]) != Rows.NO_POSITION) {
-        keepOut(rank, reports[notice + POSITION], high(reports[notice + MOTION]), noticed);
+        // The notice may be a late copy's, which must not take a failing source's phones over.
+        int owner = known && isFailing(source) ? source : high(reports[notice + MOTION]);
+        keepOut(rank, reports[notice + POSITION], owner, noticed);
       } else if (fixTime != NO_FIX && noticed > 0) {
         keepOut(rank, position, source, noticed);
       } else if (fixTime != NO_FIX) {
@@ -230,6 +231,10 @@ final class ShardScan {
         rank, placed ? position : 0, motion, times(placed ? fixTime : NO_FIX, heardTime, noticed));
   }
 
+  private boolean isFailing(int source) {
+    return Arrays.binarySearch(failing, source) >= 0;
+  }
+
   private static long times(int fixTime, int heardTime, int noticed) {
     return pack(fixTime, heardTime << NOTICE_BITS | noticed);
   }
@@ -248,7 +253,7 @@ final class ShardScan {
    * sealer knows whether it is, and only after the scan.
    */
   private void miss(long rank, long position, int source, boolean silentBefore, int heardTime) {
-    if (silentBefore && Arrays.binarySearch(failing, source) < 0) {
+    if (silentBefore && !isFailing(source)) {
       return;
     }
     long cell = grid.cellAt((int) position, high(position));
