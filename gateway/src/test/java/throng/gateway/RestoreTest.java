@@ -192,6 +192,25 @@ class RestoreTest {
         .contains("storage has lost");
   }
 
+  @Test
+  void aPlaceThatOneOldDiskRetiredBeforeEpochsThatHaveClosedStays() {
+    Catalog first = cluster.world.catalog();
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(10_000);
+    String before = cluster.get("/v1/places").text();
+    Place retired =
+        first.places().get(0).retiredAt(cluster.world.parameters().epochs().slot(FIRST));
+    Catalog old = new Catalog(9, first.nodes(), List.of(retired), first.keys(), List.of());
+    Signed abandoned = Signed.sign(old.encode(), cluster.world.signingKey());
+    Network proxy = cluster.world.client("old-proxy", Role.PROXY).network();
+    cluster.world.await(
+        proxy.call(cluster.servers.get(0).node(), PublishProtocol.CATALOG, abandoned, 1000));
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.get("/v1/places").text()).isEqualTo(before);
+    assertThat(cluster.servers).filteredOn(at -> at.service().status().catalog() == 9).hasSize(1);
+  }
+
   /** Fills every cache of gateway 0, and gives the disks of the history that is left behind. */
   private List<SimDisk> restoreAfterMuchAsking() {
     publisher.publish(FIRST, FORK);

@@ -98,6 +98,24 @@ public record Catalog(
     return follows(replaced ? earlier.withChanges(earlier.changes.subList(0, last)) : earlier);
   }
 
+  /** Whether this gives an epoch up to {@code last} other rules or places than another does. */
+  public boolean backdates(Catalog other, Epochs epochs, long last) {
+    return last != Epochs.NONE
+        && !(changesThrough(last).equals(other.changesThrough(last))
+            && placesThrough(epochs.slot(last)).equals(other.placesThrough(epochs.slot(last))));
+  }
+
+  private List<RuleChange> changesThrough(long epoch) {
+    return standing(changes).stream().filter(change -> change.from() <= epoch).toList();
+  }
+
+  private List<Place> placesThrough(long slot) {
+    return places.stream()
+        .filter(place -> place.fromSlot() <= slot)
+        .map(place -> place.untilSlot() <= slot ? place : place.retiredAt(Place.FOREVER))
+        .toList();
+  }
+
   private Catalog withChanges(List<RuleChange> others) {
     return new Catalog(version, nodes, places, keys, revoked, gaps, others);
   }

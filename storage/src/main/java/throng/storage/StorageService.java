@@ -104,7 +104,7 @@ public final class StorageService implements Service {
     maintenance =
         new MaintenanceScheduler(
             new SpanMaintenance.Tools(context, store, writes, scrubber, metrics), () -> assignment);
-    catchUp = new StartupCatchUp(context, store, forks, maintenance::takeStock);
+    catchUp = new StartupCatchUp(context, store, forks, this::onCaughtUp);
     reads = new ReadHandler(context.loop(), store, assignment.replicas().placement(), scrubber);
     AreaCache areas = new AreaCache();
     sums = new SumHandler(context.loop(), frames.epochsPerSpan(), reads, areas);
@@ -310,6 +310,11 @@ public final class StorageService implements Service {
     metrics.quarantined().set(store.quarantine().size());
     metrics.absent().set(assignment.absent().size());
     metrics.diskFailed().set(store.disk().problem().isPresent() ? 1 : 0);
+  }
+
+  private void onCaughtUp() {
+    writes.onCaughtUp();
+    maintenance.takeStock();
   }
 
   private boolean isConfirmed() {

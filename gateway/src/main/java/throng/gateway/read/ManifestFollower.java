@@ -267,14 +267,19 @@ public final class ManifestFollower {
     }
   }
 
-  /** One old disk may show a higher version, from before a restore, that takes changes back. */
+  /**
+   * One old disk may show a higher version, from before a restore, that takes changes back or
+   * alters closed epochs.
+   */
   private boolean isLive(Catalog newer) {
     List<Node> servers = catalog.nodes(Role.STORAGE);
     long showing =
         servers.stream()
             .filter(server -> catalogsShown.getOrDefault(server, -1L) >= newer.version())
             .count();
-    return Quorum.reached(showing, servers.size()) || revocations.applyTo(newer).follows(catalog);
+    return Quorum.reached(showing, servers.size())
+        || (revocations.applyTo(newer).follows(catalog)
+            && !newer.backdates(catalog, frames.epochs(), range.newest()));
   }
 
   private void takeManifest(

@@ -96,7 +96,7 @@ public final class LedgerReconciler {
     this.ledgerClient = ledgerClient;
     this.storage = storage;
     loop = context.loop();
-    catalogs = new CatalogArbiter(context.settings().catalog());
+    catalogs = new CatalogArbiter(context.settings());
     ledgerUpAt = loop.elapsedMillis();
     catalogAgreedAt = loop.elapsedMillis();
     context.router().answer(BackupProtocol.RECONCILE, call -> askAgain());
@@ -307,7 +307,7 @@ public final class LedgerReconciler {
 
   private Optional<Catalog> lostCatalog() {
     Catalog ledgers = ledgerClient.catalog();
-    return Optional.of(catalogs.wanted(ledgers))
+    return Optional.of(catalogs.wanted(ledgers, ledgerClient.now()))
         .filter(wanted -> wanted.version() > ledgers.version());
   }
 

@@ -78,6 +78,30 @@ class RevocationTest {
   }
 
   @Test
+  void anOldDisksSettingForAnHourThatHasSinceClosedIsNotTaken() {
+    cluster.world.runFor(40_000);
+    Catalog first = cluster.world.catalog();
+    RuleChange was = RuleChange.initial(cluster.world.parameters());
+    long thisHour = cluster.world.nowMillis() / 3_600_000 * 360;
+    RuleChange raised =
+        new RuleChange(thisHour, was.bounds(), 40, was.carryMillis(), was.retentionMillis());
+
+    claim(
+        1,
+        new Catalog(
+            5,
+            first.nodes(),
+            first.places(),
+            List.of(),
+            List.of("edge"),
+            List.of(),
+            List.of(raised)));
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(6, List.of("edge")));
+  }
+
+  @Test
   void whatMostOfStorageHoldsOutlastsAChangeThatARecoveryCommitted() {
     propose(catalog(2, List.of(), LEAKED, key("never confirmed")));
 

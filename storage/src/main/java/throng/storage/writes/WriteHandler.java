@@ -54,6 +54,7 @@ public final class WriteHandler {
   private final BooleanSupplier confirmed;
   private CompletableFuture<?> adopting = CompletableFuture.completedFuture(null);
   private @Nullable String contradiction;
+  private boolean caughtUp;
 
   public WriteHandler(
       Loop loop,
@@ -119,6 +120,11 @@ public final class WriteHandler {
     return adopting;
   }
 
+  /** Notes that this server has caught up since its start. */
+  public void onCaughtUp() {
+    caughtUp = true;
+  }
+
   /** The last contradiction. It stays until a restart, since a person has to look into it. */
   public Optional<String> problem() {
     return Optional.ofNullable(contradiction);
@@ -139,7 +145,9 @@ public final class WriteHandler {
     // Until one is published here, ours is the settings', which an older build may have written.
     Predicate<Catalog> follows =
         store.catalogs().published() < 0 ? theirs::mayFollow : theirs::follows;
+    // A server that has kept up was given each change before it began. Proxies send it any other.
     return theirs.version() > store.catalogs().published()
+            && !(caughtUp && theirs.backdates(ours, frames.epochs(), store.chain().newest()))
             && (theirs.version() <= ours.version() || follows.test(ours))
         ? catalog(signed)
         : CompletableFuture.completedFuture(null);
