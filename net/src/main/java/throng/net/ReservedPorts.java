@@ -5,13 +5,15 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,10 +88,18 @@ public final class ReservedPorts implements AutoCloseable {
   }
 
   private static boolean areFree(int first, int count) {
-    try {
-      for (int port = first; port < first + count; port++) {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-      }
+    return IntStream.range(first, first + count)
+        .allMatch(port -> isFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)));
+  }
+
+  /**
+   * Whether a server could listen there. The probe itself does not listen: a process that another
+   * thread is starting inherits it for a moment, and would then make the port look taken.
+   */
+  public static boolean isFree(InetSocketAddress address) {
+    try (Socket probe = new Socket()) {
+      probe.setReuseAddress(true);
+      probe.bind(address);
       return true;
     } catch (IOException inUse) {
       return false;

@@ -3,7 +3,6 @@ package throng.cluster.folder;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,11 +42,6 @@ public final class LocalPorts {
   }
 
   public static boolean free(String host, int port) {
-    try (ServerSocket socket = new ServerSocket()) {
-      socket.bind(new InetSocketAddress(host, port));
-      return true;
-    } catch (IOException taken) {
-      return false;
-    }
+    return ReservedPorts.isFree(new InetSocketAddress(host, port));
   }
 }

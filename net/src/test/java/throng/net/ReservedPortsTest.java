@@ -1,0 +1,47 @@
+package throng.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class ReservedPortsTest {
+  private static final int PROCESSES = 50;
+
+  @Test
+  void aPortWithAServerIsNotFree() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(ReservedPorts.isFree(loopback(server.getLocalPort()))).isFalse();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aPortStaysFreeWhileAnotherThreadStartsProcesses() throws Exception {
+    FutureTask<Void> starting =
+        new FutureTask<>(
+            () -> {
+              for (int i = 0; i < PROCESSES; i++) {
+                new ProcessBuilder("true").start().waitFor();
+              }
+              return null;
+            });
+    try (ReservedPorts ports = ReservedPorts.reserve(1)) {
+      new Thread(starting).start();
+      do {
+        assertThat(ReservedPorts.isFree(loopback(ports.first()))).isTrue();
+      } while (!starting.isDone());
+    }
+    starting.get();
+  }
+
+  private static InetSocketAddress loopback(int port) {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  }
+}
