@@ -154,21 +154,28 @@ final class ReportAccumulator {
     }
   }
 
+  /** The rows of a missed parcel that a later epoch took, and those that it shed. */
+  record SecondTry(long epoch, BitSet taken, BitSet shed) {}
+
   /**
-   * Adds the rows of a parcel that missed its epoch to the open one, if they are recent enough, and
-   * returns those that were. Under the feed clock, a feed that has ended opens no further epoch.
+   * Adds the rows of a parcel that missed its epoch to the open one, if they are recent enough. Under the feed clock, a feed that has ended opens no further epoch.
    */
-  synchronized BitSet addAgain(PendingParcel missed) {
-    BitSet taken = new BitSet();
-    if (feedClock && ended) {
-      return taken;
-    }
+  synchronized SecondTry addAgain(PendingParcel missed) {
     long epoch = epochAfter(missed);
+    SecondTry result = new SecondTry(epoch, new BitSet(), new BitSet());
+    if (feedClock && ended) {
+      return result;
+    }
     Rows rows = missed.rows();
     PendingParcel parcel = null;
     for (int row = 0; row < missed.size(); row++) {
       long timeMillis = epochs.startMillis(missed.epoch) + rows.time(row);
-      if (carried(timeMillis, epoch) && admits(rows.phone(row), epoch)) {
+      if (!carried(timeMillis, epoch)) {
+        continue;
+      }
+      if (!admits(rows.phone(row), epoch)) {
+        result.shed.set(row);
+      } else {
         // A parcel of their own, so that they keep the time at which they were first sent.
         if (parcel == null) {
           parcel = new PendingParcel(epoch, missed.shard, missed.sentMillis, missed.size());
@@ -184,10 +191,10 @@ final class ReportAccumulator {
             (int) (timeMillis - epochs.startMillis(epoch)));
         moved += rows.time(row) < 0 ? 0 : 1;
         added();
-        taken.set(row);
+        result.taken.set(row);
       }
     }
-    return taken;
+    return result;
   }
 
   /**

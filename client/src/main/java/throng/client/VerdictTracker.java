@@ -1,13 +1,13 @@
 package throng.client;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Rows;
@@ -93,6 +93,11 @@ final class VerdictTracker {
 
   /** A row whose verdict is null will get one as part of another parcel. A notice gets none. */
   void answer(PendingParcel parcel, IntFunction<@Nullable Verdict> verdictOfRow) {
+    answer(parcel, verdictOfRow, row -> parcel.epoch);
+  }
+
+  private void answer(
+      PendingParcel parcel, IntFunction<@Nullable Verdict> verdictOfRow, IntToLongFunction epochOfRow) {
     if (parcel.answered) {
       return;
     }
@@ -101,7 +106,7 @@ final class VerdictTracker {
       for (int row = 0; row < parcel.size(); row++) {
         Verdict verdict = verdictOfRow.apply(row);
         if (verdict != null && !Rows.isNotice(parcel.rows().time(row))) {
-          listener.onVerdict(parcel.tag(row), parcel.epoch, verdict, parcel.sentMillis, now);
+          listener.onVerdict(parcel.tag(row), epochOfRow.applyAsLong(row), verdict, parcel.sentMillis, now);
         }
       }
     }
@@ -120,9 +125,20 @@ final class VerdictTracker {
     if (parcel.answered) {
       return;
     }
-    boolean again = parcel.ifMissing == Verdict.LATE || parcel.ifMissing == Verdict.UNAVAILABLE;
-    BitSet resent = again ? accumulator.addAgain(parcel) : new BitSet();
-    answer(parcel, row -> resent.get(row) ? null : missed(parcel, row));
+    if (parcel.ifMissing != Verdict.LATE && parcel.ifMissing != Verdict.UNAVAILABLE) {
+      answer(parcel, row -> missed(parcel, row));
+      return;
+    }
+    ReportAccumulator.SecondTry again = accumulator.addAgain(parcel);
+    answer(
+        parcel,
+        row -> {
+          if (again.shed().get(row)) {
+            return ownReason(parcel, row, Verdict.OVERLOADED);
+          }
+          return again.taken().get(row) ? null : missed(parcel, row);
+        },
+        row -> again.shed().get(row) ? again.epoch() : parcel.epoch);
   }
 
   /** Answers for a parcel whose fate nobody can prove. */

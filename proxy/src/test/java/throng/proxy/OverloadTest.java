@@ -139,6 +139,21 @@ class OverloadTest {
         .allMatch(each -> each.epoch == each.sentAt / 10_000);
   }
 
+  @Test
+  void aReportThatMissesItsEpochAndIsShedByTheNextIsOverloadedThere() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "     ", CAPACITY);
+    Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+    World world = cluster.world;
+    world.schedule(START + 29_000 - world.nowMillis(), () -> world.isolate(List.of("a")));
+    world.schedule(START + 35_000 - world.nowMillis(), world::heal);
+
+    run(cluster, feeds, new int[] {USUAL, 2 * PEAK, 2 * PEAK, 2 * PEAK}, false);
+
+    assertThat(cluster.totals()).doesNotContainKeys(Verdict.LATE, Verdict.UNAVAILABLE);
+    assertThat(verdicts(cluster, 3, Verdict.OVERLOADED))
+        .anyMatch(each -> each.sentAt < START + 30_000);
+  }
+
   /** Each phone reports once an epoch; a {@code rough} one is 1 to 7 s late, and loses some. */
   private static void run(ProxyCluster cluster, Feed[] feeds, int[] phones, boolean rough) {
     World world = cluster.world;
