@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -113,5 +114,18 @@ class ReplayEndingTest extends Recordings {
       assertThat(cluster.replay.finish()).isEqualTo(more == 1);
       assertThat(cluster.clock).isEqualTo(NOW + 9);
     }
+  }
+
+  @Test
+  @ExpectedToFail("feed-26: a last epoch that is too thin is a loss only if its rows come last")
+  void aLastEpochThatIsTooThinToFollowIsALossInAnyOrder() {
+    Cluster cluster = new Cluster(NOW, ROOMY);
+    for (int phone = 0; phone < 100; phone++) {
+      for (int epoch = 0; epoch < (phone < 2 ? 11 : 10); epoch++) {
+        cluster.add(phone, NOW + epoch);
+      }
+    }
+
+    assertThat(cluster.replay.finish()).isTrue();
   }
 }

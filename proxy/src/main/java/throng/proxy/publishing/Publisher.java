@@ -56,6 +56,9 @@ public final class Publisher {
   private boolean recording;
   private @Nullable String problem;
 
+  /** The oldest release when the problem came. Another proxy may have published it since. */
+  private long problemEpoch = Epochs.NONE;
+
   public Publisher(
       NodeContext context,
       PrivateKey key,
@@ -81,7 +84,9 @@ public final class Publisher {
 
   /** Why the oldest release is still unpublished, if this proxy has tried. */
   public Optional<String> problem() {
-    return Optional.ofNullable(ledgerClient.now().unpublished().isEmpty() ? null : problem);
+    List<Release> unpublished = ledgerClient.now().unpublished();
+    boolean stands = !unpublished.isEmpty() && unpublished.get(0).decision().epoch() == problemEpoch;
+    return Optional.ofNullable(stands ? problem : null);
   }
 
   /** Starts whatever is due. */
@@ -189,6 +194,7 @@ public final class Publisher {
 
   private void backOff(CallException failure) {
     problem = "can't publish: " + failure.getMessage();
+    problemEpoch = oldest;
     notBefore = loop.elapsedMillis() + RETRY_MILLIS;
   }
 }
