@@ -111,6 +111,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-28: a leader whose site was slow handed the lead to its site-mate](bug-core-28-the-lead-goes-to-a-slow-site-mate.md)
 - [core-29: "All is well" with a slow disk on a follower or a storage server](bug-core-29-a-slow-disk-is-called-well.md)
 - [core-30: "All is well" while a storage server was cut off from every proxy, or every gateway](bug-core-30-a-cut-off-server-is-called-well.md)
+- [core-31: an old failure to publish stayed in `status`](bug-core-31-an-old-failure-to-publish-stayed-in-status.md)
+- [core-32: "All is well" while a storage server's links are too slow to use](bug-core-32-a-server-on-slow-links-is-called-well.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -140,6 +142,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-22: A file whose every row was `inaccurate` passed for a success](bug-feed-22-all-rows-inaccurate-exit-0.md)
 - [feed-23: A good recording was refused as `sparse`, with exit 0](bug-feed-23-crowd-refused-as-sparse.md)
 - [feed-24: Rows with a quoted note of several lines were `invalid`](bug-feed-24-quoted-note-refused.md)
+- [feed-25: a report that missed its epoch and was then shed was `late` or `unavailable`](bug-feed-25-a-shed-second-try-was-late.md)
+- [feed-26: whether a thin last epoch is a loss depends on the rows' order](bug-feed-26-a-thin-ending-depends-on-the-order.md)
 
 ### The operator's tools
 
@@ -168,6 +172,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-23: the documented upgrade counted phones twice](bug-ops-23-upgrade-counts-phones-twice.md)
 - [ops-24: with one of four servers dead, the other three never got ready after a restart](bug-ops-24-restart-with-a-server-down.md)
 - [ops-25: an interrupted `node add` left a node that could never start](bug-ops-25-interrupted-node-add.md)
+- [ops-26: an old disk's changes were taken backdated](bug-ops-26-an-old-disk-backdates-changes.md)
 
 ### Coverage
 
@@ -183,6 +188,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-10: an overload made the proxies forget a dead feed's phones](bug-cover-10-an-overload-forgets-the-missing.md)
 - [cover-11: coverage climbed to 1 while a tenth of the shards stayed cut off](bug-cover-11-cut-off-shards-fade-from-coverage.md)
 - [cover-12: five regressions, and a near one, of the new coverage](bug-cover-12-regressions-of-the-new-coverage.md)
+- [cover-13: phones that report once a minute kept coverage unknown for an hour](bug-cover-13-minute-phones-keep-coverage-unknown.md)
+- [cover-14: a feed that started again with a lag read as an empty town at coverage 1](bug-cover-14-restarted-feed-that-lags.md)
+- [cover-15: late reports lower coverage with nobody missing](bug-cover-15-late-reports-lower-coverage.md)
 
 ### Leaks and ways in
 
@@ -198,6 +206,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-10: limits of privacy, keys and the audit log](bug-leak-10-limits-of-privacy-and-keys.md)
 - [leak-11: a full disk tore a line of the audit log, and a callback's secret could get in](bug-leak-11-audit-log-torn-line.md)
 - [leak-12: `node recover` sent a second cloak, and jammed the cluster](bug-leak-12-recovery-sends-a-second-cloak.md)
+- [leak-13: widening the service area leaves a missing crowd in the wrong tile](bug-leak-13-widening-splits-a-dark-tile.md)
 
 ### Estimates, forecasts and the map
 
@@ -217,6 +226,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-14: a thin city got "no data" in place of "below threshold"](bug-est-14-thin-city-has-no-data.md)
 - [est-15: an area's forecast `people` was seven times all the phones there are](bug-est-15-a-crowd-that-comes-again-and-again.md)
 - [est-16: passers-by were forecast as present at a place with a `min_stay`](bug-est-16-passers-by-forecast-as-present.md)
+- [est-17: a forecast that storage was too slow for stayed missing](bug-est-17-a-slow-forecast-is-remembered.md)
+- [est-18: a shed phone entered a named place again with no report](bug-est-18-a-shed-phone-returns-without-a-report.md)
 
 ### Tests and the release
 
@@ -226,3 +237,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-4: CI's fault runs passed over known failures](bug-test-4-the-fault-runs-passed-over-known-failures.md)
 - [test-5: tests that had been loosened](bug-test-5-loosened-tests.md)
 - [test-6: the build still called itself 0.3.0](bug-test-6-build-called-itself-0.3.0.md)
+- [test-7: a probe made its own port look taken](bug-test-7-a-probe-made-its-own-port-look-taken.md)

@@ -26,5 +26,4 @@ A span's turn now ends once its log is deleted.
 ## Two more, loosened by other fixes
 
 - `BackupIT` had come to restore three lost disks only from a damaged backup, with `--partial`. It now runs a plain `restore` too.
-- `PlaceForecastTest` lost its check that a blank place has no forecast, when the gateway took over that decision. **Still loose.**
-  One attempt in `OwnCountsTest` failed and was dropped: its blank place has a `min` of 60 from random cells, and the gateway withholds an estimate only under k. It needs a place whose cells are empty too.
+- `PlaceForecastTest` lost its check that a blank place has no forecast, when the gateway took over that decision. It is back, as `PlaceForecastAnswerTest.aBlankPlaceHasNoForecast`.

@@ -158,7 +158,8 @@ final class ReportAccumulator {
   record SecondTry(long epoch, BitSet taken, BitSet shed) {}
 
   /**
-   * Adds the rows of a parcel that missed its epoch to the open one, if they are recent enough. Under the feed clock, a feed that has ended opens no further epoch.
+   * Adds the rows of a parcel that missed its epoch to the open one, if they are recent enough.
+   * Under the feed clock, a feed that has ended opens no further epoch.
    */
   synchronized SecondTry addAgain(PendingParcel missed) {
     long epoch = epochAfter(missed);

@@ -97,7 +97,9 @@ final class VerdictTracker {
   }
 
   private void answer(
-      PendingParcel parcel, IntFunction<@Nullable Verdict> verdictOfRow, IntToLongFunction epochOfRow) {
+      PendingParcel parcel,
+      IntFunction<@Nullable Verdict> verdictOfRow,
+      IntToLongFunction epochOfRow) {
     if (parcel.answered) {
       return;
     }
@@ -106,7 +108,8 @@ final class VerdictTracker {
       for (int row = 0; row < parcel.size(); row++) {
         Verdict verdict = verdictOfRow.apply(row);
         if (verdict != null && !Rows.isNotice(parcel.rows().time(row))) {
-          listener.onVerdict(parcel.tag(row), epochOfRow.applyAsLong(row), verdict, parcel.sentMillis, now);
+          listener.onVerdict(
+              parcel.tag(row), epochOfRow.applyAsLong(row), verdict, parcel.sentMillis, now);
         }
       }
     }

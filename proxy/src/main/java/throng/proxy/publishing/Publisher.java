@@ -85,7 +85,8 @@ public final class Publisher {
   /** Why the oldest release is still unpublished, if this proxy has tried. */
   public Optional<String> problem() {
     List<Release> unpublished = ledgerClient.now().unpublished();
-    boolean stands = !unpublished.isEmpty() && unpublished.get(0).decision().epoch() == problemEpoch;
+    boolean stands =
+        !unpublished.isEmpty() && unpublished.get(0).decision().epoch() == problemEpoch;
     return Optional.ofNullable(stands ? problem : null);
   }
 
