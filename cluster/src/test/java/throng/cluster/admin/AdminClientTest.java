@@ -3,6 +3,7 @@ package throng.cluster.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -388,6 +389,8 @@ class AdminClientTest {
               context.router().answer(AdminProtocol.PROPOSE, this::decide);
               return new Stub(name, shown);
             }));
+    // A caller that was refused does not dial again for 50 ms. No real node starts so quickly.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(60));
   }
 
   private Current decide(Catalog proposal) {
