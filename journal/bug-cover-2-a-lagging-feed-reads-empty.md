@@ -25,4 +25,4 @@ missing unless it is counted. So is one whose report comes in the last epoch tha
 a feed or JSON request with such rows ends only when their epoch is published. If 1% of an area's phones are always too late, CAMARA has no answer there.
 
 **Limits.** Late reports can make [phones that have switched off missing](bug-cover-15-late-reports-lower-coverage.md). A report that counts in two epochs is taken to be in time,
-so a lag of 15 to 20 s can cost phones that report every 30 s without showing.
+so a lag of 15 to 20 s can cost phones that report every 30 s without showing. As such a lag ends, one epoch's coverage can be 0.04 too high.
