@@ -238,3 +238,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-5: tests that had been loosened](bug-test-5-loosened-tests.md)
 - [test-6: the build still called itself 0.3.0](bug-test-6-build-called-itself-0.3.0.md)
 - [test-7: a probe made its own port look taken](bug-test-7-a-probe-made-its-own-port-look-taken.md)
+- [test-8: a stub started before its caller would dial again](bug-test-8-a-stub-started-within-a-refusal.md)
