@@ -73,9 +73,9 @@ final class Corrections {
           range("/3/answer/people", 659, 355, 962, 260, 963),
           range("/3/answer/peak", 659, 413, 904, 260, 963),
           range("/3/answer/mean", 557, 260, 853, 260, 913),
-          range("/4/answer/people", 444, 409, 479, 407, 493),
-          range("/4/answer/peak", 421, 394, 448, 380, 459),
-          range("/4/answer/mean", 407, 384, 430, 380, 442));
+          range("/4/answer/people", 444, 409, 479, 397, 488),
+          range("/4/answer/peak", 421, 394, 448, 376, 447),
+          range("/4/answer/mean", 407, 384, 430, 376, 430));
 
   private Corrections() {}
 
