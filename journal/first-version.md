@@ -51,3 +51,19 @@ At 4 million, 99.96% of reports are counted and the rest are `sparse`. Proxies t
 On a noisy host, a commit just before it (`6833ef6`) gave 3.43, 3.73 and 3.76 million against 1.39, 1.31 and 1.03.
 These short runs include much compiling, but leave out most of the forecast's work, which needs five minutes of history.
 [The hour's run](../docs/benchmarks.md#an-hour) is the fairer figure for a cluster in service.
+
+## Version 2 against 0.3.0
+
+Release 0.3.0 (`bf29581`) and version 2 (`14e3a3a`) ran in turn, three times each, with 4 million punctual phones. Every gate held, and the 600 answers checked in each run were right.
+
+```sh
+./throng bench --warmup 80s --duration 50s --samples 100
+```
+
+| Version | Cores, all servers | Phones a core, millions | Count p99, ms | After the fault | Slowest to countable, s |
+|---|---|---|---|---|---|
+| 0.3.0 | 1.15, 1.17, 1.01 | 3.47, 3.41, 3.94 | 6.4, 6.3, 5.5 | 7.3, 7.1, 6.0 | 12.7, 12.7, 12.7 |
+| 2 | 1.44, 1.40, 1.34 | **2.78, 2.85, 2.99** | 8.3, 8.5, 7.3 | 8.6, 10.4, 7.8 | 12.5, 12.7, 12.5 |
+
+Version 2 serves 18% fewer phones a core. It also keeps every phone's last report on two proxies, draws a holdback and works out estimates. Proxies take 0.60 cores
+(0.44 in 0.3.0), storage 0.26 (0.22) and the gateway 0.54 (0.49). These short runs include much compiling, but leave out most of the forecast's work, which needs five minutes of history.
