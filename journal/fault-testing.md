@@ -210,3 +210,16 @@ a closed answer changed, or P5 to P7 broken. Within the budget, every report was
 
 All 26 planted bugs were caught. The two of P2 were caught by under a second, so a starved machine could pass for them.
 `--full-size` and separate machines were not run.
+
+## The runs of release 0.4.0
+
+All are on `360a987`, side by side on one machine, with four cores and 30,000 phones each. Those of 70 s have `--faults kill,split,empty-disk,old-disk,mute,isolate,flipped-bit,torn-write,full-disk`.
+
+| `chaos` | Slowest from sending to counting, of 7 s | Result |
+|---|---|---|
+| `--duration 70s`, seeds 21, 5101, 5104 and 5105 | 3.4 to 4.3 s | Pass |
+| `--duration 2m`, seeds 5102 and 5103 | 3.9 and 4.4 s | Pass |
+| `--seed 3 --once-each --faults overload` | 4.5 s | Passes |
+| `--seed 22 --duration 2m` | 3.5 s | **Fails** availability in one epoch: [core-33](bug-core-33-an-epoch-counted-under-99-percent.md) |
+
+Only seeds 3 and 5105 had a `coverage` under 1 to check. `--full-size`, on 16 cores, recovered from 15 rounds, but was ended after ten minutes, before it gave a result. The planted bugs were not run on this commit.
