@@ -111,8 +111,8 @@ class LostDataIT {
 
   private void aDeletedFolderHeals() throws Exception {
     JsonNode pid = throng.node(DIR, "storage-1").get("pid");
-    MoreFiles.deleteRecursively(data("storage-1"), RecursiveDeleteOption.ALLOW_INSECURE);
-    MoreFiles.deleteRecursively(data("gateway-1"), RecursiveDeleteOption.ALLOW_INSECURE);
+    deleteAtOnce("storage-1");
+    deleteAtOnce("gateway-1");
     awaitHealthy();
     assertThat(files("", ".segment")).hasSize(allSegments());
     assertThat(throng.node(DIR, "storage-1").get("pid")).isEqualTo(pid);
@@ -122,6 +122,12 @@ class LostDataIT {
           () -> Stream.of("lock", "parameters").map(data(node)::resolve).allMatch(Files::exists));
     }
     awaitCompaction();
+  }
+
+  /** The node writes as it runs, so its folder is first moved away in one step. */
+  private void deleteAtOnce(String node) throws IOException {
+    Path away = Files.move(data(node), home.resolve(node));
+    MoreFiles.deleteRecursively(away, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
   /** {@code node start} would wait half a minute for the losses to be repaired. */

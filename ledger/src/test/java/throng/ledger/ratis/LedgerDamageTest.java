@@ -68,7 +68,9 @@ class LedgerDamageTest {
     try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
       Proxy victim = cluster.leader();
       cluster.commit("before");
-      MoreFiles.deleteRecursively(victim.folder(), RecursiveDeleteOption.ALLOW_INSECURE);
+      // The member writes as it runs, so its folder is first moved away in one step.
+      Path away = Files.move(victim.folder(), home.resolve("away"));
+      MoreFiles.deleteRecursively(away, RecursiveDeleteOption.ALLOW_INSECURE);
 
       eventually(() -> assertThat(victim.folder().resolve("raft")).exists());
       cluster.commit("after");
@@ -100,7 +102,10 @@ class LedgerDamageTest {
       Path probe = Files.createDirectories(victim.folder().resolve("probe/in the way"));
       Path log = victim.files("current").get(0);
       Path away = Files.move(log, home.resolve("away"));
-      cluster.commit(leader, "rolls the segment", RatisSettings.SEGMENT.getSizeInt());
+      // In parts, since a whole segment that is appended again would make a snapshot due.
+      for (int part = 0; part < 4; part++) {
+        cluster.commit(leader, "rolls the segment " + part, RatisSettings.SEGMENT.getSizeInt() / 4);
+      }
       eventually(() -> assertThat(victim.problems()).contains("has stopped", "takes no writes"));
       cluster.commit("without it");
 
