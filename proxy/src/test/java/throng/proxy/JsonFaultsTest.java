@@ -70,7 +70,56 @@ class JsonFaultsTest {
   void aClientOfASlowProxyIsCountedInTime(int delayMillis) {
     world.delay("proxy-" + follower, delayMillis);
     world.runFor(3000);
+    assertThat(waitsOfAClientThatTriesTheNext()).allMatch(millis -> millis <= 14_000);
+  }
 
+  /** As in a collection, or when a feed's first large bodies meet cold code. */
+  @ParameterizedTest
+  @ValueSource(ints = {350, 400, 450, 500, 600, 1000})
+  void aProxyThatStoodStillAFewTimesTakesReportsAtOnce(int stallMillis) {
+    world.runFor(3000);
+    stutter(5, stallMillis);
+
+    List<CompletableFuture<Response>> responses = new ArrayList<>();
+    for (int body = 0; body < 30; body++) {
+      responses.add(post(follower, "b" + body + "-"));
+      world.runFor(230);
+    }
+    responses.forEach(response -> assertCounted(world.await(response)));
+  }
+
+  @Test
+  void soDoesOneThatStandsStillWhileARequestFindsTheOthers() {
+    world.runFor(3000);
+    world.delay("proxy-" + follower, 20);
+    CompletableFuture<Response> response = post(follower, "a");
+    world.runFor(30);
+    stutter(1, 1100);
+    assertCounted(world.await(response));
+  }
+
+  @Test
+  void oneThatKeepsStandingStillAnswers503() {
+    stutter(35, 450);
+    assertThat(world.await(post(follower, "a")).status()).isEqualTo(503);
+  }
+
+  private void stutter(int times, int millis) {
+    for (int i = 0; i < times; i++) {
+      cluster.proxies.get(follower).pause();
+      world.runFor(millis);
+      cluster.proxies.get(follower).resume();
+      world.runFor(5);
+    }
+  }
+
+  private static void assertCounted(Response response) {
+    assertThat(new String(response.body(), UTF_8))
+        .contains("counted")
+        .doesNotContain("refused", "unknown");
+  }
+
+  private List<Long> waitsOfAClientThatTriesTheNext() {
     List<CompletableFuture<Long>> waits = new ArrayList<>();
     for (int body = 0; body < 100; body++) {
       String phones = "b" + body + "-";
@@ -84,14 +133,12 @@ class JsonFaultsTest {
                           : CompletableFuture.completedFuture(first))
               .thenApply(
                   response -> {
-                    assertThat(new String(response.body(), UTF_8))
-                        .contains("counted")
-                        .doesNotContain("refused", "unknown");
+                    assertCounted(response);
                     return world.nowMillis() - sentAt;
                   }));
       world.runFor(230);
     }
-    assertThat(waits.stream().map(world::await)).allMatch(millis -> millis <= 14_000);
+    return waits.stream().map(world::await).toList();
   }
 
   private CompletableFuture<Response> post(int proxy, String phones) {

@@ -59,6 +59,9 @@ public final class JsonIntake implements Admission {
   /** A request that has not found the other proxies by then is better sent to one of them. */
   private static final long CONNECT_MILLIS = 1000;
 
+  /** That wait is counted in steps, so that time in which this process stands still is left out. */
+  private static final long CONNECT_STEP_MILLIS = 100;
+
   private final NodeContext context;
   private final byte[] phoneKey;
   private final PeerClient peers;
@@ -164,7 +167,7 @@ public final class JsonIntake implements Admission {
     if (admission.isRevoked(Objects.requireNonNull(request.caller()).name())) {
       return problem(403, "this feed's certificate is revoked");
     }
-    if (peers.apart().isEmpty() || peers.passedOver()) {
+    if (!peers.passesReportsOn()) {
       return CompletableFuture.completedFuture(
           later(request, 503, "this proxy can't pass reports on in time; try another"));
     }
@@ -201,17 +204,25 @@ public final class JsonIntake implements Admission {
                         answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
-    return context
-        .loop()
-        .hedged(waited, CONNECT_MILLIS, () -> waited.complete(null))
-        .thenCompose(
-            over -> {
-              if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
-                return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
-              }
-              offer(feed, rows, answers);
-              return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
-            });
+    giveUpAfter(CONNECT_MILLIS, waited);
+    return waited.thenCompose(
+        over -> {
+          if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
+            return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
+          }
+          offer(feed, rows, answers);
+          return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
+        });
+  }
+
+  private void giveUpAfter(long millis, CompletableFuture<Void> waited) {
+    if (millis <= 0) {
+      waited.complete(null);
+    } else if (!waited.isDone()) {
+      context
+          .loop()
+          .schedule(CONNECT_STEP_MILLIS, () -> giveUpAfter(millis - CONNECT_STEP_MILLIS, waited));
+    }
   }
 
   private static void offer(Feed feed, List<Row> rows, List<Answer> answers) {

@@ -34,13 +34,13 @@ import throng.proxy.wire.ProxyProtocol.Heartbeat;
  * costs time.
  */
 public final class PeerClient {
-  private static final long HEARTBEAT_MILLIS = 200;
+  static final long HEARTBEAT_MILLIS = 200;
   private static final long SILENCE_MILLIS = 700;
   private static final long CALL_MILLIS = 20_000;
   private static final long HEARTBEAT_CALL_MILLIS = 2000;
 
   /** A peer that has sent nothing for this long says nothing about this proxy's own links. */
-  private static final long CONTACT_MILLIS = 3000;
+  static final long CONTACT_MILLIS = 3000;
 
   private final NodeContext context;
   private final Loop loop;
@@ -54,6 +54,7 @@ public final class PeerClient {
   private List<Node> nodes = List.of();
   private Shards shards = new Shards(nodes);
   private final StallDetector stalls;
+  private final OwnSlowness ownSlowness = new OwnSlowness();
   private final long boot;
   private final Map<String, Long> boots = new HashMap<>();
   private long pulsedAt;
@@ -62,42 +63,6 @@ public final class PeerClient {
   private record Call(Node to, CompletableFuture<?> result) {}
 
   private record Reliance(Collection<String> proxies, CompletableFuture<?> result) {}
-
-  private static final class Peer {
-    final RoundTrips heartbeats;
-
-    /** These share the work's connection. Heartbeats stay quick while copies pile up on it. */
-    final RoundTrips probes;
-
-    final Slowness slowness = new Slowness();
-    long heardAt;
-    boolean failed;
-    long heldMillis;
-
-    /** When its last heartbeat came, whether as a call or as an answer. */
-    long toldAt;
-
-    /** Its own {@link #roundTripMillis()}. */
-    long toldRoundTripMillis;
-
-    /** How many proxies it can't reach. */
-    int toldDown;
-
-    /** Whether it finds this proxy slow. */
-    boolean toldSlow;
-
-    /** A peer is taken to be up until it has had the time to say so. */
-    Peer(Loop loop) {
-      heartbeats = new RoundTrips(loop, HEARTBEAT_MILLIS);
-      probes = new RoundTrips(loop, HEARTBEAT_MILLIS);
-      heardAt = loop.elapsedMillis();
-      toldAt = heardAt - CONTACT_MILLIS;
-    }
-
-    long roundTripMillis() {
-      return Math.max(heartbeats.millis(), probes.millis());
-    }
-  }
 
   /** {@code onTime} runs whenever the cluster's time may have moved. */
   public PeerClient(
@@ -230,6 +195,11 @@ public final class PeerClient {
     return Quorum.reached(judges.stream().filter(peer -> peer.toldSlow).count(), judges.size());
   }
 
+  /** Whether reports that are sent on from here can get their second copy in time. */
+  public boolean passesReportsOn() {
+    return !apart().isEmpty() && !ownSlowness.slow();
+  }
+
   /**
    * Whether the proxies that this one can't reach may have both copies of a report, while another
    * that could lead reaches more.
@@ -336,6 +306,7 @@ public final class PeerClient {
     pulsedAt = now;
     failCallsTo(node -> !up(node));
     judgeSlowness();
+    ownSlowness.tick(now, passedOver(), paused > 0);
   }
 
   private void judgeSlowness() {

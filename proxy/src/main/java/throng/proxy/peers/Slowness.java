@@ -19,6 +19,9 @@ final class Slowness {
 
   private static final int MAX_TICKS = 50;
 
+  /** The longest that one lag is remembered. */
+  static final int LASTING_TICKS = FORGIVEN_TICKS + MAX_TICKS;
+
   private boolean lagging;
   private int owedTicks;
   private int slowTicks;
@@ -34,7 +37,7 @@ final class Slowness {
 
   /** Whether it has been slow for longer than one lag is remembered. */
   boolean lasting() {
-    return slowTicks > FORGIVEN_TICKS + MAX_TICKS;
+    return slowTicks > LASTING_TICKS;
   }
 
   /** Takes the peer's round trip, that of most peers, and the least that counts as a lag. */
@@ -42,7 +45,7 @@ final class Slowness {
     lagging = lagMillis >= limitMillis && lagMillis > TIMES_SLOWER * usualMillis;
     owedTicks =
         lagging
-            ? Math.min(owedTicks + REMEMBERED_TICKS, FORGIVEN_TICKS + MAX_TICKS)
+            ? Math.min(owedTicks + REMEMBERED_TICKS, LASTING_TICKS)
             : Math.max(owedTicks - 1, 0);
     slowTicks = slow() ? slowTicks + 1 : 0;
   }
