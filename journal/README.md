@@ -240,3 +240,5 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-6: the build still called itself 0.3.0](bug-test-6-build-called-itself-0.3.0.md)
 - [test-7: a probe made its own port look taken](bug-test-7-a-probe-made-its-own-port-look-taken.md)
 - [test-8: a stub started before its caller would dial again](bug-test-8-a-stub-started-within-a-refusal.md)
+- [test-9: a proxy that had stood still for a moment turned JSON away](bug-test-9-a-stall-turned-json-away.md)
+- [test-10: a test deleted a folder while its node wrote in it](bug-test-10-a-folder-deleted-while-it-was-written.md)
