@@ -171,6 +171,12 @@
         <version>33.8.0-jre</version>
       </dependency>
       <dependency>
+        <groupId>com.googlecode.libphonenumber</groupId>
+        <artifactId>libphonenumber</artifactId>
+        <!-- Its tables decide phones' hashes, so a new version needs a step in the changelog. -->
+        <version>9.0.43</version>
+      </dependency>
+      <dependency>
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
         <version>4.1.0</version>

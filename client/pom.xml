@@ -16,5 +16,9 @@
       <groupId>throng</groupId>
       <artifactId>throng-net</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.googlecode.libphonenumber</groupId>
+      <artifactId>libphonenumber</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -15,4 +15,20 @@ short base-62 ids differ only by it. For that reason a name of under 8 character
 **Cost.** Most numbers and UUIDs get a new hash. Nothing stored holds one, but proxies' memory does. A phone that reports through an old and a new feed is two phones for one `carry`,
 and two visitors of a named place that day. So old feeds must stop one `carry` before new ones start, or before the proxies are restarted together.
 
-**Limits.** A number with and without its country code is two phones. Case-sensitive ids such as `AB3` and `ab3` are one: 1.3% of all base-62 ids of three characters are lost so, and 0.4% of four.
+## Country codes
+
+A number with and without its country code was still two phones. A plus is often lost, so `+447400123456`, `447400123456` and `7400123456` must all be one, and the digits alone must show the code.
+`CountryCodes` takes it off if libphonenumber says that they are a valid mobile number with one.
+
+| Option | Why not |
+|---|---|
+| Keep the last nine digits | It merges IMSIs, and the numbers of different area codes. |
+| Take off any country code, by its length | Brazil's national numbers then lose their area codes, and ids such as 31000000001 and 32000000001 are one. |
+| A setting for the home country | It is no safe default, and every feed would have to agree on it. |
+
+`PhoneNamesTest.aNumberIsOnePhoneWithAndWithoutItsCountryCode` failed before the fix, for all 12 numbers. `idsThatAreCountedUpOrOfOtherAreasStayApart` holds the other side.
+
+**Cost.** One national number in two countries is one phone. The library's version is part of the hash. Case-sensitive ids such as `AB3` and `ab3` are one, by the same choice of k over a count:
+1.3% of all base-62 ids of three characters are lost so, and 0.4% of four.
+
+**Left.** A national prefix other than 0, such as Russia's 8 or Hungary's 06, can't be told from digits without the country. `orWithAPrefixThatOnlyItsOwnCountryDials` is expected to fail.

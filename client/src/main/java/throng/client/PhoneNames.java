@@ -131,7 +131,7 @@ public final class PhoneNames {
     if (DIGIT.matchesAllOf(name)) {
       // A spreadsheet drops leading zeros, and a dialled number may have 00 for its plus.
       name = CharMatcher.is('0').trimLeadingFrom(name);
-      return name.isEmpty() ? "0" : name;
+      return name.isEmpty() ? "0" : CountryCodes.without(name);
     }
     return Normalizer.normalize(name, Normalizer.Form.NFC);
   }

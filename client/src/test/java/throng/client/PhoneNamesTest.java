@@ -2,9 +2,13 @@ package throng.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PhoneNamesTest {
   @ParameterizedTest
@@ -77,5 +81,47 @@ class PhoneNamesTest {
   void aPhoneHasOneNameHoweverItIsFormatted(String text, String name) {
     assertThat(PhoneNames.problem(text)).isEmpty();
     assertThat(PhoneNames.canonical(text)).isEqualTo(name);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "+1 202 555 0143, (202) 555-0143",
+    "12025550143, 2025550143",
+    "+44 7400 123456, 07400 123456",
+    "+44 (0)7400 123456, 447400123456",
+    "+39 347 123 4567, 347 123 4567",
+    "0033612345678, 06 12 34 56 78",
+    "+49 151 23456789, 0151 23456789",
+    "+55 31 96123 4567, 31961234567",
+    "+86 131 2345 6789, 13123456789",
+    "+45 20 12 34 56, 20123456",
+    "+354 611 1234, 6111234",
+    // Without its code, this one is also a number of Norway's with that.
+    "+1 479 234 5678, 4792345678"
+  })
+  void aNumberIsOnePhoneWithAndWithoutItsCountryCode(String international, String national) {
+    assertThat(PhoneNames.canonical(international)).isEqualTo(PhoneNames.canonical(national));
+  }
+
+  @Test
+  @ExpectedToFail("feed-7: a prefix other than 0 can't be told without knowing the country")
+  void orWithAPrefixThatOnlyItsOwnCountryDials() {
+    assertThat(PhoneNames.canonical("8 912 345 6789"))
+        .isEqualTo(PhoneNames.canonical("+7 912 345 6789"));
+  }
+
+  @Test
+  void idsThatAreCountedUpOrOfOtherAreasStayApart() {
+    List<String> names = new ArrayList<>();
+    for (long series = 0; series < 100; series++) {
+      for (long id = 1; id <= 100; id++) {
+        names.add(String.valueOf(series * 100_000_000 + id));
+        names.add(String.valueOf(222_010_000_000_000L + series * 1_000_000_000 + id));
+      }
+    }
+    for (int area : List.of(11, 21, 31, 41, 51, 61, 71, 81, 91)) {
+      names.add("+55" + area + "961234567");
+    }
+    assertThat(names).map(PhoneNames::canonical).doesNotHaveDuplicates();
   }
 }
