@@ -4,8 +4,9 @@
 
 **Cause.** The fix of [feed-3](bug-feed-3-rows-vanish.md) took any line with as many separators as the header for a row between two stray quotes. It also gave up after 16 line breaks.
 
-**Fix.** A further line is taken for a row only if two of its fields are also numbers, as a position's are. A row may have 256 line breaks, and 65,536 characters.
+**Fix.** A further line is taken for a row only if it also has a time, and two numbers for a position. The first fix asked only for the numbers, and refused `12, 14, High St, Soho, London, W1, UK`. A row may have 256 line breaks, and 65,536 characters.
 
 **Test.** `ReportCsvTest.aQuotedNoteMayHaveManyLinesAndCommas` failed before the fix.
 
-**Limits.** A note with a line that is as wide as a row, and has two bare numbers, is still refused. A row with no numbers that lies between two stray quotes is read as part of a note, where it would have been `invalid`.
+**Left, and no fix is possible.** A note that holds a whole report is, byte for byte, a row between two stray quotes, and is read as that. `aQuotedNoteMayHoldAWholeReport` is expected to fail.
+A line with no time that lies between two stray quotes is read as part of a note, as RFC 4180 has it, where it would have been `invalid`.

@@ -15,4 +15,5 @@ each of at least ten rows above. Refusing every file without a final line break 
 
 **Cost.** A whole file whose last value happens to be its shortest needs a final line break, and the message says so.
 
-**Limits.** A plain file that is cut at a line's end, or whose cut value is as long as some whole one, looks whole. No reader can tell; gzip can.
+**Left, and no fix is possible.** A plain file that is cut at a line's end, or whose cut value is as long as some whole one, is itself a valid file. No reader can tell; gzip can.
+`ReportCsvTest.aFileThatIsCutAtTheEndOfALineIsAnError` is expected to fail.

@@ -17,4 +17,11 @@ such as `0.1 km/h`, and a later header that can't be read or has another separat
 
 **Cost.** A file with signed degrees and a hemisphere column must lose that column.
 
-**Limit.** A later header in which no name is known can't be told from a bad row. It is `invalid`, and the rows below it are read by the header before.
+## A header in which no name is known
+
+It was `invalid`, and the rows below it were read by the header before: swapped, or all `invalid`, with exit 0. Stopping at every line of words was rejected, since `not,a,valid,row` must harm no other row.
+So `UnknownHeaders` holds the rows below such a line back until one reads like the row above it, and stops `feed` at the tenth that does not.
+`ReportCsvTest.stopsAtAHeaderOfUnknownNamesBeforeItMisreadsARow` failed before the fix.
+
+**Left.** If time and position stay in their columns, nothing tells such a header from a bad row, and a change in the other columns is missed.
+`stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion` is expected to fail.

@@ -18,6 +18,9 @@ import throng.client.input.ReportLayout.Choices;
 
 /** The line of a report CSV that names its columns. A title or blank lines may come before it. */
 final class Header {
+  /** A phone, a time, and two numbers for a position. */
+  static final int REQUIRED = 4;
+
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_LINE = 20;
   private static final int MAX_LISTED_CHARS = 400;
@@ -103,7 +106,7 @@ final class Header {
 
   /** Whether a line has room for a phone and a time, and two numbers for a position. */
   private boolean looksLikeRow() {
-    return width >= 4 && names.stream().filter(Header::isNumber).count() >= 2;
+    return width >= REQUIRED && names.stream().filter(Header::isNumber).count() >= 2;
   }
 
   /** Whether a text is made of what numbers are. */

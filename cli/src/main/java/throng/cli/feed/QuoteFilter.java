@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,7 @@ final class QuoteFilter extends Reader {
       if (more == null) {
         return UNCLOSED;
       }
-      wide += pieces(more) >= width.getAsInt() && mayHavePosition(more) ? 1 : 0;
+      wide += pieces(more) >= width.getAsInt() && mayBeReport(more) ? 1 : 0;
       if (wide > 1) {
         return UNCLOSED;
       }
@@ -90,13 +91,11 @@ final class QuoteFilter extends Reader {
     return whole.text;
   }
 
-  private boolean mayHavePosition(String line) {
-    return Splitter.on(separator)
-            .trimResults(AROUND_NUMBER)
-            .splitToStream(line)
-            .filter(Header::isNumber)
-            .count()
-        >= 2;
+  /** Whether a line has a time, and two numbers for a position. */
+  private boolean mayBeReport(String line) {
+    List<String> fields = Splitter.on(separator).trimResults(AROUND_NUMBER).splitToList(line);
+    return fields.stream().filter(Header::isNumber).count() >= 2
+        && fields.stream().anyMatch(RowParser::isTime);
   }
 
   private int pieces(String text) {

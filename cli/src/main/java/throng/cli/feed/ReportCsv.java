@@ -36,7 +36,19 @@ final class ReportCsv {
    *
    * @param problem why its fields can't be told apart, if so
    */
-  record Fields(Header header, CsvRecord record, long line, @Nullable String problem) {}
+  record Fields(Header header, CsvRecord record, long line, @Nullable String problem) {
+    String text(ReportField field) {
+      return header.text(record, field);
+    }
+
+    boolean hasNumber(ReportField field) {
+      return Header.isNumber(text(field));
+    }
+
+    boolean hasPosition() {
+      return problem == null && hasNumber(ReportField.LAT) && hasNumber(ReportField.LON);
+    }
+  }
 
   private final Lines lines;
   private final Choices choices;
@@ -74,7 +86,8 @@ final class ReportCsv {
    * @throws IOException if the input is cut short or damaged
    * @throws IllegalArgumentException at a line that the rows below it can't be read by
    */
-  void split(Consumer<Fields> rows) throws IOException {
+  void split(Consumer<Fields> consumer) throws IOException {
+    UnknownHeaders rows = new UnknownHeaders(consumer);
     char separator = first.separator;
     QuoteFilter text = new QuoteFilter(lines, separator, () -> header.width);
     for (CsvRecord row : Header.parser(separator).ofCsvRecord(text)) {
@@ -82,20 +95,21 @@ final class ReportCsv {
       if (Header.blankFrom(row, 0)) {
         continue;
       }
-      boolean fits = header.fits(row);
-      if (fits && hasNumber(row, ReportField.LAT) && hasNumber(row, ReportField.LON)) {
+      Fields fields = new Fields(header, row, line, header.fits(row) ? null : misfit(row));
+      if (fields.hasPosition()) {
         checkWhole(row, line);
         shortestEnd = Math.min(shortestEnd, row.getField(header.width - 1).length());
         rowsUnderHeader++;
-        rows.accept(new Fields(header, row, line, null));
+        rows.add(fields);
       } else {
-        odd(new Fields(header, row, line, fits ? null : misfit(row)), rows);
+        odd(fields, rows);
       }
     }
+    rows.release();
   }
 
   /** Takes a line that is no plain row. */
-  private void odd(Fields fields, Consumer<Fields> rows) throws IOException {
+  private void odd(Fields fields, UnknownHeaders rows) throws IOException {
     CsvRecord row = fields.record;
     long line = fields.line;
     if (row.getFields().stream().anyMatch(field -> field.contains(Gzip.AS_TEXT))) {
@@ -107,18 +121,23 @@ final class ReportCsv {
       if (rowsUnderHeader == 0) {
         header.checkUnits(row, line);
       }
-      rows.accept(fields);
+      if (isWords(row)) {
+        rows.addSuspect(fields);
+      } else {
+        rows.add(fields);
+      }
     } else if (next.separator != first.separator) {
       throw new IllegalArgumentException(
           "line " + line + ": this header has another separator than the first; feed it apart");
     } else if (fields.problem != null
-        && (hasNumber(row, ReportField.LAT) || hasNumber(row, ReportField.LON))) {
+        && (fields.hasNumber(ReportField.LAT) || fields.hasNumber(ReportField.LON))) {
       String cause = "it runs into the header of another file, with no line break";
       if (!endsLikeHeader(next)) {
         throw new IllegalArgumentException("line " + line + ": " + cause);
       }
-      rows.accept(new Fields(header, row, line, cause));
+      rows.add(new Fields(header, row, line, cause));
     } else {
+      rows.release();
       follow(next);
     }
   }
@@ -141,8 +160,14 @@ final class ReportCsv {
     }
   }
 
-  private boolean hasNumber(CsvRecord row, ReportField field) {
-    return Header.isNumber(header.text(row, field));
+  /** Whether a line has a name for each value that a report needs, and no value. */
+  private boolean isWords(CsvRecord row) {
+    List<String> fields =
+        row.getFieldCount() == 1 ? Header.of(0, row.getField(0), choices).names : row.getFields();
+    return fields.stream().noneMatch(Header::isNumber)
+        && fields.stream().filter(field -> !PhoneNames.isNoValue(field.strip())).distinct().count()
+            >= Header.REQUIRED
+        && fields.stream().noneMatch(RowParser::isTime);
   }
 
   private @Nullable Header asHeader(CsvRecord row, long line) {

@@ -3,6 +3,7 @@ package throng.cli.feed;
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +34,13 @@ final class RowParser {
 
     BadRow(Fields row, ReportField field, String cause) {
       this(
-          text(row, field).isBlank()
+          row.text(field).isBlank()
               ? field + " is missing"
-              : field + " " + ReportLayout.quoted(text(row, field)) + " " + cause);
+              : field + " " + ReportLayout.quoted(row.text(field)) + " " + cause);
     }
   }
+
+  private static final ReportTimes ANY_ZONE = new ReportTimes(ZoneOffset.UTC);
 
   private final ReportTimes times;
 
@@ -52,7 +55,7 @@ final class RowParser {
   }
 
   private Parsed parse(Fields row, ToLongFunction<String> phoneId) {
-    String phone = text(row, ReportField.PHONE);
+    String phone = row.text(ReportField.PHONE);
     try {
       if (row.problem() != null) {
         throw new BadRow(row.problem());
@@ -77,13 +80,28 @@ final class RowParser {
     }
   }
 
-  private static String text(Fields row, ReportField field) {
-    return row.header().text(row.record(), field);
+  /** Whether a text is a time, with or without an offset. */
+  static boolean isTime(String text) {
+    try {
+      ANY_ZONE.millis(text);
+      return true;
+    } catch (DateTimeException e) {
+      return false;
+    }
+  }
+
+  /** A row's latitude or longitude, or NaN if it is no number. */
+  static double degrees(Fields row, ReportField field) {
+    try {
+      return number(row, field);
+    } catch (BadRow e) {
+      return Double.NaN;
+    }
   }
 
   private long time(Fields row) throws BadRow {
     try {
-      return times.millis(text(row, ReportField.TIME));
+      return times.millis(row.text(ReportField.TIME));
     } catch (Times.NoOffsetException e) {
       throw new BadRow(row, ReportField.TIME, e.getMessage() + ", or give --zone");
     } catch (DateTimeException e) {
@@ -104,14 +122,14 @@ final class RowParser {
 
   /** An optional value. Unlike a coordinate it may reach a thousand, and be written 2,200. */
   private static double measure(Fields row, ReportField field) throws BadRow {
-    String text = text(row, field).strip();
+    String text = row.text(field).strip();
     if (text.isEmpty()) {
       return Double.NaN;
     }
     char mark =
         text.length() > ",000".length() ? text.charAt(text.length() - ",000".length()) : ' ';
     if ((mark == ',' || mark == '.')
-        && text(row, ReportField.LAT).indexOf(mark == ',' ? '.' : ',') >= 0) {
+        && row.text(ReportField.LAT).indexOf(mark == ',' ? '.' : ',') >= 0) {
       throw new BadRow(row, field, "may have a thousands separator; write it without one");
     }
     return row.header().layout.convert(field, number(row, field));
@@ -119,7 +137,7 @@ final class RowParser {
 
   /** NaN for no value. A comma is a decimal one. */
   private static double number(Fields row, ReportField field) throws BadRow {
-    String text = text(row, field).strip().replace(',', '.').replace('−', '-');
+    String text = row.text(field).strip().replace(',', '.').replace('−', '-');
     char last = text.isEmpty() ? ' ' : text.charAt(text.length() - 1);
     // The parser would also take NaN, Infinity, and suffixes as in 3d.
     if (Character.isDigit(last) || last == '.') {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import throng.client.Feed;
 import throng.client.PhoneNames;
@@ -199,6 +200,47 @@ class ReportCsvTest {
         .withMessageContainingAll("line 3: ", cause);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          numero,ora,est,nord,v,rotta  | 007,1799168403,10.25,45.5,1.5,90
+          ora,numero,nord,est,v,rotta  | 1799168403,007,45.5,10.25,1.5,90
+          numero,ora,v,rotta,nord,est  | 007,1799168403,1.5,90,45.5,10.25
+          numero,ora,nord,est          | 007,1799168403,45.5,10.25
+          numero;ora;nord;est;v;rotta  | 007;1799168403;45.5;10.25;1.5;90
+          col1,col2,col3,col4,col5,col6| 007,1799168403,10.25,45.5,1.5,90
+          """)
+  void stopsAtAHeaderOfUnknownNamesBeforeItMisreadsARow(String header, String row) {
+    List<ReportCsv.Fields> rows = new ArrayList<>();
+    byte[] csv = (HEADER + ROW + header + ("\n" + row).repeat(30) + "\n").getBytes(UTF_8);
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                new ReportCsv(new ByteArrayInputStream(csv), new FeedOptions().choices())
+                    .split(rows::add))
+        .withMessageContainingAll("line 3", "header");
+    assertThat(rows).map(ReportCsv.Fields::line).isSubsetOf(2L, 3L);
+  }
+
+  @Test
+  void aLineOfWordsAmongOtherBadRowsIsOnlyABadRow() throws IOException {
+    String bad = "not,a,valid,row,at,all\n" + "a,never,45.5,10.25,,\n".repeat(5);
+    assertThat(read(HEADER + ROW + bad + ROW + bad))
+        .map(row -> row.equals(REPORT) ? "good" : row.toString().replaceAll("line |:.*", ""))
+        .containsExactly(
+            "good", "3", "4", "5", "6", "7", "8", "good", "10", "11", "12", "13", "14", "15");
+  }
+
+  @Test
+  @ExpectedToFail("feed-8: above rows that fit, a header of unknown names reads just as a bad row")
+  void stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion() {
+    String below =
+        "numero,ora,nord,est,rotta,v\n" + "007,1799168403,45.5,10.25,90,1.5\n".repeat(30);
+    assertThatIllegalArgumentException().isThrownBy(() -> read(HEADER + ROW + below));
+  }
+
   /** Each line names its phone by its number, so a line that vanishes or is misread shows. */
   @Test
   void everyLineThatIsNoHeaderAndNotBlankIsOneRowWhateverIsAroundIt() throws IOException {
@@ -273,10 +315,27 @@ class ReportCsvTest {
     for (String note :
         List.of(
             "Flat 2\n12 High St, Soho, London, W1, UK, near 4, top floor",
+            "Flat 2\n12, 14, High St, Soho, London, W1, UK",
+            "Readings\n1,2,45.5,10.25,5,6,7\n1,2,45.5,10.25,5,6,7",
             "a line\n".repeat(100))) {
       String row = ROW.strip() + ",\"" + note + "\"\n";
       assertThat(read(header + row + row)).containsExactly(REPORT, REPORT);
     }
+  }
+
+  @Test
+  @ExpectedToFail("feed-24: a whole report in a note reads just as a row between two stray quotes")
+  void aQuotedNoteMayHoldAWholeReport() throws IOException {
+    String row = ROW.strip() + ",\"It sent\n" + ROW.strip() + ",x\"\n";
+    assertThat(read(HEADER.strip() + ",note\n" + row)).containsExactly(REPORT);
+  }
+
+  @Test
+  @ExpectedToFail("feed-6: plain text that is cut at a line's end reads just as a shorter file")
+  void aFileThatIsCutAtTheEndOfALineIsAnError() {
+    String whole = HEADER + ROW.repeat(20);
+    assertThatIOException()
+        .isThrownBy(() -> read(whole.substring(0, whole.length() - ROW.length())));
   }
 
   @Test
