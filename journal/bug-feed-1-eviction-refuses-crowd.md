@@ -10,10 +10,9 @@ looked at no `future` row, and let 1% of any other loss pass.
 **Fix.** A refusal is of one row: `EpochBuffer.takeThrough` removes only rows that are themselves old. `Losses` decides the exit code. Any row that a fault
 or an overload cost fails the run, and so do k different phones refused as `late` or as `future`.
 
-Failing on every mistimed row was rejected: nearly every real file has a wrong clock, and the code would say nothing. A share of the rows was rejected too, since one
-wrong phone sends many rows, and a lost crowd can be under 1% of a long file. A crowd is the one thing that a wrong clock does not make.
+[feed-26](bug-feed-26-a-thin-ending-depends-on-the-order.md) has the rule for fewer phones. A share of the rows was rejected, since one
+wrong phone sends many rows, and a lost crowd can be under 1% of a long file.
 
 **Tests.** `ReplayTest.aRowThatWaitedTooLongIsRefusedWithoutTheCrowdThatJoinedIt`, `LossesTest`.
 
 **Cost.** A large city's file with k wrong clocks now exits with 1, though all its good rows were counted; `--from` and `--to` that fit the recording settle those beyond its ends.
-The good rows of fewer than k phones can't be told from wrong clocks, so their refusal gets a message but exit 0.

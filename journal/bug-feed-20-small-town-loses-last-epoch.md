@@ -5,7 +5,7 @@
 **Cause.** The fix of [feed-2](bug-feed-2-few-phones-move-time.md) looks for k phones in an epoch or after it. Nothing comes after a file's last epoch, and `Losses` took fewer than k refused phones for wrong clocks.
 
 **Fix.** At the end of the input, `CrowdFollower.ending` follows epochs that bring phones for the last time, at a quarter of the recording's pace or more.
-`feed` exits with 1 if only the next epoch is left, in order but too thin, or if phones of the recording's first epoch go on past the end.
+An ending that is too thin for that gives exit 1, by the rule of [feed-26](bug-feed-26-a-thin-ending-depends-on-the-order.md).
 
 | Option | Why not |
 |---|---|
@@ -14,7 +14,7 @@
 | Follow only an ending that comes last in the file | The first fix. The `clients3` tester, a model, lost the last epoch of a file that was ordered by phone, with exit 0. |
 
 **Tests.** In `ReplayEndingTest`, `aSmallTownLosesNoRowAtTheEndOfAFile` failed before the fix, as did `norDoesItWhenTheFileIsOrderedByPhone`. `sortingAFileDoesNotLetItsFastPhonesMoveTime` holds the other side, and
-`aLastEpochThatIsTooThinToFollowIsALossButAFastClockIsNot` the exit code.
+`aThinEndingOfPhonesThatJoinedLaterIsALoss` the exit code.
 
 **Limits.** A phone that is fast by no more than the time between its reports looks like the ending. If such phones are a quarter of an epoch's, they move time by that much.
-A phone that is one epoch fast in a sorted file gives exit 1. Fewer than k phones that joined later, and go on alone, look like fast clocks: their rows are refused with exit 0, and a note advises `--to`.
+Fewer than k phones that go on alone look like fast clocks: their rows are refused with exit 1, and a note advises `--to`.

@@ -10,3 +10,6 @@ Having been in *any* earlier epoch proves nothing: a group that is an hour fast 
 **Test.** `ReplayEndingTest.aQuietEndingOfPhonesThatWereThereFromTheStartIsFollowed` failed before the fix.
 
 **Cost and limits.** The first epoch's phones stay in memory. A quiet ending of phones that all joined later is still refused, with exit 1, and needs `--to`.
+
+That can't be otherwise. A group that joins ten minutes after the start and stays ten minutes after the rest writes the very file of a group that is ten minutes fast.
+Following it wrongly closes epochs for good; refusing it wrongly costs a second run, and says so.

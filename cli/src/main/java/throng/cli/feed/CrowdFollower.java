@@ -18,16 +18,23 @@ import throng.model.Parameters;
  * <ul>
  *   <li>At least k phones are in the service area in it, or in the five minutes after. Only a
  *       recording's {@linkplain #ending last epochs} can do with fewer.
- *   <li>It has a tenth as many phones as the recording had of late, since a large city has k phones
- *       in a wrong time zone. Or its k phones were there when the recording began, as fast clocks
- *       are not. Or the recording has gone on so thinly for a tenth of its rows.
+ *   <li>It has over half as many phones as the last minute had in an epoch, and a tenth as many as
+ *       the last five, since many phones may share a wrong time zone. Or its k phones were there
+ *       when the recording began, as fast clocks are not. Or the recording has gone on so thinly
+ *       for a third of its rows.
  *   <li>It is at most a day on, unless the user names the end. A longer hole inside a recording is
  *       crossed to over a tenth of the rows, if that expires nothing.
+ *   <li>If the cluster has no time yet, it is at most five years past the machine's.
  * </ul>
  */
 final class CrowdFollower {
   private static final long NEAR_MILLIS = 300_000;
   private static final long FAR_MILLIS = 86_400_000;
+  private static final long MINUTE_MILLIS = 60_000;
+
+  /** No true recording is from the future, but a simulated one may well be dated ahead. */
+  private static final long MAX_AHEAD_MILLIS = 5 * 365 * FAR_MILLIS;
+
   private static final int MINORITY = 10;
 
   /** An ending may be this many times thinner than what came just before it. */
@@ -36,12 +43,14 @@ final class CrowdFollower {
   private final int k;
   private final int capacity;
   private final boolean endKnown;
+  private final long latestStart;
+  private final long minute;
   private final long near;
   private final long far;
   private final long retention;
 
   /** The phones of the last epochs that were borne out, up to the one that time is at. */
-  private final NavigableMap<Long, Integer> passed = new TreeMap<>();
+  private NavigableMap<Long, Integer> passed = new TreeMap<>();
 
   /** As {@link #passed}, but going on to what {@link #reach} last found. */
   private NavigableMap<Long, Integer> borneOut = new TreeMap<>();
@@ -51,11 +60,13 @@ final class CrowdFollower {
 
   private LongSet phonesAtClock = new LongOpenHashSet();
 
-  /** Takes the most rows that wait at a time, and whether the user has named the end. */
-  CrowdFollower(Parameters parameters, int k, int capacity, boolean endKnown) {
+  /** Takes the most rows that wait at a time, whether the end is named, and the machine's time. */
+  CrowdFollower(Parameters parameters, int k, int capacity, boolean endKnown, long nowMillis) {
     this.k = k;
     this.capacity = capacity;
     this.endKnown = endKnown;
+    latestStart = parameters.epochs().at(nowMillis + MAX_AHEAD_MILLIS);
+    minute = MINUTE_MILLIS / parameters.epochMillis();
     near = NEAR_MILLIS / parameters.epochMillis();
     far = FAR_MILLIS / parameters.epochMillis();
     retention = parameters.retentionMillis() / parameters.epochMillis();
@@ -77,11 +88,15 @@ final class CrowdFollower {
     }
     long ahead = waiting.values().stream().mapToLong(EpochBuffer::size).sum();
     long manyFar = Math.min(sent + ahead, capacity) / MINORITY;
-    long manyThin = full ? manyFar : (sent + ahead) / MINORITY;
+    long manyThin = Math.min((sent + ahead) / 3, full ? capacity - capacity / 4 : Long.MAX_VALUE);
     long end = Epochs.NONE;
-    long doubted = 0;
+    NavigableMap<Long, Integer> doubted = new TreeMap<>();
+    long doubtedRows = 0;
     for (EpochBuffer buffer : waiting.values()) {
       long from = end == Epochs.NONE ? clock : end;
+      if (from == Epochs.NONE && buffer.epoch > latestStart && !endKnown) {
+        break;
+      }
       if (from != Epochs.NONE && buffer.epoch - from > far && !endKnown) {
         if (borneOut.isEmpty() || buffer.epoch - from > retention || ahead <= manyFar) {
           break;
@@ -94,14 +109,20 @@ final class CrowdFollower {
       if (beginning && firstPhones.size() < k) {
         firstPhones.addAll(buffer.phones());
       }
-      boolean believed =
-          buffer.phoneCount() * MINORITY >= usualPhones()
-              || isCrowded(waiting, buffer, firstPhones::contains);
-      doubted = believed ? 0 : doubted + buffer.size();
-      if (doubted == 0 || doubted > manyThin) {
+      if (!isThin(buffer) || isCrowded(waiting, buffer, firstPhones::contains)) {
         borneOut.put(buffer.epoch, buffer.phoneCount());
-        end = buffer.epoch;
+      } else {
+        doubted.put(buffer.epoch, buffer.phoneCount());
+        doubtedRows += buffer.size();
+        if (doubtedRows <= manyThin) {
+          continue;
+        }
+        // These are the crowd now.
+        borneOut = doubted;
       }
+      doubted = new TreeMap<>();
+      doubtedRows = 0;
+      end = buffer.epoch;
     }
     return end;
   }
@@ -156,18 +177,6 @@ final class CrowdFollower {
     return again;
   }
 
-  /**
-   * Whether the recording goes on from {@code clock} with phones that were there when it began. A
-   * clock that is over an epoch fast was not.
-   */
-  boolean goesOnWithFirstPhones(NavigableMap<Long, EpochBuffer> waiting, long clock) {
-    return waiting.containsKey(clock + 1)
-        && EpochBuffer.havePhones(
-            waiting.subMap(clock + 1, false, clock + near, true).values(),
-            1,
-            firstPhones::contains);
-  }
-
   /** Whether k phones are in the service area within so many epochs of this one. */
   boolean hasCrowdAround(NavigableMap<Long, EpochBuffer> waiting, long epoch, long epochs) {
     return EpochBuffer.havePhones(
@@ -211,9 +220,9 @@ final class CrowdFollower {
 
   /** Notes that time is going to an epoch, no further than it could {@link #reach}. */
   void moveTo(EpochBuffer buffer) {
-    passed.putAll(borneOut.headMap(buffer.epoch, true));
-    if (!passed.isEmpty()) {
-      passed.headMap(passed.lastKey() - near).clear();
+    Long last = borneOut.floorKey(buffer.epoch);
+    if (last != null) {
+      passed = new TreeMap<>(borneOut.subMap(last - near, true, last, true));
     }
     phonesAtClock = buffer.phones();
   }
@@ -236,9 +245,16 @@ final class CrowdFollower {
             waiting.subMap(buffer.epoch, true, buffer.epoch + near, true).values(), k, counts);
   }
 
-  private int usualPhones() {
+  /** A crowd fades, or reports in bursts. Fast clocks are left over all at once. */
+  private boolean isThin(EpochBuffer buffer) {
+    return buffer.phoneCount() * 2 <= mostPhones(minute)
+        || buffer.phoneCount() * MINORITY < mostPhones(near);
+  }
+
+  /** The most phones in one of the last epochs that were borne out. */
+  private int mostPhones(long epochs) {
     return borneOut.isEmpty()
         ? 0
-        : Collections.max(borneOut.tailMap(borneOut.lastKey() - near).values());
+        : Collections.max(borneOut.tailMap(borneOut.lastKey() - epochs).values());
   }
 }

@@ -150,7 +150,13 @@ final class Feeder {
     Replay.Known known = new Replay.Known(options.from != null, options.to != null);
     Replay replay =
         new Replay(
-            feed.parameters(), feed.rules(), feed.clockEpoch(), Replay.WINDOW_ROWS, known, target);
+            feed.parameters(),
+            feed.rules(),
+            feed.clockEpoch(),
+            System.currentTimeMillis(),
+            Replay.WINDOW_ROWS,
+            known,
+            target);
     try {
       read(new Numbering(feed, target.losses, replay::add), replay::pause, writing);
       await(splitting);
@@ -158,13 +164,12 @@ final class Feeder {
       replay.abandon();
       throw e;
     }
-    if (replay.finish()) {
-      target.losses.noteCutOff();
-    }
+    replay.finish();
+    target.losses.noteReplayed(replay.crowdedTimes());
     if (target.unreached > 0 && options.to == null) {
       notes.accept(
-          ("time did not follow %s rows: they are of too few phones, or over a day ahead. If their"
-                  + " times are true, feed them again with --to, the time at which they end")
+          ("time did not follow %s rows: they are of too few phones, or too far ahead. If their"
+                  + " times are true, feed them again with --from and --to, the times at which they start and end")
               .formatted(target.unreached));
     }
     return target.losses;

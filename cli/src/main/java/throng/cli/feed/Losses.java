@@ -1,13 +1,15 @@
 package throng.cli.feed;
 
+import com.google.common.collect.Range;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import throng.client.Verdict;
 
 /**
- * Tells whether a run lost good rows. A fault always does. A row that is refused for its time may
- * only have a wrong clock, but a crowd's rows are taken to be good.
+ * Tells whether a run lost good rows. A fault always does, and so does refusing a crowd for its
+ * time. In a replay, a few phones' wrong clocks can't be told from right ones, so their rows are
+ * lost too, unless they could not have counted.
  */
 final class Losses {
   private static final int MAX_LATE_PERCENT = 1;
@@ -18,7 +20,9 @@ final class Losses {
   private long late;
   private long future;
   private long unwanted;
-  private boolean cutOff;
+  private long lastLateMillis = Long.MIN_VALUE;
+  private long firstFutureMillis = Long.MAX_VALUE;
+  private Range<Long> crowdedTimes = Range.closedOpen(0L, 0L);
 
   /** Takes how many phones make a crowd. */
   Losses(int crowd) {
@@ -30,18 +34,20 @@ final class Losses {
     unwanted++;
   }
 
-  /** Notes that the last epochs' rows were refused only for being few. */
-  void noteCutOff() {
-    cutOff = true;
+  /** Notes a replay's {@link Replay#crowdedTimes}. */
+  void noteReplayed(Range<Long> crowdedTimes) {
+    this.crowdedTimes = crowdedTimes;
   }
 
   /** Notes a row that was refused without being sent. */
   void noteRefused(Row row, Verdict verdict) {
     if (verdict == Verdict.LATE) {
       late++;
+      lastLateMillis = Math.max(lastLateMillis, row.timeMillis());
       note(row, latePhones);
     } else if (verdict == Verdict.FUTURE) {
       future++;
+      firstFutureMillis = Math.min(firstFutureMillis, row.timeMillis());
       note(row, futurePhones);
     }
   }
@@ -79,13 +85,21 @@ final class Losses {
     if (lost > late || latePhones.size() == crowd || 100 * late > MAX_LATE_PERCENT * rows) {
       throw new IOException("faults or lateness cost %s of %s rows".formatted(lost, rows));
     }
-    if (cutOff) {
-      throw new IOException("the last rows are of too few phones to move time, and are lost");
+    if (crowdedTimes.contains(lastLateMillis)) {
+      throw new IOException(
+          "lateness cost %s of %s rows. If they are from before the recording, give --from"
+              .formatted(late, rows));
     }
     boolean noneTaken = totals.sum(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE) == 0;
     if (futurePhones.size() == crowd || (future > 0 && noneTaken)) {
       throw new IOException(
           "%s of %s rows were too far ahead of the cluster's time".formatted(future, rows));
+    }
+    if (!crowdedTimes.isEmpty() && firstFutureMillis < crowdedTimes.upperEndpoint()) {
+      throw new IOException(
+          ("time did not reach %s of %s rows, and they are lost. If they are from after the"
+                  + " recording, give --to")
+              .formatted(future, rows));
     }
   }
 }

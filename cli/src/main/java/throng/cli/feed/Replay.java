@@ -1,5 +1,6 @@
 package throng.cli.feed;
 
+import com.google.common.collect.Range;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -63,8 +64,18 @@ final class Replay {
   private long sent;
   private long lastRowSent;
 
-  /** Takes the cluster's current epoch, or {@link Epochs#NONE}, and the most rows to hold. */
-  Replay(Parameters parameters, Rules rules, long clock, int capacity, Known known, Target target) {
+  /**
+   * Takes the cluster's epoch or {@link Epochs#NONE}, the machine's time, and the most rows to
+   * hold.
+   */
+  Replay(
+      Parameters parameters,
+      Rules rules,
+      long clock,
+      long nowMillis,
+      int capacity,
+      Known known,
+      Target target) {
     this.parameters = parameters;
     this.clock = clock;
     this.capacity = capacity;
@@ -72,7 +83,7 @@ final class Replay {
     this.target = target;
     epochs = parameters.epochs();
     carryMillis = rules.carryMillis();
-    crowd = new CrowdFollower(parameters, rules.k(), capacity, known.end);
+    crowd = new CrowdFollower(parameters, rules.k(), capacity, known.end, nowMillis);
   }
 
   void add(Row row) {
@@ -106,13 +117,8 @@ final class Replay {
     releaseThrough(reach());
   }
 
-  /**
-   * Ends an input that was read to its end.
-   *
-   * @return whether its last epochs were too thin for time to follow. Their rows are refused,
-   *     though nothing says that their clocks are wrong.
-   */
-  boolean finish() {
+  /** Ends an input that was read to its end. */
+  void finish() {
     long end = reach();
     if (known.end) {
       end = Long.MAX_VALUE;
@@ -124,14 +130,19 @@ final class Replay {
     if (advanced) {
       releaseThrough(crowd.ending(waiting, clock));
     }
-    List<EpochBuffer> rest = waiting.values().stream().filter(EpochBuffer::anyPlaced).toList();
-    boolean endsInNext =
-        rest.size() == 1
-            && rest.get(0).epoch == clock + 1
-            && rest.get(0).firstNumber() > lastRowSent;
-    boolean cutOff = advanced && (endsInNext || crowd.goesOnWithFirstPhones(waiting, clock));
-    refuseTheRest(rest);
-    return cutOff;
+    refuseTheRest();
+  }
+
+  /**
+   * The times, in milliseconds, at which even one phone may have had a crowd beside it to count
+   * with: all that the cluster keeps, and as far as its last reports are carried.
+   */
+  Range<Long> crowdedTimes() {
+    return clock == Epochs.NONE
+        ? Range.closedOpen(0L, 0L)
+        : Range.closedOpen(
+            epochs.startMillis(clock) - parameters.retentionMillis(),
+            epochs.startMillis(clock + 2 + carryMillis / parameters.epochMillis()));
   }
 
   /** Ends an input that broke off. Any epoch that waits may lack rows, so none goes out. */
@@ -144,16 +155,19 @@ final class Replay {
    * are too few to count even if carried, are sparse. So are all such, if there is no clock to be
    * ahead of.
    */
-  private void refuseTheRest(List<EpochBuffer> rest) {
-    // Beside a crowd that is still carried, even one phone would count.
+  private void refuseTheRest() {
+    List<EpochBuffer> rest = waiting.values().stream().filter(EpochBuffer::anyPlaced).toList();
     long carry = carryMillis / parameters.epochMillis();
-    long carried = advanced ? clock + 1 + carry : Epochs.NONE;
     Set<Long> crowded =
         rest.stream()
             .map(each -> each.epoch)
             .filter(epoch -> crowd.hasCrowdAround(waiting, epoch, carry))
             .collect(Collectors.toSet());
-    boolean goesOn = held > 1 && !evicted && rest.stream().allMatch(each -> each.epoch > carried);
+    boolean goesOn =
+        held > 1
+            && !evicted
+            && rest.stream()
+                .noneMatch(each -> crowdedTimes().contains(epochs.startMillis(each.epoch)));
     long reached = clock;
     for (EpochBuffer buffer : rest) {
       goesOn &=

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.common.collect.Range;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,8 +69,8 @@ class LossesTest {
   @Test
   void aLastEpochThatWasCutOffFailsTheRun() {
     refuse(1, Verdict.FUTURE);
-    losses.noteCutOff();
-    assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("last");
+    losses.noteReplayed(Range.closedOpen(-1L, 1L));
+    assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("--to");
   }
 
   private void refuse(long phone, Verdict verdict) {

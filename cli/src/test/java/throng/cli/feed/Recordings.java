@@ -1,6 +1,7 @@
 package throng.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +28,8 @@ abstract class Recordings {
     final List<Long> visited = new ArrayList<>();
     final Map<Long, Integer> phones = new HashMap<>();
     final Replay replay;
+    final Losses losses = new Losses(PARAMETERS.k());
+    final Totals totals = new Totals();
     long clock;
     long rows;
     long taken;
@@ -37,7 +40,9 @@ abstract class Recordings {
 
     Cluster(long clock, int capacity, Replay.Known known) {
       this.clock = clock;
-      replay = new Replay(PARAMETERS, PARAMETERS.initialRules(), clock, capacity, known, this);
+      replay =
+          new Replay(
+              PARAMETERS, PARAMETERS.initialRules(), clock, NOW * 10_000, capacity, known, this);
     }
 
     /** An epoch's first row is of phone 1, its second of phone 2, and so on. */
@@ -56,8 +61,15 @@ abstract class Recordings {
 
     Cluster replay(List<Long> epochs) {
       add(epochs).replay.finish();
+      losses.noteReplayed(replay.crowdedTimes());
       assertThat(taken + refused.size()).as("rows accounted for").isEqualTo(rows);
       return this;
+    }
+
+    /** Ends the input, and tells whether {@code feed} would exit with 1. */
+    boolean fails() {
+      replay(List.of());
+      return catchIOException(() -> losses.check(totals)) != null;
     }
 
     @Override
@@ -75,12 +87,15 @@ abstract class Recordings {
         refuse(row, Verdict.LATE);
       } else {
         taken++;
+        totals.add(Verdict.COUNTED);
       }
     }
 
     @Override
     public void refuse(Row row, Verdict verdict) {
       assertThat(refused.put(row.number(), verdict)).isNull();
+      totals.add(verdict);
+      losses.noteRefused(row, verdict);
     }
   }
 

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,7 +70,7 @@ class ReplayEndingTest extends Recordings {
   @Test
   void aFewPhonesThatWereThereFromTheStartAndGoOnAreALoss() {
     Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 10, 100));
-    assertThat(cluster.add(recording(NOW + 10, 5, 2)).replay.finish()).isTrue();
+    assertThat(cluster.add(recording(NOW + 10, 5, 2)).fails()).isTrue();
     assertThat(cluster.clock).isEqualTo(NOW + 9);
   }
 
@@ -104,20 +107,19 @@ class ReplayEndingTest extends Recordings {
   }
 
   @Test
-  void aLastEpochThatIsTooThinToFollowIsALossButAFastClockIsNot() {
+  void aThinEndingOfPhonesThatJoinedLaterIsALoss() {
     for (int more : List.of(1, 5)) {
       Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 10, 100));
       for (int epoch = 10; epoch < 10 + more; epoch++) {
         cluster.add(-1, NOW + epoch);
         cluster.add(-2, NOW + epoch);
       }
-      assertThat(cluster.replay.finish()).isEqualTo(more == 1);
+      assertThat(cluster.fails()).as("%d more", more).isTrue();
       assertThat(cluster.clock).isEqualTo(NOW + 9);
     }
   }
 
   @Test
-  @ExpectedToFail("feed-26: a last epoch that is too thin is a loss only if its rows come last")
   void aLastEpochThatIsTooThinToFollowIsALossInAnyOrder() {
     Cluster cluster = new Cluster(NOW, ROOMY);
     for (int phone = 0; phone < 100; phone++) {
@@ -126,6 +128,130 @@ class ReplayEndingTest extends Recordings {
       }
     }
 
-    assertThat(cluster.replay.finish()).isTrue();
+    assertThat(cluster.fails()).isTrue();
+  }
+
+  @Test
+  void aFewPhonesBesideTheLastFilesCrowdAreALossAndNotSparse() {
+    Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 2, 5));
+    assertThat(cluster.fails()).isTrue();
+    assertThat(cluster.refused.values()).containsOnly(Verdict.FUTURE);
+  }
+
+  @Test
+  void oneRowThatIsTooFarOutOfPlaceIsALoss() {
+    for (int at : List.of(0, 5000)) {
+      List<Long> rows = recording(NOW, 100, 50);
+      rows.add(at, NOW + 50);
+      Cluster cluster = new Cluster(NOW, 200).add(rows);
+      assertThat(cluster.fails()).as("row %d", at).isTrue();
+      assertThat(cluster.refused).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-NOW, -1024 * 7 * DAY, HOUR / 2, 330 * DAY})
+  void aStrayThatNoCrowdIsNearIsNoLoss(long offset) {
+    Cluster cluster = new Cluster(NOW, ROOMY).add(List.of(NOW + offset));
+    assertThat(cluster.add(recording(NOW, 10, 50)).fails()).isFalse();
+    assertThat(cluster.refused).hasSize(1);
+  }
+
+  /** Phones come and go, and report at irregular times. The file is in one of three orders. */
+  @Test
+  void aRunFailsExactlyIfItRefusedARowThatACrowdWasNear() {
+    int failures = 0;
+    for (int seed = 0; seed < 600; seed++) {
+      Random random = new Random(seed);
+      List<long[]> rows = new ArrayList<>();
+      for (int phone = 25 + random.nextInt(100); phone > 0; phone--) {
+        int end = 30 + (random.nextInt(100) == 0 ? random.nextInt(12) : 0);
+        int start = random.nextInt(3) == 0 ? random.nextInt(end) : random.nextInt(3);
+        for (int epoch = start; epoch < end; epoch += 1 + random.nextInt(3)) {
+          rows.add(new long[] {phone, NOW + epoch});
+        }
+      }
+      if (seed % 3 == 0) {
+        rows.sort(Comparator.comparingLong(row -> row[1]));
+      } else if (seed % 3 == 1) {
+        Collections.shuffle(rows, random);
+      }
+      Cluster cluster = new Cluster(NOW, ROOMY);
+      rows.forEach(row -> cluster.add(row[0], row[1]));
+      boolean fails = cluster.fails();
+      boolean lost =
+          cluster.refused.keySet().stream()
+              .anyMatch(number -> rows.get(number.intValue() - 1)[1] <= cluster.clock + 4);
+      assertThat(fails).as("seed %d", seed).isEqualTo(lost);
+      failures += fails ? 1 : 0;
+    }
+    assertThat(failures).isBetween(100, 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 150, 210})
+  void threeTenthsOfThePhonesNeverMoveTimeWithOneFastClock(int fast) {
+    for (long skew : List.of(3L, 12L, 40L, HOUR)) {
+      for (int capacity : List.of(8000, ROOMY)) {
+        for (boolean stream : List.of(false, true)) {
+          assertThat(withFastGroup(fast, skew, capacity, stream).clock)
+              .as("skew %d, capacity %d, stream %b", skew, capacity, stream)
+              .isEqualTo(NOW + 59);
+        }
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("feed-2: so many fast clocks read just as a crowd that comes and leaves later")
+  void norDoAsManyAsTheRest() {
+    assertThat(withFastGroup(500, HOUR, ROOMY, false).clock).isEqualTo(NOW + 59);
+  }
+
+  private static Cluster withFastGroup(int fast, long skew, int capacity, boolean stream) {
+    Cluster cluster = new Cluster(NOW, capacity);
+    for (long epoch = NOW; epoch < NOW + 60; epoch++) {
+      cluster.add(recording(epoch, 1, 500));
+      for (int phone = 0; phone < fast; phone++) {
+        cluster.add(-1 - phone, epoch + skew);
+      }
+      if (stream) {
+        cluster.replay.pause();
+      }
+    }
+    return cluster.replay(List.of());
+  }
+
+  @Test
+  void aCrowdThatFadesIsFollowedThoughItsFirstPhonesAreGone() {
+    Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 1, 400));
+    for (int epoch = 1; epoch < 90; epoch++) {
+      for (int phone = 0; phone < Math.max(50, 400 - 6 * epoch); phone++) {
+        cluster.add(-1 - phone, NOW + epoch);
+      }
+    }
+    assertThat(cluster.replay(List.of()).refused).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 100})
+  void soIsOneThatFallsAtOnceAndGoesOnForLongerThanRowsCanWait(int left) {
+    for (int length = 8000 / left; length < 16_000 / left; length += 7) {
+      Cluster cluster = new Cluster(NOW, 4000).add(recording(NOW, 60, 500));
+      for (int row = 0; row < length * left; row++) {
+        cluster.add(-1 - row % left, NOW + 60 + row / left);
+      }
+      assertThat(cluster.replay(List.of()).refused).as("%d epochs", length).isEmpty();
+    }
+  }
+
+  @Test
+  void aFirstFileThatIsYearsAheadOfTheMachinesClockNeedsItsEndNamed() {
+    List<Long> rows = recording(NOW + 7 * 365 * DAY, 10, 40);
+    Cluster doubted = new Cluster(Epochs.NONE, ROOMY).add(rows);
+    assertThat(doubted.fails()).isTrue();
+    assertThat(doubted.visited).isEmpty();
+    assertThat(new Cluster(Epochs.NONE, ROOMY, new Replay.Known(false, true)).replay(rows).refused)
+        .isEmpty();
   }
 }
