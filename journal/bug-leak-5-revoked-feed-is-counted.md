@@ -13,4 +13,9 @@ The same mistake was in the feeds' `progress` call, which a starting proxy took 
 
 **Tests.** Four cases in `RevocationTest`, whose names begin with `aProxyWithoutALedger`, `aProxyThatNobodyCanTell` and `aProxyThatHasYetToLearn`.
 
-**Cost.** With both the ledger and most of storage down for over 10 s, proxies refuse reports that they used to queue. A proxy without a ledger learns of a revocation up to 2 s late, and one that is cut off from storage too takes feeds for 10 s more.
+**Cost.** With both the ledger and most of storage down for over 10 s, proxies refuse reports that they used to queue. A proxy without a ledger learns of a revocation up to 2 s late.
+
+## A proxy that is cut off from both
+
+It takes feeds until its 10 s run out, and `cert revoke` returned before that. Nothing can tell such a proxy sooner, so the command now waits 15 s if any proxy does not answer: the lease, and the time to notice that the ledger is gone.
+`AdminClientTest.aRevocationOutlastsTheLeaseOfAProxyThatDoesNotAnswer` failed before the fix. A shorter lease was rejected, since every election would then refuse reports.

@@ -13,7 +13,7 @@ keeps out the strip, and a room tied to a distant field by a thread. Stored plac
 
 **Cost.** A real outline with a small outbuilding is refused, until that part is left out or joined.
 
-**Left.** A room on a thread to a hectare within about 1.8 km passes. No rule on shape can tell which ground is empty: a square hectare with one room in use is as telling.
+**Left.** A room on a thread to a hectare within about 1.8 km passes. No rule on shape can tell which ground is empty: a square hectare with one room in use is as telling, so no fix is possible. `CatalogTest.soIsARoomWithAPathToAFieldNearby` is expected to fail.
 
 **Tests.** `CatalogTest.aRoomWithADistantFieldAndAThreadAreRefused`, which failed before, and `aPlaceThatAnEarlierReleaseTookDoesNotStopOtherChanges`.
 

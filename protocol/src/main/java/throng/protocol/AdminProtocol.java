@@ -7,6 +7,9 @@ import throng.net.rpc.RpcMethod;
 
 /** An operator's calls to any proxy. */
 public final class AdminProtocol {
+  /** How long a proxy that can't learn who is revoked goes on taking feeds. */
+  public static final long REVOCATION_LEASE_MILLIS = 10_000;
+
   /**
    * The catalog, as a proxy has it.
    *

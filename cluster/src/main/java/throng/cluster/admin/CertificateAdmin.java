@@ -1,8 +1,10 @@
 package throng.cluster.admin;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +20,17 @@ import throng.net.DurableFiles;
 import throng.net.Settings;
 import throng.net.tls.CertificateAuthority;
 import throng.net.tls.Credentials;
+import throng.protocol.AdminProtocol;
 
 /** Issues, renews and revokes the certificates of a cluster's folder, while the cluster runs. */
 public final class CertificateAdmin {
+  /**
+   * A proxy that does not answer may be cut off, and still take feeds. By this time it has noticed
+   * that it has no ledger, and its lease has run out.
+   */
+  private static final Duration UNTIL_CLOSED =
+      Duration.ofMillis(AdminProtocol.REVOCATION_LEASE_MILLIS).plusSeconds(5);
+
   /** A certificate, and the folder that holds it. */
   public record Issued(String name, Role role, Instant expiry, boolean revoked, Path folder) {}
 
@@ -128,9 +138,12 @@ public final class CertificateAdmin {
                 draft.revokeKeys(held);
                 return draft;
               });
+      List<String> unreached = admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+      if (catalog.nodes(Role.PROXY).stream().anyMatch(proxy -> unreached.contains(proxy.name()))) {
+        Uninterruptibles.sleepUninterruptibly(UNTIL_CLOSED);
+      }
       return new Revoked(
-          catalog.keys().stream().filter(held).map(PartnerKey::name).toList(),
-          admin.awaitSpread(catalog, TopologyRules.NODE_ROLES));
+          catalog.keys().stream().filter(held).map(PartnerKey::name).toList(), unreached);
     }
   }
 

@@ -146,8 +146,19 @@ class AdminClientTest {
   }
 
   @Test
-  void aRevokedOperatorLosesItsPartnerKeyAndNobodyElseDoes() throws IOException {
+  void aRevocationOutlastsTheLeaseOfAProxyThatDoesNotAnswer() throws IOException {
     run("proxy-1", "proxy-2");
+    long started = System.nanoTime();
+
+    assertThat(CertificateAdmin.revoke(dir, "feed").unreached()).contains("proxy-3");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - started))
+        .isGreaterThan(Duration.ofMillis(AdminProtocol.REVOCATION_LEASE_MILLIS));
+  }
+
+  @Test
+  void aRevokedOperatorLosesItsPartnerKeyAndNobodyElseDoes() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3");
     Path onCall = addOperator("on-call");
     assertThat(accepted(onCall)).isTrue();
 
@@ -160,7 +171,7 @@ class AdminClientTest {
 
   @Test
   void aKeyThatARevokedOperatorSharedIsRevokedToo() throws IOException {
-    run("proxy-1", "proxy-2");
+    run("proxy-1", "proxy-2", "proxy-3");
     FolderResolver.writePartnerKey(addOperator("on-call"), cluster.partnerKey());
 
     assertThat(CertificateAdmin.revoke(dir, "on-call").keys()).contains("first");
@@ -169,7 +180,7 @@ class AdminClientTest {
 
   @Test
   void theClustersFolderOutlivesItsFirstOperator() throws IOException {
-    run("proxy-1", "proxy-2");
+    run("proxy-1", "proxy-2", "proxy-3");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> CertificateAdmin.revoke(dir, "operator"))
         .withMessageContaining("add another operator");
@@ -186,7 +197,7 @@ class AdminClientTest {
 
   @Test
   void aRevocationFromTheOperatorsOwnFolderReachesTheFoldersThatARestoreUses() throws IOException {
-    run("proxy-1", "proxy-2");
+    run("proxy-1", "proxy-2", "proxy-3");
     CertificateAdmin.revoke(dir.resolve("operator"), "feed");
     Files.writeString(cluster.folder().node("gateway-1").resolve(Settings.FILE), "{damaged");
 

@@ -21,6 +21,7 @@ import throng.model.Role;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Empty;
+import throng.protocol.AdminProtocol;
 import throng.protocol.BackupProtocol;
 import throng.protocol.PublishProtocol;
 import throng.proxy.clock.ClusterClock;
@@ -52,9 +53,6 @@ public final class LedgerReconciler {
 
   /** Between the questions that it asks once it has heard enough. */
   private static final long PROBE_MILLIS = 2000;
-
-  /** How long storage's word on who is revoked holds, for a proxy that has no ledger. */
-  private static final long LEASE_MILLIS = 10_000;
 
   private final NodeContext context;
   private final Loop loop;
@@ -201,7 +199,7 @@ public final class LedgerReconciler {
 
   /** Whether the ledger, or most of storage, has lately had the chance to say who is revoked. */
   public boolean knowsRevocations() {
-    long since = loop.elapsedMillis() - LEASE_MILLIS;
+    long since = loop.elapsedMillis() - AdminProtocol.REVOCATION_LEASE_MILLIS;
     return ledgerUpAt >= since
         || majority(Maps.filterValues(answeredAt, at -> at >= since).keySet());
   }
