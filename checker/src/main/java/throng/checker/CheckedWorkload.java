@@ -218,7 +218,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
     new RouteCheck(history, findings).check(asked);
     CoverageCheck coverage = new CoverageCheck(history, phones, times, findings);
     coverage.check(questions.areas());
-    coverage.checkCounted(population);
+    coverage.checkCounted(population, reports.epochs().last());
     List<TimeInterval> unpromised = new ArrayList<>(times.beyondBudget());
     unpromised.add(
         new TimeInterval(Long.MIN_VALUE, epochs.startMillis(firstEpoch + WARM_UP_EPOCHS) - 1));

@@ -129,18 +129,21 @@ public final class CoverageCheck {
         : Optional.empty();
   }
 
-  /** Within the budget, and once the run is as old as the carry. */
-  public void checkCounted(Population population) {
-    for (long epoch : phones.keySet()) {
+  /**
+   * Within the budget, and once the run is as old as the carry. After the last epoch in which the
+   * feeds sent, no phone is on, though the proxies carry them for a while.
+   */
+  public void checkCounted(Population population, long lastSent) {
+    for (long epoch : phones.headMap(lastSent, true).keySet()) {
       if (CarryModel.oldestMillis(parameters, epoch) >= epochs.startMillis(phones.firstKey())
           && !recent(times.beyondBudget(), epoch)
           && history.weight(epoch) > 0) {
-        checkCounted(population, epoch);
+        checkEpoch(population, epoch);
       }
     }
   }
 
-  private void checkCounted(Population population, long epoch) {
+  private void checkEpoch(Population population, long epoch) {
     EpochPhones rows = Objects.requireNonNull(phones.get(epoch));
     long middle = epochs.referenceMillis(epoch);
     long on =

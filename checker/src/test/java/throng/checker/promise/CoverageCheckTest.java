@@ -17,8 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.checker.evidence.Reading;
 import throng.checker.evidence.TimeInterval;
+import throng.checker.load.Population;
 import throng.checker.scan.ScanArea;
 import throng.checker.scan.StoredObjects;
+import throng.city.Scenario;
 import throng.model.EpochCoverage;
 import throng.model.Json;
 
@@ -98,6 +100,34 @@ class CoverageCheckTest {
     assertThat(brokenIfUnknown(20, 9_800)).isEmpty();
     assertThat(brokenIfUnknown(25, 9_950)).isEmpty();
     assertThat(brokenIfUnknown(26, 9_950)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void phonesThatRunOutAreDueWhileTheFeedsSend(@TempDir Path folder) throws IOException {
+    assertThat(brokenIfSomeRunOutInEpoch4(new SmallRun(folder, 1, 5)))
+        .containsExactly(Promise.AVAILABLE);
+  }
+
+  @Test
+  void noneIsDueInAnEpochThatIsCarriedAfterTheFeedsHaveClosed(@TempDir Path folder)
+      throws IOException {
+    assertThat(brokenIfSomeRunOutInEpoch4(new SmallRun(folder, 1, 4))).isEmpty();
+  }
+
+  private Set<Promise> brokenIfSomeRunOutInEpoch4(SmallRun longer) {
+    run = longer;
+    for (int phone = 0; phone < 1_000; phone++) {
+      long epoch = phone < 20 ? 1 : 3;
+      run.send(phone, run.at(epoch * 10_000, 0, 0), COUNTED, epoch);
+    }
+    run.publish(3, 1_000, EpochCoverage.FULL);
+    run.publish(4, 980, EpochCoverage.FULL);
+    Findings findings = new Findings();
+    new CoverageCheck(history(), run.phones(findings, 4), run.times, findings)
+        .checkCounted(
+            new Population(run.parameters, Scenario.NIGHT, 1, 1_000, 0, 0),
+            run.reports.epochs().last());
+    return findings.broken().keySet();
   }
 
   private Set<Promise> brokenIfUnknown(long epoch, int weight) {

@@ -109,7 +109,11 @@ final class SmallRun {
   }
 
   NavigableMap<Long, EpochPhones> phones(Findings findings) {
+    return phones(findings, 0);
+  }
+
+  NavigableMap<Long, EpochPhones> phones(Findings findings, long lastEpoch) {
     return new CarryModel(parameters, reports, times, (phone, epoch) -> Epochs.NONE, findings)
-        .phones(0);
+        .phones(lastEpoch);
   }
 }
