@@ -15,7 +15,7 @@ import throng.model.Place;
  */
 public final class AnswerCheck {
   /** The servers measure a circle on a polygon within 6 cm of it, and the scan within 1 cm. */
-  private static final double CIRCLE_MARGIN = 0.07;
+  static final double CIRCLE_MARGIN = 0.07;
 
   private final StoredObjects history;
   private final @Nullable Place place;

@@ -42,6 +42,7 @@ final class Expectation {
   private final List<Expected> numbers = new ArrayList<>();
   private final List<String> misstatements = new ArrayList<>();
   private double inflow;
+  private double inflowPerMetre;
 
   Expectation(
       StoredObjects history, @Nullable Place place, Scan scan, JsonNode question, JsonNode answer) {
@@ -91,9 +92,14 @@ final class Expectation {
     return misstatements;
   }
 
-  /** How far {@code people.count} may be off because it includes an inflow. */
+  /**
+   * How far {@code people.count} may be off because it includes an inflow. Where a vector runs
+   * along a circle, next to nobody enters, and the margin at each end of the edge decides how few.
+   */
   double inflowDoubt(boolean circle) {
-    return inflow * (circle ? CIRCLE_INFLOW_DOUBT : INFLOW_DOUBT);
+    return circle
+        ? Math.max(inflow * CIRCLE_INFLOW_DOUBT, 2 * AnswerCheck.CIRCLE_MARGIN * inflowPerMetre)
+        : inflow * INFLOW_DOUBT;
   }
 
   private void checkWindow() {
@@ -182,6 +188,9 @@ final class Expectation {
     inflow = present.headMap(present.lastKey()).keySet().stream().mapToDouble(scan::inflow).sum();
     double drift =
         present.headMap(present.lastKey()).keySet().stream().mapToDouble(scan::drift).sum();
+    inflowPerMetre =
+        present.headMap(present.lastKey()).keySet().stream().mapToDouble(scan::inflowPerMetre).sum()
+            * (drift > MAX_DRIFT_PER_INFLOW * inflow ? 1 + MAX_DRIFT_PER_INFLOW : 1);
     inflow += Math.min(drift, MAX_DRIFT_PER_INFLOW * inflow);
     // The inflow of predicted epochs is not defined, so then the count is only held to its bounds.
     double count =

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 import throng.checker.scan.ScanArea.Overlap;
 import throng.checker.scan.StoredObjects.Group;
 import throng.checker.scan.StoredObjects.Placed;
+import throng.model.Bounds;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rules;
+import throng.model.Wgs84;
 import throng.protocol.EpochSummary;
 
 /**
@@ -23,11 +25,18 @@ public final class Scan {
   private static final double DRIFT_SPEED = 8;
 
   /** What holds for every user of one shape, in its own epoch. */
-  private record Measured(Overlap overlap, double rate, boolean still, boolean rest) {}
+  private record Measured(
+      Overlap overlap, double rate, double sweep, boolean still, boolean rest) {}
 
   /** One stored epoch's numbers, of still and of moving objects. */
   private record Sums(
-      Cut cut, Numbers still, Numbers moving, double inflow, double drift, int withheld) {}
+      Cut cut,
+      Numbers still,
+      Numbers moving,
+      double inflow,
+      double drift,
+      double swept,
+      int withheld) {}
 
   /** The area, cut to the service area of some rules. */
   private record Cut(Frame frame, ScanArea area, AreaTiles tiles, PredictionScan predictions) {}
@@ -78,6 +87,12 @@ public final class Scan {
     return stored == null ? 0 : stored.drift;
   }
 
+  /** How much {@link #inflow} would change if the edge turned by a metre across each region. */
+  double inflowPerMetre(long epoch) {
+    Sums stored = sums(epoch);
+    return stored == null ? 0 : stored.swept;
+  }
+
   /** The most people that the blank tiles of a stored epoch may hide; 0 for a gap. */
   public int withheldAtMost(long epoch) {
     Sums stored = sums(epoch);
@@ -114,6 +129,7 @@ public final class Scan {
     NumbersSum moving = new NumbersSum();
     double inflow = 0;
     double drift = 0;
+    double swept = 0;
     for (Group group : objects.byTile().values()) {
       for (int i = 0; i < group.shapes().size() && cut.area.box().intersects(group.box()); i++) {
         Measured shape = measure(cut, group.shapes().getInt(i));
@@ -126,6 +142,7 @@ public final class Scan {
         } else {
           moving.add(weight, shape.overlap);
           inflow += weight * shape.rate;
+          swept += weight * shape.sweep;
         }
       }
     }
@@ -133,7 +150,8 @@ public final class Scan {
       rest = cut.tiles.sharedRest(objects.restWeight(), objects.tiles());
     }
     int withheld = cut.tiles.withheldAtMost(objects.restWeight(), objects.tiles());
-    return new Sums(cut, still.numbers().plus(rest), moving.numbers(), inflow, drift, withheld);
+    return new Sums(
+        cut, still.numbers().plus(rest), moving.numbers(), inflow, drift, swept, withheld);
   }
 
   private Measured measure(Cut cut, int number) {
@@ -144,15 +162,26 @@ public final class Scan {
           placed.still()
               ? driftEntries(cut, placed)
               : entries(cut, placed, placed.shape().eastMps(), placed.shape().northMps());
+      Overlap overlap = cut.area.overlap(placed.region());
       known =
           new Measured(
-              cut.area.overlap(placed.region()),
+              overlap,
               Math.floor(entries * RATE_STEPS) / RATE_STEPS,
+              overlap.any() && !overlap.all() ? sweep(placed.shape()) : 0,
               placed.still(),
               placed.shape().rest());
       measured.put(number, known);
     }
     return known;
+  }
+
+  /** An epoch's step, over the region's area. */
+  private double sweep(ObjectShape shape) {
+    Bounds box = shape.region();
+    double width = (box.east() - box.west()) * Wgs84.metresPerDegreeOfLongitude(box.south());
+    double height = (box.north() - box.south()) * Wgs84.metresPerDegreeOfLatitude(box.south());
+    double seconds = parameters.epochMillis() / 1000.0;
+    return Math.hypot(shape.eastMps(), shape.northMps()) * seconds / (width * height);
   }
 
   private double entries(Cut cut, Placed placed, double eastMps, double northMps) {

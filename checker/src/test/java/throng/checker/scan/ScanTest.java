@@ -10,6 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.sf.geographiclib.Geodesic;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +168,37 @@ class ScanTest {
         .startsWith("/mean/count is 46.01");
     assertThat(check.differences(json(QUESTION), json(ANSWER.replace("0.666666", "1"))))
         .containsExactly("/data_share is 1, and 2 epochs have data");
+  }
+
+  /** The servers' polygon for this circle has 512 corners. */
+  @Test
+  void aVectorThatGrazesACircleMayEnterItsPolygonOtherwise() throws IOException {
+    history.add(3, versionOne, new ObjectShape(new Bounds(0.1, 0, 0.101, 0.001), 0, 0, false), 500);
+    Bounds onTheRim = new Bounds(0.0998, 0.03, 0.1008, 0.031);
+    history.add(3, versionOne, new ObjectShape(onTheRim, 25, 0, false), 100);
+    history.add(4, versionOne, new ObjectShape(new Bounds(0.1, 0, 0.101, 0.001), 0, 0, false), 40);
+    JsonNode question =
+        json("{\"area\": {\"type\": \"Circle\", \"center\": [0.1, 0], \"radius\": 3371}}");
+    Scan polygon = new Scan(history, ScanArea.read(polygonOfACircle(3371, 512)));
+    double count = Objects.requireNonNull(polygon.present(3)).count() + polygon.inflow(3);
+    String answer =
+        """
+        {"from": "1970-01-01T00:00:30Z", "to": "1970-01-01T00:00:50Z", "people": {"count": %s}}""";
+    AnswerCheck check = new AnswerCheck(history, List.of(), question);
+
+    assertThat(check.differences(question, json(answer.formatted(count))))
+        .noneMatch(line -> line.startsWith("/people/count"));
+    assertThat(check.differences(question, json(answer.formatted(count + 1))))
+        .anyMatch(line -> line.startsWith("/people/count"));
+  }
+
+  private static String polygonOfACircle(double radius, int corners) {
+    double angle = 2 * Math.PI / corners;
+    double reach = radius * Math.sqrt(angle / Math.sin(angle));
+    return IntStream.rangeClosed(0, corners)
+        .mapToObj(i -> Geodesic.WGS84.Direct(0, 0.1, 360.0 * (i % corners) / corners, reach))
+        .map(corner -> corner.lon2 + " " + corner.lat2)
+        .collect(Collectors.joining(", ", "POLYGON ((", "))"));
   }
 
   private Scan scan() throws IOException {
