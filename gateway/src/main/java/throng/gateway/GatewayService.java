@@ -100,7 +100,8 @@ public final class GatewayService implements Service {
       follower.majority().clockProblem().ifPresent(problems::add);
     }
     if (follower.majority().current() && !follower.majority().unreachable().isEmpty()) {
-      problems.add("can't reach " + String.join(", ", follower.majority().unreachable()));
+      problems.add(
+          "can't reach " + String.join(", ", follower.majority().unreachable()) + " in time");
     }
     past.diskProblem().ifPresent(problems::add);
     if (audit.problem() != null) {

@@ -3,7 +3,8 @@ package throng.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.ClockSource;
 import throng.testkit.SimMachine;
 
@@ -18,28 +19,37 @@ class CutOffServerTest {
     cluster.world.runFor(4000);
     assertThat(gateway.service().status().problems()).isEmpty();
     cluster.world.runFor(5000);
-    assertThat(gateway.service().status().problems()).containsExactly("can't reach storage-2");
+    assertThat(gateway.service().status().problems())
+        .containsExactly("can't reach storage-2 in time");
     assertThat(gateway.service().status().ready()).isTrue();
 
     cluster.servers.get(2).resume();
     cluster.world.runUntil(() -> gateway.service().status().problems().isEmpty(), 4000);
   }
 
-  @Test
-  @ExpectedToFail("core-32: a server that is too slow to count towards a majority is not named")
-  void aServerOnSlowLinksIsNamedOrMakesAMajority() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 240, 300, 450, 600, 700, 900, 1500})
+  void aServerOnSlowLinksIsNamedOrMakesAMajority(int millis) {
     GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
     cluster.publisher.publish(GatewayCluster.START - 1);
     SimMachine<GatewayService> gateway = cluster.gateways.get(0);
     cluster.world.runUntil(() -> gateway.service().status().ready(), WarmUp.MAX_MILLIS);
-    cluster.world.delay("storage-2", 700);
-    cluster.world.runFor(25_000);
-    boolean named = !gateway.service().status().problems().isEmpty();
+    cluster.world.delay("storage-2", millis);
+    cluster.world.runFor(12_000);
+    boolean named = millis > 250;
+    long epoch = GatewayCluster.START;
+    for (int i = 0; i < 40; i++) {
+      if (i % 7 == 0) {
+        cluster.publisher.publish(epoch++);
+      }
+      cluster.world.runFor(500);
+      assertThat(gateway.service().status().problems()).hasSize(named ? 1 : 0);
+    }
 
     cluster.servers.subList(4, 7).forEach(SimMachine::crash);
 
     String newest = "{'area':" + GatewayCluster.polygon(GatewayCluster.STATION) + "}";
-    for (int i = 0; i < 20 && !named; i++) {
+    for (int i = 0; i < 20 && millis <= 700; i++) {
       cluster.world.runFor(300);
       assertThat(cluster.count(newest).text()).doesNotContain("most storage");
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.testkit.SimMachine;
 
 class CutOffServerTest {
@@ -19,9 +21,28 @@ class CutOffServerTest {
     cluster.world.runFor(16_000);
     assertThat(cluster.proxies)
         .flatMap(proxy -> proxy.service().status().problems())
-        .containsExactly("can't reach " + server.name());
+        .containsExactly("can't reach " + server.name() + " in time");
 
     cluster.world.heal();
+    cluster.world.runUntil(cluster::healthy, 4000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 0", "400, 1", "900, 1"})
+  void andOneThatAnswersTooSlowlyToPublishInTime(int millis, int problems) {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "   ", Long.MAX_VALUE);
+    cluster.world.runUntil(cluster::healthy, 30_000);
+
+    cluster.world.delay(cluster.storage.get(2).name(), millis);
+    cluster.world.runFor(20_000);
+    for (int i = 0; i < 40; i++) {
+      cluster.world.runFor(500);
+      assertThat(cluster.proxies)
+          .flatMap(proxy -> proxy.service().status().problems())
+          .hasSize(problems);
+    }
+
+    cluster.world.delay(cluster.storage.get(2).name(), 0);
     cluster.world.runUntil(cluster::healthy, 4000);
   }
 }

@@ -27,6 +27,9 @@ public final class MajorityWatcher implements AutoCloseable {
   /** How long the word of a majority holds. */
   static final long LEASE_MILLIS = 3000;
 
+  /** The slowest link over which two long polls in a row still fit into the lease. */
+  private static final long MAX_ROUND_TRIP_MILLIS = LEASE_MILLIS / 2 - ReadProtocol.WATCH_MILLIS;
+
   private static final long CALL_MILLIS = ReadProtocol.WATCH_MILLIS + 1500;
   private static final long UNREACHABLE_MILLIS = 8000;
   private static final long RETRY_MILLIS = 100;
@@ -52,8 +55,11 @@ public final class MajorityWatcher implements AutoCloseable {
     /** Its wall clock, less our elapsed time. */
     long clockOffset;
 
-    /** When it last answered, or was first asked. */
+    /** When it last answered in time, or was first asked. */
     long heardAt;
+
+    /** Its last answer was late. It is asked to answer at once, so that its word lasts longer. */
+    boolean slow;
 
     boolean prompted;
     long retryMillis = RETRY_MILLIS;
@@ -142,7 +148,7 @@ public final class MajorityWatcher implements AutoCloseable {
                 .formatted(first.node.name(), apart / 1000, last.node.name()));
   }
 
-  /** The servers that have long been silent. A majority may then not outlive the next failure. */
+  /** The servers that have long been silent or slow. A majority may not outlive the next fault. */
   public List<String> unreachable() {
     long since = loop.elapsedMillis() - UNREACHABLE_MILLIS;
     return servers.values().stream()
@@ -206,7 +212,7 @@ public final class MajorityWatcher implements AutoCloseable {
 
   private void poll(Server server) {
     if (follows(server)) {
-      ask(server, /* atOnce= */ false, () -> poll(server));
+      ask(server, /* atOnce= */ server.slow, () -> poll(server));
     }
   }
 
@@ -247,7 +253,7 @@ public final class MajorityWatcher implements AutoCloseable {
             .thenAccept(
                 news -> {
                   if (call > forgottenThrough && sink.take(server.node, known, news)) {
-                    heard(server, call, askedAt, news);
+                    heard(server, call, askedAt, atOnce, news);
                   }
                 }),
         taken -> next.run(),
@@ -257,12 +263,17 @@ public final class MajorityWatcher implements AutoCloseable {
         });
   }
 
-  private void heard(Server server, long call, long askedAt, ReadProtocol.News news) {
+  private void heard(
+      Server server, long call, long askedAt, boolean atOnce, ReadProtocol.News news) {
     long now = loop.elapsedMillis();
     boolean waitedOut = news.manifest() == null && news.catalog() == null;
     long spokeAt = Math.min(now, askedAt + (waitedOut ? ReadProtocol.WATCH_MILLIS : 0));
     server.spokeAt = Math.max(server.spokeAt, spokeAt);
-    server.heardAt = now;
+    long mayBeHeld = waitedOut || !atOnce ? ReadProtocol.WATCH_MILLIS : 0;
+    server.slow = now - askedAt - mayBeHeld > MAX_ROUND_TRIP_MILLIS;
+    if (!server.slow) {
+      server.heardAt = now;
+    }
     server.answeredCall = Math.max(server.answeredCall, call);
     server.clockOffset = news.wallMillis() - now;
     server.retryMillis = RETRY_MILLIS;

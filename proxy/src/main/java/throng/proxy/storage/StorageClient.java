@@ -39,7 +39,7 @@ public final class StorageClient {
     return suspects.contains(server.name());
   }
 
-  /** The servers that have not answered this proxy for some seconds, while it leads. */
+  /** The servers that have not answered this proxy in time for some seconds, while it leads. */
   public List<String> unreachable() {
     return reach.unreachable();
   }
@@ -54,6 +54,7 @@ public final class StorageClient {
   }
 
   public <Q, R> CompletableFuture<R> call(Node server, RpcMethod<Q, R> method, Q request) {
+    long askedAt = loop.elapsedMillis();
     return context
         .network()
         .call(server, method, request, PublishProtocol.CALL_MILLIS)
@@ -64,7 +65,7 @@ public final class StorageClient {
                 reach.failed(server);
                 return;
               }
-              reach.answered(server);
+              reach.answered(server, askedAt);
               if (suspects.remove(server.name())) {
                 onReturn.accept(server);
               }

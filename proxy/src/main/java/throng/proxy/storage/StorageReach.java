@@ -13,12 +13,16 @@ import throng.protocol.PublishProtocol;
 import throng.proxy.decisions.LedgerClient;
 
 /**
- * The storage servers that the leader can't reach. Such a server copies all from its peers and is
- * well itself, but is no help to a majority. After a failed call it is asked until it answers.
+ * The storage servers that the leader can't reach in time. Such a server copies all from its peers
+ * and is well itself, but is no help to a majority. After a failed or slow call it is asked until
+ * it answers quickly.
  */
 final class StorageReach {
   private static final long RECHECK_MILLIS = 500;
   private static final long LASTING_MILLIS = 5000;
+
+  /** Publishing takes three round trips, which must leave time to count a report within 15 s. */
+  private static final long MAX_ROUND_TRIP_MILLIS = 500;
 
   private final NodeContext context;
   private final LedgerClient ledgerClient;
@@ -37,8 +41,13 @@ final class StorageReach {
     }
   }
 
-  void answered(Node server) {
-    failingSince.remove(server.name());
+  void answered(Node server, long askedAt) {
+    long allowed = context.settings().parameters().clock().timeoutMillis(MAX_ROUND_TRIP_MILLIS);
+    if (context.loop().elapsedMillis() - askedAt > allowed) {
+      failed(server);
+    } else {
+      failingSince.remove(server.name());
+    }
   }
 
   List<String> unreachable() {
@@ -56,6 +65,7 @@ final class StorageReach {
       rechecking.remove(name);
       return;
     }
+    long askedAt = context.loop().elapsedMillis();
     context
         .network()
         .call(server, PublishProtocol.CLOCK, Empty.VALUE, PublishProtocol.CALL_MILLIS)
@@ -63,7 +73,7 @@ final class StorageReach {
             (time, failure) -> {
               rechecking.remove(name);
               if (failure == null) {
-                answered(server);
+                answered(server, askedAt);
               } else {
                 failed(server);
               }
