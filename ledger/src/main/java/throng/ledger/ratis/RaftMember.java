@@ -5,11 +5,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -27,7 +29,6 @@ import throng.ledger.log.EntryApplier;
 import throng.ledger.log.LogPosition;
 import throng.ledger.log.MemberConfiguration;
 import throng.model.Node;
-import throng.model.Quorum;
 import throng.model.Role;
 import throng.net.Settings;
 
@@ -155,10 +156,28 @@ final class RaftMember implements Closeable {
    */
   boolean slowerThanItsFollowers() {
     long flushed = division.getRaftLog().getFlushIndex();
-    long[] theirs = division.getInfo().getFollowerMatchIndices();
-    long ahead = theirs == null ? 0 : Arrays.stream(theirs).filter(each -> each > flushed).count();
+    DivisionInfo info = division.getInfo();
+    long[] theirs = info.getFollowerMatchIndices();
     return overtaken.tooLong(
-        ahead > 0 && Quorum.reached(ahead, configuration().voters().size()), flushed);
+        theirs != null && mostVotersPass(flushed, followers(info), theirs, configuration()),
+        flushed);
+  }
+
+  private static List<String> followers(DivisionInfo info) {
+    return info.getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        .map(follower -> follower.getId().getId().toStringUtf8())
+        .toList();
+  }
+
+  /** Ratis gives the followers' names and their logs' ends in one order, listeners among them. */
+  static boolean mostVotersPass(
+      long index, List<String> followers, long[] ends, MemberConfiguration members) {
+    return followers.size() == ends.length
+        && members.hasMajorityIn(
+            IntStream.range(0, ends.length)
+                .filter(i -> ends[i] > index)
+                .mapToObj(followers::get)
+                .collect(Collectors.toSet()));
   }
 
   /** Ends a run that Ratis would keep going to no purpose. */

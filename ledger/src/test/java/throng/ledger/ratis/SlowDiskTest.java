@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
@@ -14,12 +15,24 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import throng.ledger.LedgerCluster;
 import throng.ledger.Proxy;
+import throng.ledger.log.MemberConfiguration;
 import throng.model.Node;
 
 /** The hook is one for the whole process, and members of other tests have the same names. */
 @Isolated
 class SlowDiskTest {
   private static final Duration SLOW_WRITE = Duration.ofMillis(1500);
+
+  @Test
+  void listenersWithQuickDisksDoNotMakeALeaderSlow() {
+    MemberConfiguration members =
+        new MemberConfiguration(
+            Map.of("a", "", "b", "", "c", ""), Map.of("x", "", "y", ""), Map.of());
+    List<String> followers = List.of("x", "b", "y", "c");
+
+    assertThat(RaftMember.mostVotersPass(7, followers, new long[] {8, 8, 8, 7}, members)).isFalse();
+    assertThat(RaftMember.mostVotersPass(7, followers, new long[] {7, 8, 7, 8}, members)).isTrue();
+  }
 
   @Test
   void aLeaderWhoseDiskIsSlowHandsOver(@TempDir Path home) throws Exception {
