@@ -7,6 +7,7 @@ the later request's parcels were taken for resends and dropped, and it got the e
 
 **Fix.** The serial keeps up with the cluster's time, so a new run starts past the last (`RequestNumbers`). A proxy that can't tell the time answers 503.
 
-**What is left.** A change of the catalog can give a proxy the place that another had earlier in the epoch. They then clash by the same small chance as before.
+A removal could still give a proxy the place that another had earlier in the epoch. Each removal revokes a name, so the number now holds the count of those too.
+Among eight proxies, two ranges meet only after 128 revocations within one epoch.
 
 **Test.** `RequestNumbersTest`.

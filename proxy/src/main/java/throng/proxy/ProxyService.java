@@ -122,7 +122,8 @@ public final class ProxyService implements Service {
 
   /** The route for JSON feeds, which reaches the proxies as any other feed does. */
   public JsonIntake jsonIntake(NodeContext node, byte[] phoneKey) {
-    return new JsonIntake(node, phoneKey, clock, peers, admission, sources::turnedAway);
+    return new JsonIntake(
+        node, phoneKey, clock, peers, ledgerClient::catalog, admission, sources::turnedAway);
   }
 
   ProxyService(
@@ -249,7 +250,7 @@ public final class ProxyService implements Service {
     disk.flatMap(DiskProbe::problem).ifPresent(problems::add);
     if (leading) {
       if (!storage.unreachable().isEmpty()) {
-        problems.add("can't reach " + String.join(", ", storage.unreachable()));
+        problems.add("can't reach " + String.join(", ", storage.unreachable()) + " in time");
       }
       LedgerRisks.ofVoters(ledgerClient.ledger().voters(), catalog).ifPresent(problems::add);
       FeedSilenceDetector.problem(context.settings().parameters(), ledgerClient.now())

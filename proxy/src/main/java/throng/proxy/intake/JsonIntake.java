@@ -13,10 +13,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -65,6 +67,7 @@ public final class JsonIntake implements Admission {
   private final NodeContext context;
   private final byte[] phoneKey;
   private final PeerClient peers;
+  private final Supplier<Catalog> catalog;
   private final CallAdmission admission;
   private final IntConsumer turnedAway;
   private final Epochs epochs;
@@ -87,11 +90,13 @@ public final class JsonIntake implements Admission {
       byte[] phoneKey,
       ClusterClock clock,
       PeerClient peers,
+      Supplier<Catalog> catalog,
       CallAdmission admission,
       IntConsumer turnedAway) {
     this.admission = admission;
     this.context = context;
     this.peers = peers;
+    this.catalog = catalog;
     this.turnedAway = turnedAway;
     this.clock = clock;
     numbers = new RequestNumbers(context.self().name());
@@ -122,8 +127,9 @@ public final class JsonIntake implements Admission {
   }
 
   private long nextFeed(Request request) {
-    int place = Lists.transform(peers.all(), Node::name).indexOf(context.self().name());
-    int run = numbers.next(place, clock.nowMillis());
+    Catalog now = catalog.get();
+    int place = Lists.transform(now.nodes(Role.PROXY), Node::name).indexOf(context.self().name());
+    int run = numbers.next(place, now.revoked().size(), clock.nowMillis());
     return (long) source(request) << Integer.SIZE | Integer.toUnsignedLong(run);
   }
 
