@@ -11,8 +11,9 @@ A recording's hole is sealed only if that holds for all of it, so longer holes s
 
 A first fix lacked the 99%. The `core4` tester, a model, showed that phones of earlier epochs then run out unseen: 6,000 of 10,000 at coverage 1 after a feed closed. A JSON source's were called missing, though they had switched off.
 
-**What is left.** If over 1% of the phones run out in an epoch between two batches, it is still a gap. Without a report, the proxies can't tell phones that switched off from a feed that has ended. `CarryTest.batchesWhosePhonesSwitchOffLeaveNoGap` is expected to fail.
+With the 99%, an epoch between two batches was still a gap if over 1% of the phones ran out in it. But the ledger shows the feeds' rhythm (`Batches`). If the last two runs of epochs with reports were each shorter than a carry,
+no report is due until the silence is longer than the one between them. Until then the count is what it would be with no fault, so the epoch is sealed, and its silence alone makes no source fail.
 
-**Tests.** Five in `CarryTest`. `StorageAudit` now checks epochs without reports too.
+**Tests.** Six in `CarryTest`. `StorageAudit` now checks epochs without reports too.
 
 **Cost.** When every feed stops, counts go on from carried reports for 20 s before the gap begins, as they always did when only some feeds stopped.

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -76,14 +77,49 @@ class CarryTest {
 
   @Test
   void batchesWhosePhonesSwitchOffNeverShowThemAsMissingBetweenBatches() {
-    assertThat(released(afterShrinkingBatches())).allMatch(manifest -> manifest.coverage() >= 0.99);
+    assertThat(released(afterShrinkingBatches())).allMatch(manifest -> manifest.coverage() == 1);
   }
 
   @Test
-  @ExpectedToFail(
-      "core-19: an epoch between batches is a gap if over 1% of the phones run out in it")
   void batchesWhosePhonesSwitchOffLeaveNoGap() {
-    assertThat(released(afterShrinkingBatches())).hasSize(7);
+    assertThat(weights(afterShrinkingBatches()))
+        .containsExactly(1000, 1000, 1000, 970, 970, 940, 940);
+  }
+
+  @Test
+  void aSteadyFeedThatPausesOnceAndThenEndsIsNotTakenForBatches() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.mute("a");
+    cluster.world.runFor(12_500 - cluster.world.nowMillis() % 10_000);
+    for (int phones : List.of(1000, 1000, 1000, 1000, 0, 970, 0, 0, 0)) {
+      cluster.sendCrowd(feed, phones, cluster.world.nowMillis());
+      cluster.world.runFor(10_000);
+    }
+
+    assertThat(weights(cluster)).hasSize(6).containsOnly(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anEpochWithoutReportsWaitsForTheLastHolderOfATable(int skipped) {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    Feed feed = cluster.mute("a");
+    cluster.world.runFor(12_500 - cluster.world.nowMillis() % 10_000);
+    cluster.sendCrowd(feed, 1000, cluster.world.nowMillis());
+    cluster.world.runFor(17_500);
+    List<? extends SimMachine<?>> two =
+        cluster.proxies.stream()
+            .filter(each -> !each.service().status().leader())
+            .skip(skipped)
+            .limit(2)
+            .toList();
+    two.get(0).pause();
+    two.get(1).restart();
+    cluster.world.runFor(2500);
+    two.get(0).resume();
+    cluster.world.runFor(5000);
+
+    assertThat(weights(cluster)).containsExactly(1000, 1000);
   }
 
   /** A batch every 20 s, as by JSON, each with 3% fewer phones. */

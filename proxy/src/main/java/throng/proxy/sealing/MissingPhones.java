@@ -258,7 +258,7 @@ final class MissingPhones {
       source = source.asRememberedWith(health.phones());
     }
     SourceCount count = health.count();
-    if (health.failing(source)) {
+    if (health.failing(source, sources)) {
       if (!draft.before().failing().contains(source.id())) {
         LOG.info(
             "source {} is failing from epoch {}: {}", source.id(), draft.epoch(), health.trouble());

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -175,14 +176,17 @@ public final class Sealer {
       return skip(ledgerState, through);
     }
     long oldest = HolderSurvey.oldest(inventories);
-    boolean carried = carries(current, ledgerState, oldest, inventories);
+    Optional<TallyPlan> carrying = carrying(current, ledgerState, oldest, inventories);
+    boolean carried = carrying.filter(TallyPlan::hasAllTables).isPresent();
     long epoch = carried ? ledgerState.lastEpoch() + 1 : oldest == Epochs.NONE ? through : oldest;
     EpochDraft draft = draft(ledgerState, epoch, inventories);
     HolderSurvey survey = new HolderSurvey(draft.epoch(), peers.all(), peers.shards(), inventories);
     TallyPlan plan = plan(current, draft, inventories);
     Set<String> silent = survey.silent();
     boolean needed =
-        needs(current, survey, silent) || (plan.hasReports() && plan.needsTableOf(silent));
+        needs(current, survey, silent)
+            || (plan.hasReports() && plan.needsTableOf(silent))
+            || carrying.filter(next -> next.needsTableOf(silent)).isPresent();
     if (oldest != Epochs.NONE && survey.tooEarly()) {
       return CompletableFuture.completedFuture(false);
     }
@@ -201,20 +205,21 @@ public final class Sealer {
   }
 
   /**
-   * Whether the next epoch has no reports, but earlier ones stand for their phones. In a recording
-   * they must do so until the next reports, or else the whole hole is a gap.
+   * The next epoch's plan, if it has no reports, but earlier ones stand for their phones. In a
+   * recording they must do so until the next reports, or else the whole hole is a gap.
    */
-  private boolean carries(
+  private Optional<TallyPlan> carrying(
       Attempts current, LedgerState ledgerState, long oldest, Map<String, Inventory> inventories) {
     long next = ledgerState.lastEpoch() + 1;
     if (ledgerState.recent().isEmpty()
         || next <= expired(clock, 0)
         || (oldest == Epochs.NONE ? !clock.hasDeadlines() : oldest <= next)) {
-      return false;
+      return Optional.empty();
     }
     EpochDraft draft = draft(ledgerState, next, inventories);
     return draft.reportsStandThrough(clock.hasDeadlines() ? next : oldest - 1)
-        && plan(current, draft, inventories).hasAllTables();
+        ? Optional.of(plan(current, draft, inventories))
+        : Optional.empty();
   }
 
   private EpochDraft draft(
@@ -273,7 +278,7 @@ public final class Sealer {
               }
               TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
               if (tallied.onlyNotices()
-                  || (!plan.hasReports() && !draft.carriesEnough(tallied.phones()))) {
+                  || (!plan.hasReports() && !carriesEnough(draft, tallied.phones()))) {
                 return decide(draft.before(), draft.gap(survey.inventories()));
               }
               CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);
@@ -286,6 +291,10 @@ public final class Sealer {
                   .relyingOn(talliers, builder.build(cloakers(current, tallied)))
                   .thenCompose(release -> decide(draft.before(), release));
             });
+  }
+
+  private static boolean carriesEnough(EpochDraft draft, long phones) {
+    return Batches.between(draft) ? phones >= draft.rules().k() : draft.carriesEnough(phones);
   }
 
   /**

@@ -206,9 +206,11 @@ final class SourceHealth {
   }
 
   /** Whether its silent phones are missing, given what {@link #next} made of it. */
-  boolean failing(Source next) {
+  boolean failing(Source next, List<SourceHealth> all) {
     // A feed that says it had nothing to send may only be between two batches.
-    boolean down = dead() && (lossy || !says);
+    boolean notDue =
+        all.stream().allMatch(each -> each.count.rows() == 0) && Batches.between(draft);
+    boolean down = dead() && (lossy || !(says || notDue));
     // What was turned away or held up may have come again.
     boolean moreAbsent = unshed(count.absentPhones()) > USUAL_DOUBT * before.usual().absent();
     return next.owed() > 0 && (next.trouble().hurt() || lost > 0 || down || (lossy && moreAbsent));

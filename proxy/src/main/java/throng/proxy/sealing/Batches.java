@@ -1,0 +1,30 @@
+package throng.proxy.sealing;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.util.List;
+import throng.proxy.decisions.Decision;
+
+/** Whether all reports come in batches, with whole epochs between them. */
+final class Batches {
+  private Batches() {}
+
+  /**
+   * Whether an epoch lies between two batches, so that no report is due in it: the last two runs of
+   * epochs with reports were each shorter than a carry, and this silence is no longer than the one
+   * between them. A phone that runs out now was left out of a batch that came in time.
+   */
+  static boolean between(EpochDraft draft) {
+    RangeSet<Long> reported = TreeRangeSet.create();
+    draft.before().recent().stream()
+        .filter(Decision::hadReports)
+        .forEach(each -> reported.add(Range.closedOpen(each.epoch(), each.epoch() + 1)));
+    List<Range<Long>> runs = reported.asDescendingSetOfRanges().stream().limit(2).toList();
+    return runs.size() == 2
+        && runs.stream()
+            .allMatch(run -> run.upperEndpoint() - run.lowerEndpoint() < draft.carryEpochs())
+        && draft.epoch() - runs.get(0).upperEndpoint()
+            < runs.get(0).lowerEndpoint() - runs.get(1).upperEndpoint();
+  }
+}
