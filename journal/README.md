@@ -112,8 +112,11 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-29: "All is well" with a slow disk on a follower or a storage server](bug-core-29-a-slow-disk-is-called-well.md)
 - [core-30: "All is well" while a storage server was cut off from every proxy, or every gateway](bug-core-30-a-cut-off-server-is-called-well.md)
 - [core-31: an old failure to publish stayed in `status`](bug-core-31-an-old-failure-to-publish-stayed-in-status.md)
-- [core-32: "All is well" while a storage server's links are too slow to use](bug-core-32-a-server-on-slow-links-is-called-well.md)
+- [core-32: "All is well" while a storage server's links were too slow to use](bug-core-32-a-server-on-slow-links-is-called-well.md)
 - [core-33: an epoch counted 98.9% of the phones, within the budget](bug-core-33-an-epoch-counted-under-99-percent.md)
+- [core-34: the scan called a right count wrong, where a vector grazed a circle](bug-core-34-a-grazing-vector-failed-the-scan.md)
+- [core-35: listeners' disks could make the leader's look slow](bug-core-35-listeners-counted-as-voters.md)
+- [core-36: an epoch without reports did not wait for the last holder of a table](bug-core-36-a-carried-epoch-did-not-wait.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
