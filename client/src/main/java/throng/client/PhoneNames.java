@@ -2,12 +2,12 @@ package throng.client;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import java.text.Normalizer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import throng.model.Accents;
 
 /**
  * Which texts name a phone, and which name the same one. A name that many phones share loses them
@@ -133,7 +133,7 @@ public final class PhoneNames {
       name = CharMatcher.is('0').trimLeadingFrom(name);
       return name.isEmpty() ? "0" : CountryCodes.without(name);
     }
-    return Normalizer.normalize(name, Normalizer.Form.NFC);
+    return Accents.compose(name);
   }
 
   /**

@@ -2,7 +2,6 @@ package throng.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
-import java.text.Normalizer;
 import java.util.List;
 
 /**
@@ -48,8 +47,7 @@ public record Place(
    */
   public static String normalName(String name) {
     return CharMatcher.whitespace()
-        .trimAndCollapseFrom(
-            Normalizer.normalize(INVISIBLE.removeFrom(name), Normalizer.Form.NFC), ' ');
+        .trimAndCollapseFrom(Accents.compose(INVISIBLE.removeFrom(name)), ' ');
   }
 
   /** How a name is spelled among some places, or the name itself if none has it. */

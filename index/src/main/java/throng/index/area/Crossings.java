@@ -4,6 +4,7 @@ import java.util.List;
 import org.locationtech.jts.algorithm.Distance;
 import org.locationtech.jts.algorithm.RobustLineIntersector;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.noding.BasicSegmentString;
@@ -21,7 +22,27 @@ final class Crossings {
   /** Rounded edges that meet are far dearer to mend than others. */
   static final int MAX_AFTER_ROUNDING = 2000;
 
+  /** Each such pair costs time when shapes are checked or joined, and memory if it touches. */
+  private static final int MAX_OVERLAPS = 1_000_000;
+
   private int total;
+  private int overlapsWithinPolygons;
+
+  /** Throws once this polygon, and all that were checked before, are too dear to validate. */
+  void checkOverlaps(Polygon polygon, String field) {
+    overlapsWithinPolygons = overlaps(polygon, overlapsWithinPolygons, field);
+  }
+
+  /** Throws if these polygons, which are the whole area, are too dear to join. */
+  static void checkOverlaps(List<Polygon> polygons, String field) {
+    overlaps(Polygons.collect(polygons), 0, field);
+  }
+
+  private static int overlaps(Geometry geometry, int before, String field) {
+    Overlaps overlaps = new Overlaps(before, field);
+    visit(geometry, 0, overlaps);
+    return overlaps.pairs;
+  }
 
   /** Throws once these rings, and all that were added before, meet too often. */
   void add(List<Polygon> polygons, String field) {
@@ -53,6 +74,37 @@ final class Crossings {
             Polygons.rings(geometry).stream()
                 .map(ring -> new BasicSegmentString(ring, null))
                 .toList());
+  }
+
+  /** Counts the pairs of edges whose bounding boxes overlap. */
+  private static final class Overlaps implements SegmentIntersector {
+    private final String field;
+    private int pairs;
+
+    Overlaps(int before, String field) {
+      pairs = before;
+      this.field = field;
+    }
+
+    @Override
+    public void processIntersections(SegmentString one, int i, SegmentString other, int j) {
+      if (Envelope.intersects(
+              one.getCoordinate(i),
+              one.getCoordinate(i + 1),
+              other.getCoordinate(j),
+              other.getCoordinate(j + 1))
+          && ++pairs > MAX_OVERLAPS) {
+        throw AreaException.invalid(
+            field,
+            "has over %d pairs of edges whose bounding boxes overlap; simplify it"
+                .formatted(MAX_OVERLAPS));
+      }
+    }
+
+    @Override
+    public boolean isDone() {
+      return false;
+    }
   }
 
   /** Counts the pairs of edges that come within a step, other than at a shared vertex. */

@@ -26,6 +26,7 @@ final class RingValidator {
   /** The area within a shell and outside its holes. */
   List<Polygon> polygon(List<LinearRing> rings, String field) {
     Polygon polygon = Polygons.polygon(rings);
+    crossings.checkOverlaps(polygon, field);
     // To JTS, a ring that goes along two sides and back again is a rectangle too.
     if ((polygon.isRectangle() && polygon.getArea() > 0) || polygon.isValid()) {
       return List.of(polygon);
@@ -50,6 +51,7 @@ final class RingValidator {
       return polygons.get(0);
     }
     crossings.add(polygons, field);
+    Crossings.checkOverlaps(polygons, field);
     return OverlayNGRobust.union(List.<Geometry>copyOf(polygons));
   }
 

@@ -51,6 +51,46 @@ class CrossingsTest {
     assertThat(left.getNumInteriorRing()).isOne();
   }
 
+  @Test
+  void holesThatAllShareACornerAreRefusedBeforeTheyAreValidated() {
+    assertThat(read(List.of(townWithFan(300))).clipped()).isFalse();
+    assertThatThrownBy(() -> read(List.of(townWithFan(800))))
+        .isInstanceOf(AreaException.class)
+        .hasMessageContaining("pairs of edges whose bounding boxes overlap");
+  }
+
+  @Test
+  void soAreLongSliversSideBySideThatNeverMeet() {
+    List<List<List<double[]>>> slivers =
+        IntStream.range(0, 800)
+            .mapToDouble(i -> 10 + i * 1e-6)
+            .mapToObj(
+                west ->
+                    List.of(
+                        List.of(
+                            new double[] {west, 45},
+                            new double[] {west + 5e-7, 45},
+                            new double[] {west + 0.01, 45.01})))
+            .toList();
+
+    assertThatThrownBy(() -> read(slivers))
+        .isInstanceOf(AreaException.class)
+        .hasMessageContaining("pairs of edges whose bounding boxes overlap");
+  }
+
+  private static List<List<double[]>> townWithFan(int holes) {
+    List<List<double[]>> rings = new ArrayList<>(List.of(box(9.99, 44.99, 0.02, 0.02)));
+    for (int i = 0; i < holes; i++) {
+      rings.add(List.of(new double[] {10, 45}, onRim(i, holes), onRim(i + 0.5, holes)));
+    }
+    return rings;
+  }
+
+  private static double[] onRim(double step, int steps) {
+    double angle = 2 * Math.PI * step / steps;
+    return new double[] {10 + 0.005 * Math.cos(angle), 45 + 0.005 * Math.sin(angle)};
+  }
+
   /** One simple ring over the service area's edge, with slanted teeth so many degrees apart. */
   private static Area comb(int teeth, double gap) {
     double west = HALVERN.rules().bounds().east() - 0.003;
