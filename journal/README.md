@@ -211,6 +211,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-11: a full disk tore a line of the audit log, and a callback's secret could get in](bug-leak-11-audit-log-torn-line.md)
 - [leak-12: `node recover` sent a second cloak, and jammed the cluster](bug-leak-12-recovery-sends-a-second-cloak.md)
 - [leak-13: widening the service area leaves a missing crowd in the wrong tile](bug-leak-13-widening-splits-a-dark-tile.md)
+- [leak-14: a name of many accents stalled a gateway for every key](bug-leak-14-a-name-of-accents-stalls-a-gateway.md)
+- [leak-15: one valid polygon ran a gateway out of memory](bug-leak-15-touching-holes-end-a-gateway.md)
 
 ### Estimates, forecasts and the map
 
