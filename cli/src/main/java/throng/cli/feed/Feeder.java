@@ -238,6 +238,7 @@ final class Feeder {
     }
 
     void add(Parsed row) {
+      losses.noteRead(row);
       if (row instanceof RowParser.Valid valid) {
         valid(valid.report(), valid.phoneId());
       } else if (row instanceof RowParser.Invalid invalid) {

@@ -14,12 +14,18 @@ import throng.client.Verdict;
 final class Losses {
   private static final int MAX_LATE_PERCENT = 1;
 
+  /** So many rows are a part of the input that is written another way, and not a few bad ones. */
+  private static final int MANY_ROWS = 100;
+
   private final int crowd;
   private final LongSet latePhones = new LongOpenHashSet();
   private final LongSet futurePhones = new LongOpenHashSet();
   private long late;
   private long future;
   private long unwanted;
+  private long withoutZone;
+  private long unreadInTurn;
+  private long firstUnreadLine;
   private long lastLateMillis = Long.MIN_VALUE;
   private long firstFutureMillis = Long.MAX_VALUE;
   private Range<Long> crowdedTimes = Range.closedOpen(0L, 0L);
@@ -32,6 +38,18 @@ final class Losses {
   /** Notes a row that is late or future by the user's choice, and so no loss. */
   void noteUnwanted() {
     unwanted++;
+  }
+
+  /** Notes each row of the input, in order. */
+  void noteRead(RowParser.Parsed row) {
+    if (row instanceof RowParser.Invalid invalid) {
+      withoutZone += invalid.flaw() == RowParser.Flaw.NO_ZONE ? 1 : 0;
+      if (invalid.flaw() != RowParser.Flaw.LACKING && unreadInTurn++ == 0) {
+        firstUnreadLine = invalid.line();
+      }
+    } else if (unreadInTurn < MANY_ROWS) {
+      unreadInTurn = 0;
+    }
   }
 
   /** Notes a replay's {@link Replay#crowdedTimes}. */
@@ -76,6 +94,15 @@ final class Losses {
       throw new IllegalArgumentException(
           "no row has a usable position: each has an accuracy that is negative or over the limit,"
               + " or is at 0,0. If the accuracy is unknown, leave it empty");
+    }
+    if (withoutZone >= MANY_ROWS) {
+      throw new IOException(
+          "%s rows are lost, since their times have no offset; give --zone".formatted(withoutZone));
+    }
+    if (unreadInTurn >= MANY_ROWS) {
+      throw new IOException(
+          "from line %s on, %s or more rows in turn could not be read, and are lost"
+              .formatted(firstUnreadLine, MANY_ROWS));
     }
     long lost =
         totals.sum(Verdict.LATE, Verdict.FUTURE)

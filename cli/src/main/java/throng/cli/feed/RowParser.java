@@ -23,17 +23,35 @@ final class RowParser {
 
   record Valid(Report report, long phoneId) implements Parsed {}
 
-  record Invalid(String phone, long line, String cause) implements Parsed {}
+  record Invalid(String phone, long line, String cause, Flaw flaw) implements Parsed {}
+
+  /** What is wrong with a row. Only one that lacks something is surely no good report. */
+  enum Flaw {
+    /** It names no phone, or has no time or position. */
+    LACKING,
+    /** It is written in a way that is not read. */
+    UNREADABLE,
+    /** Its time has no offset, and no zone is given. */
+    NO_ZONE
+  }
 
   private static final class BadRow extends Exception {
     private static final long serialVersionUID = 1;
 
-    BadRow(String cause) {
+    final Flaw flaw;
+
+    BadRow(Flaw flaw, String cause) {
       super(cause, null, false, false);
+      this.flaw = flaw;
     }
 
     BadRow(Fields row, ReportField field, String cause) {
+      this(Flaw.UNREADABLE, row, field, cause);
+    }
+
+    BadRow(Flaw flaw, Fields row, ReportField field, String cause) {
       this(
+          PhoneNames.isNoValue(row.text(field).strip()) ? Flaw.LACKING : flaw,
           row.text(field).isBlank()
               ? field + " is missing"
               : field + " " + ReportLayout.quoted(row.text(field)) + " " + cause);
@@ -58,11 +76,15 @@ final class RowParser {
     String phone = row.text(ReportField.PHONE);
     try {
       if (row.problem() != null) {
-        throw new BadRow(row.problem());
+        throw new BadRow(Flaw.UNREADABLE, row.problem());
       }
       long id = phoneId.applyAsLong(phone);
       if (id == Feed.NO_PHONE) {
-        throw new BadRow(row, ReportField.PHONE, PhoneNames.problem(phone).orElse("is not usable"));
+        throw new BadRow(
+            Flaw.LACKING,
+            row,
+            ReportField.PHONE,
+            PhoneNames.problem(phone).orElse("is not usable"));
       }
       return new Valid(
           new Report(
@@ -76,7 +98,7 @@ final class RowParser {
           id);
     } catch (BadRow e) {
       return new Invalid(
-          phone.startsWith("\0") ? "" : phone, row.line(), String.valueOf(e.getMessage()));
+          phone.startsWith("\0") ? "" : phone, row.line(), String.valueOf(e.getMessage()), e.flaw);
     }
   }
 
@@ -103,7 +125,7 @@ final class RowParser {
     try {
       return times.millis(row.text(ReportField.TIME));
     } catch (Times.NoOffsetException e) {
-      throw new BadRow(row, ReportField.TIME, e.getMessage() + ", or give --zone");
+      throw new BadRow(Flaw.NO_ZONE, row, ReportField.TIME, e.getMessage() + ", or give --zone");
     } catch (DateTimeException e) {
       throw new BadRow(row, ReportField.TIME, String.valueOf(e.getMessage()));
     }
@@ -112,7 +134,7 @@ final class RowParser {
   private static double coordinate(Fields row, ReportField field, int limit) throws BadRow {
     double degrees = number(row, field);
     if (Double.isNaN(degrees)) {
-      throw new BadRow(field + " is missing");
+      throw new BadRow(Flaw.LACKING, field + " is missing");
     }
     if (Math.abs(degrees) > limit) {
       throw new BadRow(row, field, "is not from -%d to %d".formatted(limit, limit));

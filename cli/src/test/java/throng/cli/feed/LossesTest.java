@@ -1,18 +1,27 @@
 package throng.cli.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.collect.Range;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.client.PhoneNames;
 import throng.client.Verdict;
 
 class LossesTest {
   private static final int K = 20;
+  private static final String GOOD = "a,1799168403,45,10\n";
 
   private final Totals totals = new Totals();
   private final Losses losses = new Losses(K);
@@ -71,6 +80,39 @@ class LossesTest {
     refuse(1, Verdict.FUTURE);
     losses.noteReplayed(Range.closedOpen(-1L, 1L));
     assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("--to");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a;1799168403;45;10", "a,05/01/2027 17:00,45,10", "a,1799168403,45.5N,10.2E"})
+  void aPartThatIsWrittenAnotherWayIsALossButBadRowsAmongGoodOnesAreNot(String row)
+      throws IOException {
+    read((GOOD + (row + "\n").repeat(99)).repeat(3));
+    assertThatNoException().isThrownBy(() -> losses.check(totals));
+    read(GOOD + (row + "\n").repeat(100) + GOOD);
+    assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("line 3");
+  }
+
+  @Test
+  void manyRowsThatOnlyLackAZoneAreALossWhereverTheyStand() throws IOException {
+    read((GOOD + "a,2027-01-05T17:00:03,45,10\n").repeat(100));
+    assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("--zone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NULL,1799168403,45,10", "a,NULL,45,10", "a,1799168403,,"})
+  void rowsThatLackAValueAreNoLoss(String row) throws IOException {
+    read(GOOD + (row + "\n").repeat(500));
+    assertThatNoException().isThrownBy(() -> losses.check(totals));
+  }
+
+  private void read(String rows) throws IOException {
+    byte[] csv = ("phone,time,lat,lon\n" + rows).getBytes(UTF_8);
+    List<ReportCsv.Fields> records = new ArrayList<>();
+    new ReportCsv(new ByteArrayInputStream(csv), new FeedOptions().choices()).split(records::add);
+    new RowParser(null)
+        .parse(records, name -> PhoneNames.problem(name).isPresent() ? Feed.NO_PHONE : 1)
+        .forEach(losses::noteRead);
   }
 
   private void refuse(long phone, Verdict verdict) {
