@@ -1,7 +1,7 @@
 # test-5: tests that had been loosened
 
 Found by a model that read the history for the list of known bugs. Each test had been changed to fit the code.
-Two other models, which wrote none of the changes, went through them. **Still open** for two integration tests, in W9.
+Two other models, which wrote none of the changes, went through them.
 
 | Row | What was loosened | State |
 |---|---|---|
@@ -15,13 +15,18 @@ Two other models, which wrote none of the changes, went through them. **Still op
 | W9 | 200 seeds of a lost site | Restored to 500, which pass. |
 | | The map's check of visits against the peak | As strict as the promise: the gateway orders them, and `OrderTest` checks that. |
 | | Gateway tests on version 1 | Restored: they publish under today's rules, unless they are about version 1. `OrderTest` runs on both. |
-| | Integration tests without the holdback | `BackupIT` and `LostDataIT` now have it. `SetIT`, `CommandsIT` and `OperationsIT` are about something else, and hold counts to the very phone. **`PartnerIT` and `RealInputsIT` still turn it off.** |
+| | Integration tests without the holdback | `BackupIT`, `LostDataIT`, `PartnerIT` and `RealInputsIT` now have it; see below. `SetIT`, `CommandsIT` and `OperationsIT` are about something else, and hold counts to the very phone. |
 
 ## W5
 
 A server whose folder was deleted refilled it, and reported no problem while the log of a finished span was still on its disk. The loosened test blamed the next round of upkeep,
 2 s away. In fact the deletion was only waiting in the disk's queue, for under 25 ms, and the restart dropped it. Nothing was lost.
 A span's turn now ends once its log is deleted.
+
+## `PartnerIT` and `RealInputsIT`
+
+Their crowds have 400 phones. Verdicts, totals and a lone tile's count are still held to the very phone. A vector's weight can't be: it is held to the most that is kept back, and all weights to their exact sum.
+Each cluster has its own secret, so the page and the examples must show exactly the gateway's numbers (`Reference`), whose bounds must hold the 400. The withheld circle is now really withheld, where the test had altered the answer.
 
 ## Two more, loosened by other fixes
 

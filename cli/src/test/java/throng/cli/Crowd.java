@@ -15,6 +15,9 @@ final class Crowd {
   /** Enough phones to be released whatever the default holdback keeps. */
   static final int LARGE = 400;
 
+  /** The most that a tile keeps back by default: under a group, and twice the mean holdback. */
+  static final int MOST_HELD = 19 + 160;
+
   static final String CIRCLE = "--circle=10.2004,45.1004,3000";
 
   /**

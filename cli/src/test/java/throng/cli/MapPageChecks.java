@@ -3,20 +3,30 @@ package throng.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.cli.PartnerIT.DIR;
 import static throng.cli.PartnerIT.EPOCHS_A_MINUTE;
+import static throng.cli.PartnerIT.HORIZON;
 import static throng.cli.PartnerIT.PLACE;
 import static throng.cli.PartnerIT.clock;
 import static throng.cli.PartnerIT.feed;
 import static throng.cli.PartnerIT.key;
 import static throng.cli.PartnerIT.now;
+import static throng.cli.PartnerIT.pastPeak;
+import static throng.cli.PartnerIT.present;
+import static throng.cli.PartnerIT.reference;
+import static throng.cli.PartnerIT.regionsNote;
 import static throng.cli.PartnerIT.url;
+import static throng.cli.Reference.range;
+import static throng.cli.Reference.value;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.Rectangle;
+import throng.model.Json;
 
 /** The map page in a browser. {@link PartnerIT} runs these on its cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -47,12 +57,12 @@ abstract class MapPageChecks {
 
   @Test
   void theMapFollowsTheFeedAndLoadsNothingFromElsewhere() throws Exception {
-    browser.awaitText("#moment", "At " + clock(now - 1), "40 present");
+    browser.awaitText("#moment", "At " + clock(now - 1), present(now - 1));
 
     feed(1);
 
     browser.awaitText("footer", clock(now - 1), "Live");
-    browser.awaitText("#moment", "At " + clock(now - 1), "40 present");
+    browser.awaitText("#moment", "At " + clock(now - 1), present(now - 1));
     assertThat(browser.address()).isEqualTo(url + "/");
     assertThat((List<?>) browser.run("return performance.getEntries().map(e => e.name)"))
         .map(Object::toString)
@@ -73,10 +83,18 @@ abstract class MapPageChecks {
     browser.choose("#places", PLACE);
 
     browser.awaitText("#area-name", PLACE);
-    browser.awaitText("#past", "Peak 40", "Part of this time has no data");
-    browser.awaitText("#future", "40", "expected to pass", "Forecast peak 40");
+    browser.awaitText("#past", pastPeak(), "Part of this time has no data");
+    JsonNode future = reference.place(now, now + HORIZON, "10s");
+    browser.awaitText(
+        "#future",
+        value(future.get("people")) + "\nexpected to pass",
+        "Forecast peak " + Reference.whole(future.at("/forecast/peak")));
     browser.click("#chart .u-over", 100, 0);
-    browser.awaitText("#chart-readout", ": 40 (");
+    assertThat(browser.awaitText("#chart-readout", "At "))
+        .containsAnyOf(
+            IntStream.range(0, HORIZON)
+                .mapToObj(i -> clock(now + i) + ": " + value(future.get("series").get(i)) + " (")
+                .toArray(String[]::new));
     browser.awaitText("#mode", "Predicted");
     assertThat(browser.complaints()).isEmpty();
   }
@@ -85,7 +103,7 @@ abstract class MapPageChecks {
   void theSliderShowsAGapAsAGapAndGoesFifteenMinutesAhead() throws Exception {
     int inTheGap = 8 * EPOCHS_A_MINUTE + 2;
     browser.find("#show-regions").click();
-    browser.awaitText("#regions-note", "2 in view");
+    browser.awaitText("#regions-note", regionsNote());
 
     browser.find("#slider").sendKeys(Keys.LEFT.toString().repeat(now - 1 - inTheGap));
     browser.awaitText("#map-note", "No data for " + clock(inTheGap));
@@ -95,11 +113,12 @@ abstract class MapPageChecks {
 
     browser.find("#slider").sendKeys(Keys.END);
     browser.awaitText("#map-note", "Predicted from " + clock(now - 1));
+    String expected = value(reference.place(now - 1 + HORIZON, now + HORIZON, "").get("mean"));
     browser.awaitText(
-        "#moment", "At " + clock(now - 1 + 15 * EPOCHS_A_MINUTE), "40 expected to be present");
+        "#moment", "At " + clock(now - 1 + HORIZON), expected + " expected to be present");
 
     browser.find("#go-live").click();
-    browser.awaitText("#moment", "At " + clock(now - 1), "40 present");
+    browser.awaitText("#moment", "At " + clock(now - 1), present(now - 1));
   }
 
   @Test
@@ -107,19 +126,23 @@ abstract class MapPageChecks {
     browser.find(".vectors" + EMPTY);
     browser.find("#show-regions").click();
 
-    browser.awaitText("#regions-note", "2 in view, 1 moving");
+    browser.awaitText("#regions-note", regionsNote());
     browser.find(".regions" + DRAWN);
     browser.find(".vectors" + DRAWN);
   }
 
   @Test
   void aDrawnPolygonIsCountedAndACircleOnBlankLandIsWithheld() throws Exception {
-    drawAroundThePlace(new int[][] {{-40, -40}, {40, -40}, {40, 40}, {-40, 40}, {-40, -40}});
-    browser.awaitText("#counts", "Drawn polygon", "40 present", "Likely 40 to 40");
-
-    // Everyone is in a region here, so nobody is really withheld.
     alterAnswers(
-        "Response.json(JSON.parse(await response.text(), (name, value) => name !== 'withheld_at_most' ? value : value.map?.(row => row.map(() => 19)) ?? 19))");
+        "(path === 'v1/count' && Object.keys(JSON.parse(request.body)).join() === 'area'"
+            + " && response.ok && (window.drawn = await response.clone().text()), response)");
+    drawAroundThePlace(new int[][] {{-40, -40}, {40, -40}, {40, 40}, {-40, 40}, {-40, -40}});
+    Installed.await("it is counted", () -> browser.run("return window.drawn") != null);
+    JsonNode people = Json.MAPPER.readTree((String) browser.run("return drawn")).get("people");
+    Reference.assertHoldsTheCrowd(people);
+    browser.awaitText("#area-name", "Drawn polygon");
+    browser.awaitText("#moment", value(people) + " present", "Likely " + range(people));
+
     browser.find(".heat-withheld" + DRAWN);
     browser.find("#draw-circle").click();
     browser.click("#map", 0, 0);
@@ -145,7 +168,7 @@ abstract class MapPageChecks {
 
   @Test
   void whileTheGatewayIsAwayNothingLooksLiveAndAfterwardsThePageCatchesUp() throws Exception {
-    browser.awaitText("#moment", "40 present");
+    browser.awaitText("#moment", present(now - 1));
 
     PartnerIT.throng.ok("node", "stop", "gateway-1", "--dir", DIR);
     try {
@@ -159,7 +182,7 @@ abstract class MapPageChecks {
       PartnerIT.throng.ok("node", "start", "gateway-1", "--dir", DIR);
     }
 
-    browser.awaitText("#moment", "At " + clock(now - 2), "40 present");
+    browser.awaitText("#moment", "At " + clock(now - 2), present(now - 2));
     browser.find("body:not(.stalled) .heat" + DRAWN);
   }
 
@@ -168,7 +191,7 @@ abstract class MapPageChecks {
     alterAnswers("Response.json({...await response.json(), coverage: 0.75})");
 
     browser.awaitText("#map-note", "Coverage fell to 75%");
-    browser.awaitText("#moment", "40 present", "Coverage fell to 75%");
+    browser.awaitText("#moment", present(now - 1), "Coverage fell to 75%");
   }
 
   @Test
@@ -246,9 +269,9 @@ abstract class MapPageChecks {
 
   @Test
   void eachHeadingNamesItsWindowToTheSecond() throws Exception {
-    assertThat(browser.awaitText("#past", " to " + clock(now), "Peak 40"))
-        .doesNotContain("Peak 40 at");
-    browser.awaitText("#future h3", clock(now) + " to " + clock(now + 15 * EPOCHS_A_MINUTE));
+    assertThat(browser.awaitText("#past", " to " + clock(now), pastPeak()))
+        .doesNotContain(pastPeak() + " at");
+    browser.awaitText("#future h3", clock(now) + " to " + clock(now + HORIZON));
     browser.click("#chart .u-over", 100, 0);
     browser.awaitText("#chart-readout", "At ");
 

@@ -2,12 +2,17 @@ package throng.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static throng.cli.Reference.range;
+import static throng.cli.Reference.value;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -25,11 +30,13 @@ class PartnerIT {
   static final String DIR = "cluster";
   static final String PLACE = "<img src=x> \"Café\" & Co";
   static final int EPOCHS_A_MINUTE = 6;
+  static final int HORIZON = 15 * EPOCHS_A_MINUTE;
 
   @TempDir static Path home;
   static Installed throng;
   static String url;
   static String key;
+  static Reference reference;
 
   /** The epoch after the newest. */
   static int now;
@@ -39,9 +46,11 @@ class PartnerIT {
     throng = new Installed(home);
     String square = Crowd.SQUARE.replace("\"Café Square\"", Json.MAPPER.writeValueAsString(PLACE));
     Path places = Files.writeString(home.resolve("places.geojson"), square);
-    throng.ok("up", "--dir", DIR, "--clock", "feed", "--places", places, "--holdback", "0");
+    throng.ok("up", "--dir", DIR, "--clock", "feed", "--places", places);
     url = throng.ok("status", "--dir", DIR, "--json").json().get("url").asText();
     key = Files.readString(home.resolve(DIR).resolve("partner.key")).strip();
+    reference =
+        new Reference(url, throng.ok("key", "create", "reference", "--dir", DIR).out().strip());
     feed(8 * EPOCHS_A_MINUTE);
     now += EPOCHS_A_MINUTE;
     feed(EPOCHS_A_MINUTE);
@@ -55,8 +64,8 @@ class PartnerIT {
   static void feed(int epochs) throws Exception {
     List<String> rows = new ArrayList<>();
     for (int end = now + epochs; now < end; now++) {
-      rows.addAll(Crowd.rows(now, now + 1));
-      for (int seat = 0; seat < Crowd.SIZE; seat++) {
+      rows.addAll(Crowd.rows(Crowd.LARGE, now, now + 1));
+      for (int seat = 0; seat < Crowd.LARGE; seat++) {
         rows.add("bus%d,%s,44.9,9.8,10,90".formatted(seat, Crowd.epoch(now).plusSeconds(9)));
       }
     }
@@ -68,6 +77,30 @@ class PartnerIT {
     return Crowd.epoch(epoch).toString().substring(11, 19);
   }
 
+  /** What the page must say of the place in an epoch. */
+  static String present(int epoch) throws Exception {
+    return value(reference.place(epoch, epoch + 1, "").get("people")) + " present";
+  }
+
+  /** And of its peak so far. */
+  static String pastPeak() throws Exception {
+    return "Peak " + value(reference.place(0, now, "10s").get("peak"));
+  }
+
+  /** And of the newest epoch's objects, which are the crowd's, the bus's and the rest. */
+  static String regionsNote() throws Exception {
+    List<String> objects =
+        throng
+            .ok("dump", "--dir", DIR, "--from", Crowd.epoch(now - 1))
+            .out()
+            .lines()
+            .skip(1)
+            .toList();
+    long moving = objects.stream().filter(line -> line.contains(",12,0,")).count();
+    assertThat(moving).isBetween(1L, objects.size() - 1L);
+    return "%d in view, %d moving".formatted(objects.size(), moving);
+  }
+
   @Nested
   class MapPage extends MapPageChecks {}
 
@@ -75,6 +108,9 @@ class PartnerIT {
   class Examples {
     @Test
     void curlCallsEveryRoute() throws Exception {
+      JsonNode present = reference.place(now - 1, now, "").get("people");
+      JsonNode next = reference.place(now, now + HORIZON, "1m").at("/series/0");
+
       Result result = run(key, "sh", "curl.sh", PLACE);
 
       assertThat(result.code()).as(result.out()).isZero();
@@ -82,19 +118,29 @@ class PartnerIT {
           .contains(
               "\"service_area\"",
               "\"FeatureCollection\"",
-              "\"people\":{\"count\":40,",
+              "\"people\":" + present,
               "time,count,min,max",
-              Crowd.epoch(now) + ",40,40,40,40,true,40",
+              Stream.of("time", "count", "min", "max", "peak", "predicted", "forecast")
+                  .map(name -> next.get(name).asText())
+                  .collect(Collectors.joining(",")),
               "\"cells\":{");
     }
 
     @Test
     void pythonTellsACrowdFromCalmAndFromWhatIsWithheld() throws Exception {
-      assertThat(alert(key, "10.2004", 30).out())
-          .contains("counted    40 (40 to 40)", "predicted  40 (", "CROWD: about 40 people");
-      assertThat(alert(key, "10.2004", 1000).out()).contains("CALM");
+      JsonNode last = reference.circle(now - EPOCHS_A_MINUTE, now, "1m").at("/series/0");
+      JsonNode next = reference.circle(now, now + HORIZON, "1m").at("/series/0");
+      JsonNode peak = reference.circle(now, now + HORIZON, "").get("peak");
+
+      assertThat(alert(key, "10.2004", 200).out())
+          .contains(
+              "counted    %s (%s)".formatted(value(last), range(last)),
+              "predicted  %s (%s)".formatted(value(next), range(next)),
+              "CROWD: about %s people".formatted(value(peak)));
+      assertThat(alert(key, "10.2004", 10_000).out()).contains("CALM");
       assertThat(alert(key, "9.7", 5).out()).contains("predicted  withheld");
-      assertThat(alert(key, "10.2004", 41).out()).contains("UNKNOWN: up to");
+      assertThat(alert(key, "10.2004", peak.at("/estimate/value").asInt()).out())
+          .contains("UNKNOWN: up to " + Reference.whole(peak.at("/estimate/high")));
       assertThat(alert(key, "10.379", 1000).out()).contains("UNKNOWN: part of the circle");
     }
 
@@ -112,11 +158,14 @@ class PartnerIT {
 
     @Test
     void camaraGetsATokenAndCallsBothApis() throws Exception {
+      String devices = value(reference.circle(now - 1, now, "").get("people"));
+
       Result result = run(key, "sh", "camara.sh", "first", "45.1", "10.2004");
 
       assertThat(result.code()).as(result.out()).isZero();
       assertThat(result.out())
-          .contains("{\"status\":\"SUPPORTED_AREA\",\"count\":40}", "DENSITY_ESTIMATION");
+          .contains(
+              "{\"status\":\"SUPPORTED_AREA\",\"count\":" + devices + "}", "DENSITY_ESTIMATION");
     }
 
     @Test

@@ -40,8 +40,8 @@ class RealInputsIT {
   static void up() throws Exception {
     throng = new Installed(home);
     Path places = Files.writeString(home.resolve("places.json"), Crowd.SQUARE);
-    throng.ok("up", "--dir", DIR, "--clock", "feed", "--holdback", "0", "--places", places);
-    throng.ok("feed", "--dir", DIR, Crowd.write(home, Crowd.rows(0, ++unfed)));
+    throng.ok("up", "--dir", DIR, "--clock", "feed", "--places", places);
+    throng.ok("feed", "--dir", DIR, Crowd.write(home, Crowd.rows(Crowd.LARGE, 0, ++unfed)));
   }
 
   @BeforeEach
@@ -56,7 +56,7 @@ class RealInputsIT {
 
   /** A crowd's rows, each of them a phone's number followed by {@code rest}. */
   private static List<String> crowd(int first, String rest) {
-    return IntStream.range(first, first + Crowd.SIZE).mapToObj(i -> i + rest).toList();
+    return IntStream.range(first, first + Crowd.LARGE).mapToObj(i -> i + rest).toList();
   }
 
   private static Path gzip(List<String> lines) throws Exception {
@@ -72,10 +72,10 @@ class RealInputsIT {
     Instant time = Crowd.epoch(unfed++);
     String at = "," + time.atZone(ZoneId.of("Europe/Rome")).toLocalDateTime();
     List<String> lines = new ArrayList<>(List.of("phone,time,lat,lon,vel,course,accuracy,valid"));
-    lines.addAll(crowd(100, at + ",45.1004,10.2004,18,-90,250,true"));
-    lines.addAll(crowd(100, ".0" + at + ",45.1004,10.2004,18,-90,250,true"));
-    lines.addAll(crowd(200, at + ",45.0004,10.0004,3600,511,,true"));
-    lines.addAll(crowd(300, at + ",45.1004,10.2004,0,0,2200,false"));
+    lines.addAll(crowd(1000, at + ",45.1004,10.2004,18,-90,250,true"));
+    lines.addAll(crowd(1000, ".0" + at + ",45.1004,10.2004,18,-90,250,true"));
+    lines.addAll(crowd(2000, at + ",45.0004,10.0004,3600,511,,true"));
+    lines.addAll(crowd(3000, at + ",45.1004,10.2004,0,0,2200,false"));
     Path file = gzip(lines);
 
     assertThat(throng.refused("feed", "--dir", DIR, file)).contains("'vel'", "--column speed=");
@@ -93,8 +93,8 @@ class RealInputsIT {
             "--max-error=300");
 
     assertThat(fed.out())
-        .contains("counted    80", "duplicate  40", "(inaccurate 40)", "unused     'valid'")
-        .contains("40 with an impossible speed", "40 with an impossible heading");
+        .contains("counted    800", "duplicate  400", "(inaccurate 400)", "unused     'valid'")
+        .contains("400 with an impossible speed", "400 with an impossible heading");
     Map<String, Integer> weightByVector =
         throng
             .ok("dump", "--dir", DIR, "--from", time)
@@ -105,9 +105,14 @@ class RealInputsIT {
             .collect(
                 Collectors.toMap(
                     row -> row[5] + "," + row[6], row -> Integer.valueOf(row[7]), Integer::sum));
-    assertThat(weightByVector)
+    // What a vector's regions hold back goes to the tile's one fast vector, or counts as still.
+    assertThat(weightByVector.keySet()).isSubsetOf("-5,0", "-12,0", "0,0");
+    int westward = weightByVector.get("-5,0") + weightByVector.getOrDefault("-12,0", 0);
+    assertThat(weightByVector.get("-5,0")).isGreaterThanOrEqualTo(Crowd.LARGE - Crowd.MOST_HELD);
+    assertThat(westward).isLessThanOrEqualTo(Crowd.LARGE);
+    assertThat(westward + weightByVector.get("0,0"))
         .as("those with poor fixes are in the rest, which is still")
-        .isEqualTo(Map.of("-5,0", 40, "0,0", 80));
+        .isEqualTo(3 * Crowd.LARGE);
     JsonNode count =
         throng.ok("count", "--dir", DIR, Crowd.CIRCLE, "--from", time, "--json").json();
     assertThat(count.findValue("coverage").asDouble()).isOne();
@@ -115,15 +120,15 @@ class RealInputsIT {
 
   @Test
   void lateRowsFailTheRunUnlessFromLeavesThemOut() throws Exception {
-    throng.ok("feed", "--dir", DIR, Crowd.write(home, Crowd.rows(unfed, ++unfed)));
-    List<String> rows = new ArrayList<>(Crowd.rows(unfed - 4, unfed - 3));
-    rows.addAll(Crowd.rows(unfed, ++unfed));
+    throng.ok("feed", "--dir", DIR, Crowd.write(home, Crowd.rows(Crowd.LARGE, unfed, ++unfed)));
+    List<String> rows = new ArrayList<>(Crowd.rows(Crowd.LARGE, unfed - 4, unfed - 3));
+    rows.addAll(Crowd.rows(Crowd.LARGE, unfed, ++unfed));
     Path file = Crowd.write(home, rows);
     Result late = throng.run("feed", "--dir", DIR, file);
     assertThat(late.code()).isOne();
-    assertThat(late.err()).contains("lateness cost 40 of 80 rows");
+    assertThat(late.err()).contains("lateness cost 400 of 800 rows");
 
-    Path longer = Crowd.write(home, Crowd.rows(unfed - 1, unfed + 2));
+    Path longer = Crowd.write(home, Crowd.rows(Crowd.LARGE, unfed - 1, unfed + 2));
     Result part =
         throng.ok(
             "feed",
@@ -134,7 +139,7 @@ class RealInputsIT {
             Crowd.epoch(unfed),
             "--to",
             Crowd.epoch(++unfed));
-    assertThat(part.out()).contains("counted    40", "late 40, future 40");
+    assertThat(part.out()).contains("counted    400", "late 400, future 400");
   }
 
   @Test
@@ -144,37 +149,37 @@ class RealInputsIT {
         new ArrayList<>(crowd(0, "," + first.plusSeconds(9) + ",45.1004,10.2004,,"));
     rows.addAll(crowd(0, "," + first.plusSeconds(1) + ",45.0004,10.0004,,"));
     assertThat(throng.ok("feed", "--dir", DIR, Crowd.write(home, rows)).out())
-        .contains("counted    40", "duplicate  40");
-    assertThat(present(first)).isEqualTo(Crowd.SIZE);
+        .contains("counted    400", "duplicate  400");
+    assertThat(present(first)).isEqualTo(Crowd.LARGE);
 
     Instant next = Crowd.epoch(unfed++);
-    Path late = Crowd.write(home, crowd(100, "," + first + ",45.1004,10.2004,,"));
+    Path late = Crowd.write(home, crowd(1000, "," + first + ",45.1004,10.2004,,"));
     Path verdicts = home.resolve("verdicts.csv");
     throng.ok("feed", "--dir", DIR, late, "--verdicts", verdicts);
     assertThat(Files.readAllLines(verdicts))
         .filteredOn(line -> line.contains(next + ",counted"))
-        .hasSize(Crowd.SIZE);
-    assertThat(present(first)).isEqualTo(Crowd.SIZE);
-    assertThat(present(next)).isEqualTo(2 * Crowd.SIZE);
+        .hasSize(Crowd.LARGE);
+    assertThat(present(first)).isEqualTo(Crowd.LARGE);
+    assertThat(present(next)).isEqualTo(2 * Crowd.LARGE);
   }
 
   @Test
   void aFileWithLatAndLonSwappedCanBeMendedAndFedAgain() throws Exception {
-    List<String> rows = Crowd.rows(unfed, unfed + APART);
+    List<String> rows = Crowd.rows(Crowd.LARGE, unfed, unfed + APART);
     unfed += APART;
     List<String> swapped =
         rows.stream().map(row -> row.replace("45.1004,10.2004", "10.2004,45.1004")).toList();
     Result wrong = throng.ok("feed", "--dir", DIR, Crowd.write(home, swapped));
-    assertThat(wrong.out()).contains("(outside 400)");
+    assertThat(wrong.out()).contains("(outside 4000)");
     assertThat(wrong.err()).contains("swapped");
     assertThat(throng.ok("feed", "--dir", DIR, Crowd.write(home, rows)).out())
-        .contains("counted    400");
+        .contains("counted    4000");
   }
 
   @Test
   void aGzipFileThatIsCutShortClosesNoEpoch() throws Exception {
     List<String> lines = new ArrayList<>(List.of(Crowd.HEADER));
-    lines.addAll(Crowd.rows(unfed, unfed + APART));
+    lines.addAll(Crowd.rows(Crowd.LARGE, unfed, unfed + APART));
     unfed += APART;
     Path whole = gzip(lines);
     byte[] bytes = Files.readAllBytes(whole);
@@ -182,7 +187,7 @@ class RealInputsIT {
     Result broken = throng.run("feed", "--dir", DIR, cut);
     assertThat(broken.code()).isOne();
     assertThat(broken.err()).contains("cut short");
-    assertThat(throng.ok("feed", "--dir", DIR, whole).out()).contains("counted    400");
+    assertThat(throng.ok("feed", "--dir", DIR, whole).out()).contains("counted    4000");
   }
 
   private static int present(Instant epoch) throws Exception {
