@@ -148,6 +148,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-24: Rows with a quoted note of several lines were `invalid`](bug-feed-24-quoted-note-refused.md)
 - [feed-25: a report that missed its epoch and was then shed was `late` or `unavailable`](bug-feed-25-a-shed-second-try-was-late.md)
 - [feed-26: whether a thin last epoch is a loss depends on the rows' order](bug-feed-26-a-thin-ending-depends-on-the-order.md)
+- [feed-27: a part of the input that could not be read gave exit 0](bug-feed-27-an-unreadable-part-exits-0.md)
 
 ### The operator's tools
 
