@@ -15,6 +15,7 @@ import throng.client.Verdict;
 import throng.model.ClockSource;
 import throng.model.Manifest;
 import throng.proxy.ProxyCluster.Sent;
+import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
@@ -118,6 +119,26 @@ class CarryTest {
     cluster.world.runFor(2500);
     two.get(0).resume();
     cluster.world.runFor(5000);
+
+    assertThat(weights(cluster)).containsExactly(1000, 1000);
+  }
+
+  @Test
+  void anEpochWithoutReportsIsStillCarriedAtTheSecondAttempt() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.mute("a");
+    cluster.world.runFor(12_500 - cluster.world.nowMillis() % 10_000);
+    cluster.sendCrowd(feed, 1000, cluster.world.nowMillis());
+    cluster.world.runFor(15_000);
+    SimMachine<?> follower =
+        cluster.proxies.stream().filter(each -> !each.service().status().leader()).toList().get(0);
+    cluster.world.tap(
+        call -> {
+          if (call.method().equals(ProxyProtocol.TALLY)) {
+            follower.pause();
+          }
+        });
+    cluster.world.runFor(10_000);
 
     assertThat(weights(cluster)).containsExactly(1000, 1000);
   }

@@ -213,12 +213,13 @@ public final class Sealer {
     long next = ledgerState.lastEpoch() + 1;
     if (ledgerState.recent().isEmpty()
         || next <= expired(clock, 0)
-        || (oldest == Epochs.NONE ? !clock.hasDeadlines() : oldest <= next)) {
+        || (oldest == Epochs.NONE ? !clock.hasDeadlines() : oldest < next)) {
       return Optional.empty();
     }
     EpochDraft draft = draft(ledgerState, next, inventories);
-    return draft.reportsStandThrough(clock.hasDeadlines() ? next : oldest - 1)
-        ? Optional.of(plan(current, draft, inventories))
+    // An earlier attempt leaves the epoch held, with no report in it.
+    return draft.reportsStandThrough(clock.hasDeadlines() ? next : Math.max(next, oldest - 1))
+        ? Optional.of(plan(current, draft, inventories)).filter(plan -> !plan.hasReports())
         : Optional.empty();
   }
 
