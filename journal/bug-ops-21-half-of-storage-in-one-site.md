@@ -6,7 +6,7 @@
 
 **Cause.** [ops-6](bug-ops-6-well-when-the-next-fault-stops-it.md) looked only at the voters' sites.
 
-**Fix.** Where the ledger outlives any site, `status` names each server of a site whose loss would leave too few. `init` and `node add` still allow it, since a cluster passes through such shapes as it grows.
+**Fix.** Where the ledger outlives any site, `status` names each server of a site whose loss would leave too few. `init` refuses such a file (`ClusterFileTest`). `node add` allows it, since a cluster passes through such shapes as it grows.
 
 **Test.** `AdminClientTest.statusNamesASiteThatHasHalfOfStorage`.
 

@@ -104,8 +104,13 @@ final class ClusterFile {
     readClients("feeds", Role.FEED);
     readClients("operators", Role.OPERATOR);
     problems.check(file.toString());
-    return new ClusterDefinition(
-        parameters, TopologyRules.withVoters(nodes), listen, clients, places);
+    List<Node> all = TopologyRules.withVoters(nodes);
+    all.stream()
+        .flatMap(node -> TopologyRules.whySiteIsCrowded(node, all).stream())
+        .distinct()
+        .forEach(problem -> top.problem("storage", problem));
+    problems.check(file.toString());
+    return new ClusterDefinition(parameters, all, listen, clients, places);
   }
 
   private Parameters parameters() {

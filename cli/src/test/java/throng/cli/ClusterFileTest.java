@@ -50,12 +50,12 @@ class ClusterFileTest {
   @Test
   void serversOnOneHostShareARack() throws IOException {
     ClusterDefinition definition =
-        read(SMALLEST.replace("[a, b, c, {", "[a, b, {host: A, port: 7430}, {"));
+        read(SMALLEST.replace("[a, b, c, {", "[a, b, {host: A, port: 7430}, c, {"));
 
     assertThat(definition.nodes())
         .filteredOn(node -> node.role() == Role.STORAGE)
         .map(Node::rack)
-        .containsExactly("a", "b", "a", "01");
+        .containsExactly("a", "b", "a", "c", "01");
   }
 
   @Test
@@ -100,6 +100,16 @@ class ClusterFileTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> read(SMALLEST.replace("9.62,44.73,10.38", "179.8,44.73,-179.8")))
         .withMessageContaining("line 1: ");
+  }
+
+  @Test
+  void refusesSitesOfWhichOneHasHalfOfStorage() throws IOException {
+    String four = SMALLEST.replace("{host: d, rack: 01}", "{host: d, rack: a}");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(four))
+        .withMessageContaining("line 3: the loss of site a would leave 2 of 4");
+    assertThat(read(four.replace("rack: a}", "rack: a}, {host: e, rack: b}")).nodes()).hasSize(9);
   }
 
   @Test

@@ -22,6 +22,7 @@ import throng.model.Parameters;
 import throng.net.Settings;
 import throng.net.rpc.ParameterCheck;
 import throng.proxy.decisions.FeedSilenceDetector;
+import throng.proxy.publishing.LedgerReconciler;
 
 /** Starts nodes on this machine, and waits until they are ready or says why they are not. */
 final class NodeStarter {
@@ -123,14 +124,15 @@ final class NodeStarter {
       return Optional.of("waiting for an epoch to be published");
     }
     return status.nodes().stream()
-        .filter(member -> !member.problems().stream().allMatch(NodeStarter::awaitsFeeds))
+        .filter(member -> !member.problems().stream().allMatch(NodeStarter::comesLater))
         .map(Member::describe)
         .findFirst();
   }
 
-  /** Feeds are started after the cluster. */
-  private static boolean awaitsFeeds(String problem) {
-    return problem.startsWith(FeedSilenceDetector.PROBLEM);
+  /** Feeds are started, and a restored cluster is reopened, once it runs. */
+  private static boolean comesLater(String problem) {
+    return problem.startsWith(FeedSilenceDetector.PROBLEM)
+        || problem.equals(LedgerReconciler.REOPEN);
   }
 
   private static List<NodeProcess> launch(List<NodeProcess> nodes) throws IOException {
