@@ -14,6 +14,9 @@
 `status` is silent where no single move of a vote helps, as with only two racks.
 
 **What can't be told.** A gateway that starts while its own clock and most of storage's are ahead alike gives 503 until they are mended: it sees just what it would if the proxies were that far behind.
-Steady arrivals are no proof of freshness for the same reason. A gateway whose machine was suspended takes that for a jump; if the cluster also stopped meanwhile, it refuses stale data up to `max_staleness` late.
+Steady arrivals are no proof of freshness for the same reason. `StorageClocksTest.aGatewayThatStartsWhileItsOwnClockIsAheadTooAnswers` is expected to fail.
+
+**A suspended gateway** finds every clock ahead on waking, its own too. It took that for a jump, and served stale data as fresh for one more `max_staleness`. Now it asks storage afresh, and believes the clocks until an epoch
+arrives over 3 s later (`StorageClocksTest.aGatewayThatWasSuspendedServesNothingAsFreshUntilAnEpochArrives`). So if all clocks do jump together, `now` gets 503 for about an epoch.
 
 **Cost.** `status --check` fails in more cases, and for some seconds after a change of voters.

@@ -6,6 +6,7 @@ import static throng.gateway.GatewayCluster.START;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 
 /** A gateway judges the newest epoch's age by the storage servers' clocks. */
@@ -57,6 +58,41 @@ class StorageClocksTest {
 
   @Test
   void aGatewayThatStartsAfterTheJumpGoesByItsOwnClockOnceAnEpochAgreesWithThat() {
+    cluster.servers.forEach(server -> server.setClockOffset(3_600_000));
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(5000);
+    cluster.publisher.publish(START);
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
+  }
+
+  /** Its elapsed time stands still, so on waking it finds every clock ahead, its own too. */
+  @Test
+  void aGatewayThatWasSuspendedServesNothingAsFreshUntilAnEpochArrives() {
+    cluster.gateways.get(0).setClockOffset(3_600_000);
+    cluster.servers.forEach(server -> server.setClockOffset(3_600_000));
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(503);
+    cluster.world.runFor(5000);
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(503);
+
+    cluster.publisher.publish(START);
+    cluster.world.runFor(1000);
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aJumpOfItsOwnClockAloneCostsNoAnswer() {
+    cluster.gateways.get(0).setClockOffset(3_600_000);
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("ops-6: clocks that are all ahead at its start look like proxies that are behind")
+  void aGatewayThatStartsWhileItsOwnClockIsAheadTooAnswers() {
+    cluster.gateways.get(0).setClockOffset(3_600_000);
     cluster.servers.forEach(server -> server.setClockOffset(3_600_000));
     cluster.gateways.get(0).restart();
     cluster.world.runFor(5000);

@@ -9,6 +9,9 @@ import throng.net.loop.Loop;
  * servers' clocks, so that no one bad clock matters. Like the proxies' time, it does not jump ahead
  * when they do: it goes on by elapsed time, and is never before an epoch that has closed.
  *
+ * <p>If its own clock jumps too, its machine may have been suspended, and elapsed time with it. So
+ * it then believes the clocks, until a new epoch shows that the cluster goes on.
+ *
  * <p>Every clock here is kept as its reading less the elapsed time.
  */
 final class ClusterTime {
@@ -19,19 +22,37 @@ final class ClusterTime {
 
   private final Loop loop;
   private final Parameters parameters;
+  private final Runnable onOwnJump;
   private long followed = UNKNOWN;
   private long storage = UNKNOWN;
 
   /** What the cluster's time is at least, since the newest epoch had closed when it came. */
   private long least = UNKNOWN;
 
-  ClusterTime(Loop loop, Parameters parameters) {
+  private long own;
+
+  /** When its own clock was seen to jump ahead, unless an epoch has arrived well after that. */
+  private long jumpedAt = UNKNOWN;
+
+  ClusterTime(Loop loop, Parameters parameters, Runnable onOwnJump) {
+    this.onOwnJump = onOwnJump;
+    own = loop.wallMillis() - loop.elapsedMillis();
     this.loop = loop;
     this.parameters = parameters;
   }
 
   long millis() {
-    return loop.elapsedMillis() + followed;
+    return loop.elapsedMillis()
+        + (jumpedAt == UNKNOWN ? followed : Math.max(followed, Math.min(own, storage)));
+  }
+
+  void readOwnClock() {
+    long before = own;
+    own = loop.wallMillis() - loop.elapsedMillis();
+    if (own - before > MAX_STEP_MILLIS) {
+      jumpedAt = loop.elapsedMillis();
+      onOwnJump.run();
+    }
   }
 
   /** Takes the median of the storage servers' clocks. */
@@ -41,13 +62,17 @@ final class ClusterTime {
     }
     storage = median;
     // A gateway that starts after the jump has only its own clock to tell by.
-    long own = loop.wallMillis() - loop.elapsedMillis();
     if (followed - own > MAX_STEP_MILLIS && own >= least && own - least <= MAX_STEP_MILLIS) {
       followed = own;
     }
   }
 
   void onNewest(long epoch) {
+    readOwnClock();
+    // The first answers after waking bring what was published long before.
+    if (loop.elapsedMillis() - jumpedAt > MajorityWatcher.LEASE_MILLIS) {
+      jumpedAt = UNKNOWN;
+    }
     least = parameters.epochs().endMillis(epoch) + parameters.graceMillis() - loop.elapsedMillis();
     followed = Math.max(followed, least);
   }

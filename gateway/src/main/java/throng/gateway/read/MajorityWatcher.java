@@ -90,7 +90,7 @@ public final class MajorityWatcher implements AutoCloseable {
     this.seen = seen;
     this.sink = sink;
     loop = context.loop();
-    time = new ClusterTime(loop, context.settings().parameters());
+    time = new ClusterTime(loop, context.settings().parameters(), this::forget);
   }
 
   /** Sets which servers there are. */
@@ -116,6 +116,7 @@ public final class MajorityWatcher implements AutoCloseable {
 
   /** Whether a majority has spoken within the last {@value #LEASE_MILLIS} ms. */
   public boolean current() {
+    time.readOwnClock();
     if (loop.elapsedMillis() > leaseEnd) {
       renew();
     }
