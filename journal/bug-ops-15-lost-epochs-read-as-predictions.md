@@ -8,6 +8,9 @@
 
 **Fix.** The leader already asks one server every 2 s. If that lacks the newest published manifest, the leader sends it again. The server then knows of the hole, and the others learn of it from that server.
 
-In the few seconds until then, a gateway that has seen those epochs refuses to predict them. One that started after the loss has nothing to tell by: only the proxies know, and closed windows must be answered without them.
+In the few seconds until then, a gateway that has seen those epochs refuses to predict them. One that started after the loss predicts nothing until some server has had a manifest from a proxy since its own start.
+Closed windows need no proxy, as before.
 
-**Test.** `LostHistoryTest.storageThatHasLostItsNewestManifestGetsItAgainThoughNothingIsFed`, and the gateway's `RestoreTest.epochsThatStorageHasLostAreNotPredicted`.
+**Cost.** Under the feed clock, a gateway's first prediction takes one more call, and just after storage has started it waits a few seconds. While no proxy has run since all of storage started, predictions get 503.
+
+**Test.** `LostHistoryTest.storageThatHasLostItsNewestManifestGetsItAgainThoughNothingIsFed`, and the gateway's `RestoreTest.epochsThatStorageHasLostAreNotPredicted` and `norByAGatewayThatStartsBeforeTheProxiesHaveToldStorage`.

@@ -13,4 +13,7 @@ For that, `set` no longer deletes a change that it replaces within the hour: oth
 
 Builds that wrote version 2 did delete such a change. So `restore`, and a server that has only its settings' catalog, also take one whose last change was replaced for the same hour (`CatalogChoiceTest`).
 
-**Left.** In those two places, two histories that each ran `set` for the same hour are taken for one, and the higher version wins. Which proxies vote or drain is still not compared.
+That took two histories that each ran `set` for the same hour for one. So `set` now begins each hour by repeating the values that held, and only a change that is alone in its hour can have been deleted
+(`CatalogChoiceTest.twoHistoriesThatEachSetTheSameHourAreNotTakenForOne`). A field that named the build would have done too, but would have been a new format.
+
+Two such histories that were both written in version 2 still can't be told from one. Which proxies vote or drain is not compared.

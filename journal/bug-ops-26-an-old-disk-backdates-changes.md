@@ -10,6 +10,15 @@
 
 **Tests.** `RevocationTest.anOldDisksSettingForAnHourThatHasSinceClosedIsNotTaken`, and the gateway's `RestoreTest.aPlaceThatOneOldDiskRetiredBeforeEpochsThatHaveClosedStays`.
 
-**Left.** A server or gateway that is starting can't tell it from a change that it missed, and may go by it for the seconds until the leader has replaced it. A ledger that is lost again just then takes it.
+**Nodes that start.** These have no epochs of their own to tell by, and at first took it. But a server that holds an epoch was given each change before it, so it is a witness against any other:
+
+| Who | Rule | Test |
+|---|---|---|
+| A server | Takes no change of the epochs on its own disk, unless half of the servers show it. | `OldCatalogTest` |
+| A gateway | Begins with the highest catalog that most servers hold, or that none contradicts. It passes over one that half contradict, its own settings too, and waits while neither is so. | `RestoreTest.aStartingGatewayTakesNoChangeOfClosedEpochsFromOneOldDisk` |
+| A ledger that was lost again | Passes over one that half contradict. | `ClosedPlacesTest.aLedgerThatIsLostAgainTakesNoChangeOfEpochsThatMostServersHold` |
+
+**Left.** The first catalog is never published. So if the live one has never changed, a ledger that is lost again just as the old disk returns takes that disk's (`ClosedPlacesTest.norIfTheCatalogHasNeverChanged`, expected to fail).
+Servers with epochs and no catalog can also be emptied ones to which a gateway has handed a manifest. A gateway may believe them, since it corrects itself; the ledger would undo the live catalog for good.
 
 **Cost.** A server that was cut off until a change had begun gets that catalog from the proxies, not from its peers.

@@ -142,6 +142,22 @@ class RestoreTest {
   }
 
   @Test
+  void aGatewayThatWasLeftRunningGoesBackToTheFirstCatalog() {
+    Catalog first = cluster.world.catalog();
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(1000);
+    ManifestId backedUp = publisher.head();
+    List<SimDisk> backup = disks();
+    publisher.publish(FORK, OLD_END);
+    publisher.change(first.places(), first.keys());
+
+    restore(backup, backedUp);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.gateways).allMatch(at -> at.service().status().catalog() == 1);
+  }
+
+  @Test
   void aHigherCatalogOnOneOldDiskBringsNoKeyBack() {
     Catalog first = cluster.world.catalog();
     publisher.publish(FIRST, FORK);
@@ -193,15 +209,39 @@ class RestoreTest {
   }
 
   @Test
+  void norByAGatewayThatStartsBeforeTheProxiesHaveToldStorage() {
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(1000);
+    ManifestId backedUp = publisher.head();
+    List<SimDisk> backup = disks();
+    publisher.publish(FORK, OLD_END);
+    restore(backup, backedUp);
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(10_000);
+
+    check(cluster.count(series(FORK)), FORK);
+    assertThat(cluster.count(question(GatewayCluster.BOUNDS, FORK, FORK + 1, "")).status())
+        .isEqualTo(503);
+
+    CompletableFuture<GatewayCluster.Reply> waiting =
+        cluster.send(
+            0,
+            GatewayCluster.request(
+                GatewayCluster.KEY,
+                "POST",
+                "/v1/count",
+                question(GatewayCluster.BOUNDS, FORK + 1, FORK + 2, "")));
+    cluster.world.runFor(2000);
+    publisher.publish(FORK);
+    assertThat(cluster.world.await(waiting).status()).isEqualTo(200);
+  }
+
+  @Test
   void aPlaceThatOneOldDiskRetiredBeforeEpochsThatHaveClosedStays() {
-    Catalog first = cluster.world.catalog();
     publisher.publish(FIRST, FORK);
     cluster.world.runFor(10_000);
     String before = cluster.get("/v1/places").text();
-    Place retired =
-        first.places().get(0).retiredAt(cluster.world.parameters().epochs().slot(FIRST));
-    Catalog old = new Catalog(9, first.nodes(), List.of(retired), first.keys(), List.of());
-    Signed abandoned = Signed.sign(old.encode(), cluster.world.signingKey());
+    Signed abandoned = Signed.sign(backdated().encode(), cluster.world.signingKey());
     Network proxy = cluster.world.client("old-proxy", Role.PROXY).network();
     cluster.world.await(
         proxy.call(cluster.servers.get(0).node(), PublishProtocol.CATALOG, abandoned, 1000));
@@ -209,6 +249,49 @@ class RestoreTest {
 
     assertThat(cluster.get("/v1/places").text()).isEqualTo(before);
     assertThat(cluster.servers).filteredOn(at -> at.service().status().catalog() == 9).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "the old disk is server {0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aStartingGatewayTakesNoChangeOfClosedEpochsFromOneOldDisk(int server) {
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(10_000);
+    String before = cluster.get("/v1/places").text();
+    Signed abandoned = Signed.sign(backdated().encode(), cluster.world.signingKey());
+    Network proxy = cluster.world.client("old-proxy", Role.PROXY).network();
+    cluster.world.await(
+        proxy.call(cluster.servers.get(server).node(), PublishProtocol.CATALOG, abandoned, 1000));
+
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.get("/v1/places").text()).isEqualTo(before);
+    check(cluster.count(series(FORK)), FORK);
+  }
+
+  @ParameterizedTest(name = "a catalog has been published: {0}")
+  @ValueSource(booleans = {true, false})
+  void norFromItsOwnSettings(boolean published) {
+    Catalog first = cluster.world.catalog();
+    if (published) {
+      publisher.change(first.places(), first.keys());
+    }
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(10_000);
+    String before = cluster.get("/v1/places").text();
+    cluster.world.setCatalog(backdated());
+
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.get("/v1/places").text()).isEqualTo(before);
+  }
+
+  private Catalog backdated() {
+    Catalog first = cluster.world.catalog();
+    Place retired =
+        first.places().get(0).retiredAt(cluster.world.parameters().epochs().slot(FIRST));
+    return new Catalog(9, first.nodes(), List.of(retired), first.keys(), List.of());
   }
 
   /** Fills every cache of gateway 0, and gives the disks of the history that is left behind. */

@@ -24,7 +24,8 @@ import java.util.Set;
  * @param revoked names of certificates that no node accepts
  * @param gaps lost epochs that were declared gaps; none is ever taken back
  * @param changes of the parameters, in order of time. One that was replaced before its hour began
- *     stays, before its replacement, so that a catalog shows all that it came from.
+ *     stays, before its replacement, so that a catalog shows all that it came from. An hour's first
+ *     repeats the values that held before.
  */
 public record Catalog(
     long version,
@@ -85,8 +86,7 @@ public record Catalog(
 
   /**
    * As {@link #follows}, but the other's last change may have been deleted for one of the same
-   * hour, as builds that wrote version 2 did. That looks the same as two histories that each set
-   * it.
+   * hour, as builds that wrote version 2 did. Only they left a change alone in its hour.
    */
   public boolean mayFollow(Catalog earlier) {
     int last = earlier.changes.size() - 1;
@@ -94,8 +94,32 @@ public record Catalog(
         version > earlier.version
             && last >= 0
             && last < changes.size()
+            && isAlone(last)
+            && earlier.isAlone(last)
             && changes.get(last).from() <= earlier.changes.get(last).from();
     return follows(replaced ? earlier.withChanges(earlier.changes.subList(0, last)) : earlier);
+  }
+
+  private boolean isAlone(int change) {
+    return changes.stream().filter(other -> other.from() == changes.get(change).from()).count()
+        == 1;
+  }
+
+  /** This with the places and the changes of another. */
+  public Catalog withRulesOf(Catalog other) {
+    return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes);
+  }
+
+  /** The first version, as far as this one tells: with only the places that were always there. */
+  public Catalog asCreated() {
+    List<Place> first =
+        places.stream()
+            .filter(place -> place.fromSlot() == Place.ALWAYS)
+            .map(place -> place.retiredAt(Place.FOREVER))
+            .toList();
+    return version == FIRST_VERSION
+        ? this
+        : new Catalog(FIRST_VERSION, nodes, first, keys, revoked);
   }
 
   /** Whether this gives an epoch up to {@code last} other rules or places than another does. */

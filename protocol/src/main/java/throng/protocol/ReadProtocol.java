@@ -140,6 +140,13 @@ public final class ReadProtocol {
       new RpcMethod<>(40, "watch", SEEN, NEWS, READERS);
 
   /**
+   * The server's newest epoch, or {@code UNAVAILABLE} until a proxy has sent it a manifest since
+   * its start. Before that, all of storage may be on old disks, and lack epochs that have closed.
+   */
+  public static final RpcMethod<Empty, AdminProtocol.Closed> LAST_CLOSED =
+      RpcMethod.of(49, "last-closed", Empty.class, AdminProtocol.Closed.class, Role.GATEWAY);
+
+  /**
    * Hands a server the newest manifest, which it has not shown. A proxy may fail when only one
    * server has it, and the others can't answer for its blocks until they do. The signature is the
    * proxies' own, so this lets a gateway publish nothing. The server takes it only if its own

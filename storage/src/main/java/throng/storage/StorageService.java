@@ -183,7 +183,7 @@ public final class StorageService implements Service {
         call ->
             new PublishProtocol.Tip(
                 store.chain().head(),
-                store.catalogs().after(-1),
+                store.catalogs().forProxies(),
                 store.notices().newest(),
                 !forks.isConfirmed()));
   }
@@ -224,6 +224,7 @@ public final class StorageService implements Service {
     onRead(router, early, PlaceProtocol.COLUMNS, reads::columns);
     onRead(router, early, ReadProtocol.SEGMENTS, reads::segments);
     onRead(router, early, RepairProtocol.VOUCH, reads::vouch);
+    router.answer(ReadProtocol.LAST_CLOSED, any -> catchUp.lastClosed());
     router.answer(RepairProtocol.NEWS, forks::newsSince);
     router.answer(RepairProtocol.CHECK_IN, liveness::answer);
     router.answer(RepairProtocol.MANIFESTS, manifestRepair::manifests);

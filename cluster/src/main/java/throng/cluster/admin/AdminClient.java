@@ -187,7 +187,10 @@ public final class AdminClient implements Closeable {
    * @return the last epoch that is closed, which may be a later one
    */
   public long reopen(long fed) throws IOException {
-    return insist(Member::leader, AdminProtocol.REOPEN, new Closed(fed)).epoch();
+    long closed = insist(Member::leader, AdminProtocol.REOPEN, new Closed(fed)).epoch();
+    // Feeds come next, so this folder's revocations are handed on now.
+    current();
+    return closed;
   }
 
   /** Calls the proxies that are fit for it, in turn, until one has carried out the request. */

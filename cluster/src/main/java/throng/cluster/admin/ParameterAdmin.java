@@ -39,6 +39,10 @@ public final class ParameterAdmin {
               RuleChange last = newest(current.catalog());
               long from = Math.max(last.from(), firstEpoch(Math.max(FIRST_HOUR, hour)));
               CatalogDraft draft = CatalogDraft.after(current.catalog());
+              if (last.from() != from) {
+                // See Catalog.mayFollow.
+                draft.changes().add(last.startingAt(from));
+              }
               draft.changes().add(edit.apply(last).startingAt(from));
               return draft;
             });

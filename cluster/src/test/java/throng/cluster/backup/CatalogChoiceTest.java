@@ -33,6 +33,17 @@ class CatalogChoiceTest {
         .withMessageContaining("would undo");
   }
 
+  @Test
+  void twoHistoriesThatEachSetTheSameHourAreNotTakenForOne() {
+    Catalog live = catalog(2, k(20), k(40));
+    Catalog other = catalog(3, k(20), k(30));
+    Signed signed = new Signed(other.encode(), new byte[64]);
+
+    assertThatIOException()
+        .isThrownBy(() -> CatalogChoice.newest(List.of(signed), live, noServers(other)))
+        .withMessageContaining("would undo");
+  }
+
   private static StorageHeads noServers(Catalog catalog) {
     return new StorageHeads(catalog, Map.of(), "");
   }

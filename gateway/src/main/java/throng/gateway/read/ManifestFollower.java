@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -53,6 +54,7 @@ public final class ManifestFollower {
   private final List<Consumer<Manifest>> listeners = new ArrayList<>();
   private final List<Runnable> caches = new ArrayList<>();
   private final ReferenceFrames frames;
+  private final FirstCatalog firstCatalog;
   private volatile ReferenceFrame frame;
   private Lineage lineage;
   private int history;
@@ -75,6 +77,7 @@ public final class ManifestFollower {
     catalog = context.settings().catalog();
     frames = new ReferenceFrames(context.settings().parameters());
     frame = frames.of(frames.parameters().initialRules());
+    firstCatalog = new FirstCatalog(catalog, frames.epochs());
     catalogSeen = catalog.version();
     revocations = Revocations.of(catalog);
     declared = catalog.gapEpochs();
@@ -207,12 +210,10 @@ public final class ManifestFollower {
     if (conflicts) {
       throw new IllegalStateException(server.name() + " holds another history");
     }
-    if (news.catalog() != null) {
-      takeCatalog(server, news.catalog());
-    }
-    if (!lineage.mayFollow(server, news.head(), catalog.nodes(Role.STORAGE))
-        && news.manifest() != null) {
-      throw new IllegalStateException("most servers have yet to show which history they hold");
+    Catalog sent = news.catalog() == null ? null : takeCatalog(server, news.catalog());
+    if (range.isEmpty()) {
+      firstCatalog.note(server, sent, news.head().epoch());
+      begin(server, news);
     }
     if (news.oldest() != Epochs.NONE
         && (range.first() == Epochs.NONE || news.oldest() < range.first())) {
@@ -227,12 +228,32 @@ public final class ManifestFollower {
     return news.head().epoch() <= range.newest();
   }
 
+  /** Throws unless it is settled which history to follow, and with which catalog. */
+  private void begin(Node server, ReadProtocol.News news) {
+    boolean known = lineage.mayFollow(server, news.head(), catalog.nodes(Role.STORAGE));
+    if (news.manifest() == null) {
+      return;
+    }
+    if (!known) {
+      throw new IllegalStateException("most servers have yet to show which history they hold");
+    }
+    Optional<Catalog> chosen = firstCatalog.choose(catalog.nodes(Role.STORAGE));
+    if (chosen.isEmpty()) {
+      // It may give its catalog up for one of a lower version.
+      catalogsShown.remove(server);
+      throw new IllegalStateException(
+          "most servers have yet to show which catalog is the live one");
+    }
+    goBy(chosen.get());
+  }
+
   private void startAnew() {
     LOG.warn("storage no longer holds the history that this gateway followed; following the new");
     lineage = new Lineage(replicas.placement());
     range = StoredRange.EMPTY;
     catalogSeen = -1;
     catalogsShown.clear();
+    firstCatalog.clear();
     propagation.clear();
     majority.forget();
     forgetReads();
@@ -244,9 +265,11 @@ public final class ManifestFollower {
   }
 
   /** Whichever catalog it goes by, it keeps what any has revoked. */
-  private void takeCatalog(Node server, Signed signed) {
+  private Catalog takeCatalog(Node server, Signed signed) {
     Catalog newer = Catalog.decode(signed.content());
-    if (newer.version() > catalogSeen || !revocations.plus(newer).equals(revocations)) {
+    if (range.isEmpty()
+        || newer.version() > catalogSeen
+        || !revocations.plus(newer).equals(revocations)) {
       verify(signed);
       revocations = revocations.plus(newer);
       catalog = revocations.applyTo(catalog);
@@ -254,17 +277,22 @@ public final class ManifestFollower {
     }
     catalogsShown.put(server, newer.version());
     if (newer.version() > catalogSeen && (catalogSeen < 0 || isLive(newer))) {
-      if (!newer.nodes().equals(catalog.nodes())) {
-        replicas = replicasOf(newer);
-      }
-      catalog = revocations.applyTo(newer);
-      catalogSeen = newer.version();
-      if (!declared.equals(newer.gapEpochs())) {
-        declared = newer.gapEpochs();
-        forgetReads();
-      }
-      majority.follow(newer.nodes(Role.STORAGE));
+      goBy(newer);
     }
+    return newer;
+  }
+
+  private void goBy(Catalog newer) {
+    if (!newer.nodes().equals(catalog.nodes())) {
+      replicas = replicasOf(newer);
+    }
+    catalog = revocations.applyTo(newer);
+    catalogSeen = newer.version();
+    if (!declared.equals(newer.gapEpochs())) {
+      declared = newer.gapEpochs();
+      forgetReads();
+    }
+    majority.follow(newer.nodes(Role.STORAGE));
   }
 
   /**

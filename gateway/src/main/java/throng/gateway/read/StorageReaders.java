@@ -43,7 +43,12 @@ public record StorageReaders(
             new RecentPlaces(context.loop(), follower, snapshots));
     return new StorageReaders(
         follower,
-        new WindowResolver(context.settings().parameters(), follower, newest, recent::asked),
+        new WindowResolver(
+            context.settings().parameters(),
+            follower,
+            new LastClosed(context, follower),
+            newest,
+            recent::asked),
         new EpochFrames(follower, summaries),
         summaries,
         new PlaceCounts(context.network(), follower.frames().epochs(), follower),

@@ -22,6 +22,7 @@ public final class WindowResolver {
   private final Epochs epochs;
   private final ManifestFollower follower;
   private final MajorityWatcher majority;
+  private final LastClosed lastClosed;
   private final NewestEpoch newestEpoch;
   private final LongConsumer onAsked;
 
@@ -29,9 +30,11 @@ public final class WindowResolver {
   WindowResolver(
       Parameters parameters,
       ManifestFollower follower,
+      LastClosed lastClosed,
       NewestEpoch newestEpoch,
       LongConsumer onAsked) {
     this.newestEpoch = newestEpoch;
+    this.lastClosed = lastClosed;
     this.onAsked = onAsked;
     this.parameters = parameters;
     this.follower = follower;
@@ -57,6 +60,15 @@ public final class WindowResolver {
 
   /** The window of {@code when}. Problems call its two times by the given names. */
   public CompletableFuture<Window> window(When when, String fromField, String toField) {
+    return current(when, fromField, toField)
+        .thenCompose(
+            window ->
+                lastClosed.isKnown() || window.end() <= follower.range().newest() + 1
+                    ? CompletableFuture.completedFuture(window)
+                    : lastClosed.learn().thenCompose(known -> current(when, fromField, toField)));
+  }
+
+  private CompletableFuture<Window> current(When when, String fromField, String toField) {
     if (!dependsOnNewest(when, follower.range()) || (majority.current() && !mayBeBehind(when))) {
       return CompletableFuture.completedFuture(when)
           .thenApply(asked -> resolve(asked, fromField, toField));

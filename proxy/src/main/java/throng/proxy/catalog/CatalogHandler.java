@@ -14,7 +14,9 @@ import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Current;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerEntry;
 import throng.proxy.decisions.LedgerEntry.Change;
+import throng.proxy.decisions.LedgerEntry.TimelyChange;
 import throng.proxy.publishing.CatalogPublisher;
 import throng.proxy.publishing.LedgerReconciler;
 
@@ -74,6 +76,9 @@ public final class CatalogHandler {
           "most storage servers have yet to take the last change of servers; start them");
     }
     requireNoVoterLeaves(catalog, next);
+    if (changesRules(catalog, next)) {
+      requireKnownPresent();
+    }
     long slot = slotAfter(0);
     Parameters inForce =
         parameters.after(catalog.changeAt(parameters, ledgerClient.now().lastEpoch()));
@@ -107,11 +112,33 @@ public final class CatalogHandler {
     }
   }
 
-  private Change allowed(Parameters inForce, Catalog catalog, Catalog next, long slot) {
+  private static boolean changesRules(Catalog catalog, Catalog next) {
+    return !catalog.withRulesOf(next).equals(catalog);
+  }
+
+  /** Places and rules change from a time on, and the ledger must know which epochs have closed. */
+  private void requireKnownPresent() {
+    if (!reconciler.caughtUp()) {
+      throw unavailable(
+          "it can't yet tell which epochs have closed: "
+              + reconciler.problem().orElse("waiting for storage"));
+    }
+    if (reconciler.awaitsOperator()) {
+      // A server that kept its disk may yet bring later epochs, made with places of their own.
+      throw new CallException(
+          CallException.Code.INVALID,
+          "places and parameters can't be changed until 'throng reopen' has been run");
+    }
+  }
+
+  private LedgerEntry allowed(Parameters inForce, Catalog catalog, Catalog next, long slot) {
     try {
       RuleChangeValidator.check(parameters, catalog.changes(), next.changes(), slot);
       CatalogValidator.checkChange(inForce, catalog, next, slot);
-      return new Change(next);
+      long latest = (slot + 1) * parameters.epochs().perSlot() - 1;
+      return changesRules(catalog, next)
+          ? new TimelyChange(new Change(next), latest)
+          : new Change(next);
     } catch (IllegalArgumentException e) {
       throw new CallException(CallException.Code.INVALID, String.valueOf(e.getMessage()));
     }

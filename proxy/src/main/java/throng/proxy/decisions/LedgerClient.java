@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import throng.ledger.Ledger;
 import throng.model.Catalog;
+import throng.model.Epochs;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 
@@ -20,6 +21,7 @@ public final class LedgerClient {
 
   private final Loop loop;
   private final Catalog initial;
+  private final Epochs epochs;
   private final Ledger ledger;
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private LedgerState ledgerState = LedgerState.NOTHING;
@@ -36,6 +38,7 @@ public final class LedgerClient {
       NodeContext context, Function<Ledger.Replica, Ledger> opener, Runnable onChange) {
     loop = context.loop();
     initial = context.settings().catalog();
+    epochs = context.settings().parameters().epochs();
     catalog = initial;
     ledger =
         opener.apply(
@@ -133,7 +136,16 @@ public final class LedgerClient {
   private void changed(LedgerState next, Runnable onChange) {
     Catalog decided = next.catalog();
     if (!Objects.equals(decided, ledgerState.catalog())) {
-      catalog = decided == null || initial.follows(decided) ? initial : decided;
+      boolean unchanged =
+          decided != null
+              && Math.max(decided.version(), initial.version()) == Catalog.FIRST_VERSION;
+      catalog = decided == null || unchanged || initial.follows(decided) ? initial : decided;
+    }
+    // The settings may have changes that a restore gave up.
+    if (decided != null
+        && catalog.version() > decided.version()
+        && catalog.backdates(decided, epochs, next.sealedByItsCatalog())) {
+      catalog = decided;
     }
     ledgerState = next;
     onChange.run();

@@ -51,6 +51,14 @@ public sealed interface LedgerEntry {
     }
   }
 
+  /** A change of places or rules, which comes too late once a later epoch has been decided. */
+  record TimelyChange(Change change, long latest) implements LedgerEntry {
+    @Override
+    public void write(Output out) {
+      out.unsigned(7).bytes(change.catalog().encode()).signed(latest);
+    }
+  }
+
   /**
    * Storage has a manifest that this ledger has lost. Decisions go on from it, in place of any that
    * are unpublished, which storage could never take.
@@ -109,14 +117,15 @@ public sealed interface LedgerEntry {
   }
 
   static LedgerEntry read(Input in, int version) {
-    return switch (in.upTo(6)) {
+    return switch (in.upTo(7)) {
       case 0 -> Release.read(in, version);
       case 1 -> new Published(in.signed());
       case 2 -> new Change(Catalog.decode(in.bytes()));
       case 3 -> new Resume(Manifest.decode(in.bytes()));
       case 4 -> Closed.read(in);
       case 5 -> new NothingLost(in.signed());
-      default -> new StartOver();
+      case 6 -> new StartOver();
+      default -> new TimelyChange(new Change(Catalog.decode(in.bytes())), in.signed());
     };
   }
 }

@@ -19,11 +19,12 @@ import throng.proxy.decisions.LedgerEntry.Published;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerEntry.Resume;
 import throng.proxy.decisions.LedgerEntry.StartOver;
+import throng.proxy.decisions.LedgerEntry.TimelyChange;
 
 /**
  * All that the ledger's entries add up to, as an immutable value.
  *
- * @param catalog null until it is first changed
+ * @param catalog null until a leader has recorded it
  * @param last the newest manifest
  * @param recent the newest decisions, oldest first
  * @param unpublished the releases that storage may not have yet, oldest first
@@ -76,6 +77,11 @@ public record LedgerState(
         : unpublished.get(0).decision().manifest().previous();
   }
 
+  /** As {@link #published}, but none if it was taken from storage, or decisions may be lost. */
+  public long sealedByItsCatalog() {
+    return resumed() || recovered ? Epochs.NONE : published();
+  }
+
   /** The recent decision that settled an epoch, be it by passing over it. */
   public Optional<Decision> settling(long epoch) {
     return recent.stream()
@@ -108,6 +114,8 @@ public record LedgerState(
       return new LedgerState(catalog, last, marked, unpublished, recovered);
     } else if (entry instanceof NothingLost nothing && nothing.epoch() == lastEpoch()) {
       return new LedgerState(catalog, last, recent, unpublished, false);
+    } else if (entry instanceof TimelyChange timely && lastEpoch() <= timely.latest()) {
+      return apply(timely.change());
     } else if (entry instanceof Change change) {
       if (catalog == null || change.catalog().version() > catalog.version()) {
         return new LedgerState(change.catalog(), last, recent, unpublished, recovered);

@@ -25,7 +25,7 @@ public final class CatalogPublisher {
   private final StorageClient storage;
   private final Function<byte[], CompletableFuture<Signed>> signer;
   private List<String> servers;
-  private long version = Long.MIN_VALUE;
+  private long version = Catalog.FIRST_VERSION;
   private @Nullable Signed sent;
   private boolean sending;
 

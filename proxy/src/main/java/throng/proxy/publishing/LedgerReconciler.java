@@ -129,7 +129,7 @@ public final class LedgerReconciler {
     if (ledgerClient.ledger().problems().isEmpty()) {
       ledgerUpAt = loop.elapsedMillis();
     }
-    Optional<Catalog> lost = lostCatalog().or(this::unpublishedSettings);
+    Optional<Catalog> lost = lostCatalog().or(this::unrecordedSettings);
     if (lost.isEmpty() || !ledgerClient.ledger().problems().isEmpty()) {
       catalogAgreedAt = loop.elapsedMillis();
     }
@@ -170,7 +170,7 @@ public final class LedgerReconciler {
           read(server),
           shown -> {
             asking.remove(server.name());
-            boolean behind = shown.manifest().map(Manifest::epoch).orElse(Epochs.NONE) < published;
+            boolean behind = shown.newest() < published;
             if ((behind || !clock.hasDeadlines()) && ledgerClient.ledger().leading()) {
               onBehind.accept(server);
             }
@@ -309,12 +309,11 @@ public final class LedgerReconciler {
         .filter(wanted -> wanted.version() > ledgers.version());
   }
 
-  /** Storage may have been put back to before a change that only the settings still have. */
-  private Optional<Catalog> unpublishedSettings() {
+  /** The ledger records the catalog that it seals by, which may be only in the settings. */
+  private Optional<Catalog> unrecordedSettings() {
     Catalog decided = ledgerClient.now().catalog();
-    long version = decided == null ? Catalog.FIRST_VERSION : decided.version();
     return Optional.of(ledgerClient.catalog())
-        .filter(catalog -> catalog.version() > version && !catalogs.hasShown(catalog.version()));
+        .filter(catalog -> decided == null || catalog.version() > decided.version());
   }
 
   /** The settings may be old, so any one server's word on who the servers are is taken up. */
@@ -399,7 +398,7 @@ public final class LedgerReconciler {
     return loop.offload(() -> StorageHighWatermark.in(tip, context.publisherKey()))
         .thenApply(
             shown -> {
-              shown.catalog().ifPresent(catalog -> learn(server, catalog));
+              shown.catalog().ifPresent(catalog -> learn(server, catalog, shown.newest()));
               heads.remove(server.name());
               if (tip.unconfirmed()) {
                 heardUnconfirmed = true;
@@ -411,9 +410,9 @@ public final class LedgerReconciler {
             });
   }
 
-  private void learn(Node server, Catalog shown) {
+  private void learn(Node server, Catalog shown, long newestEpoch) {
     Catalog before = catalog();
-    boolean rival = catalogs.show(server.name(), shown, ledgerClient.catalog());
+    boolean rival = catalogs.show(server.name(), shown, newestEpoch, ledgerClient.catalog());
     if (rival && heardEnough) {
       // The choice between two catalogs goes by what the servers hold now.
       heard = new HashSet<>();

@@ -27,6 +27,11 @@ public record StorageHighWatermark(
         genuine(tip.notice(), key, Notice::decode).map(Notice::epoch).orElse(Epochs.NONE));
   }
 
+  /** The manifest's epoch, or {@link Epochs#NONE}. */
+  public long newest() {
+    return manifest.map(Manifest::epoch).orElse(Epochs.NONE);
+  }
+
   private static <T> Optional<T> genuine(
       @Nullable Signed signed, PublicKey key, Function<byte[], T> decoder) {
     try {

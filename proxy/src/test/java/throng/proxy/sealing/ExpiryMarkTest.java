@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.Catalog;
@@ -12,6 +13,7 @@ import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Headcount;
 import throng.model.Manifest;
+import throng.model.ManifestId;
 import throng.model.Parameters;
 import throng.model.RuleChange;
 import throng.proxy.decisions.LedgerState;
@@ -49,6 +51,30 @@ class ExpiryMarkTest {
 
     assertThat(seal(START + 40 * DAY, START + 40 * DAY + 10))
         .isEqualTo(START + 1 - 30 * DAY + 10 * 7);
+  }
+
+  @Test
+  @ExpectedToFail("ops-8: it is made up by a minute an epoch")
+  void whatAnEarlierReleaseHadYetToMakeUpGoesAtOnce() {
+    keep(2 * HOUR, START);
+    sealedByAnEarlierRelease(START + DAY, START - 92 * DAY + 7 * (DAY + 1));
+
+    assertThat(seal(START + DAY + 1, START + DAY + 2)).isEqualTo(START + DAY + 2 - 2 * HOUR);
+  }
+
+  @Test
+  void whatItHadMadeUpGivesAWrongClockNothing() {
+    keep(30 * DAY, START);
+    long mark = START + 20 * DAY + 1 - 30 * DAY;
+    sealedByAnEarlierRelease(START + 20 * DAY, mark);
+
+    assertThat(seal(START + 60 * DAY, START + 60 * DAY + 1)).isEqualTo(mark + 7);
+  }
+
+  private void sealedByAnEarlierRelease(long epoch, long mark) {
+    EpochTotals.V2 totals = EpochTotals.V2.ofGap(parameters.initialRules().inVersion(2));
+    Manifest last = Manifest.of(epoch, ManifestId.NONE, Map.of(), totals, mark);
+    state = new LedgerState(null, last, List.of(), List.of(), false);
   }
 
   private void keep(long epochs, long from) {

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the files of another history or cluster, which may be the only copies, in {@code
- * quarantine/N/}. Nothing reads them. They go when their span expires, or an operator deletes them.
+ * quarantine/N/}. No answer is read from them. They go when their span expires, or an operator
+ * deletes them.
  */
 public final class Quarantine {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
@@ -62,12 +63,21 @@ public final class Quarantine {
                 .formatted(size, folder.quarantine()));
   }
 
+  /** All that is kept under a file's name. */
+  public List<Path> copiesOf(Path file) {
+    return paths().stream().filter(path -> path.endsWith(file.getFileName())).toList();
+  }
+
   private List<StorageFiles.Entry> files() {
+    return paths().stream().flatMap(path -> StorageFiles.entry(path).stream()).toList();
+  }
+
+  private List<Path> paths() {
     if (!Files.isDirectory(folder.quarantine())) {
       return List.of();
     }
     try (Stream<Path> paths = Files.walk(folder.quarantine())) {
-      return paths.flatMap(path -> StorageFiles.entry(path).stream()).toList();
+      return paths.sorted().toList();
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("can't list {}: {}", folder.quarantine(), e.toString());
       return List.of();

@@ -102,7 +102,7 @@ public final class ForkResolver {
     }
     agreeing.add(peer.name());
     return writes
-        .adopt(asked, news)
+        .adopt(peer, asked, news)
         .thenRun(
             () -> {
               if (news.head().epoch() > store.chain().newest()) {

@@ -18,9 +18,11 @@ import throng.model.Role;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.net.rpc.RpcMethod;
+import throng.protocol.AdminProtocol;
 import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
 import throng.protocol.RepairProtocol;
+import throng.storage.common.StorageErrors;
 import throng.storage.store.LocalStore;
 
 /**
@@ -54,6 +56,7 @@ public final class StartupCatchUp {
   private long startedAtWall;
 
   private boolean roundBeganLate;
+  private boolean heardProxy;
   private boolean toldByProxy;
   private int asking;
   private boolean done;
@@ -83,7 +86,19 @@ public final class StartupCatchUp {
   /** Notes a proxy's manifest, unless it may have been sent before the start. */
   public CompletableFuture<?> onPublished(CompletableFuture<?> stored) {
     boolean late = runningMillis() >= PublishProtocol.CALL_MILLIS;
-    return stored.thenRun(() -> toldByProxy |= late);
+    return stored.thenRun(
+        () -> {
+          heardProxy = true;
+          toldByProxy |= late;
+        });
+  }
+
+  /** As {@link ReadProtocol#LAST_CLOSED}. */
+  public AdminProtocol.Closed lastClosed() {
+    if (!heardProxy) {
+      throw StorageErrors.unavailable("no proxy has sent it a manifest since its start");
+    }
+    return new AdminProtocol.Closed(store.chain().newest());
   }
 
   public Optional<String> problem() {

@@ -4,23 +4,30 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import throng.model.Catalog;
 import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Output;
+import throng.model.Revocations;
 import throng.model.Signed;
 import throng.storage.disk.DamageListener;
 import throng.storage.disk.DiskWriter;
+import throng.storage.disk.Quarantine;
 import throng.storage.disk.StorageFiles;
 
 /** Keeps the newest catalog. Until a newer one is published, that is the one in the settings. */
 public final class CatalogStore {
   private static final Format FORMAT = new Format("signed catalog", "THSC", 1);
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogStore.class);
 
   private record Published(Catalog catalog, Signed signed) {}
 
@@ -34,6 +41,9 @@ public final class CatalogStore {
   /** The newest that was handed to the disk. Only it is ever written, so none overtakes it. */
   private @Nullable Published offered;
 
+  /** Catalogs of other histories whose revocations the proxies may have yet to learn. */
+  private final List<Published> givenUp = new ArrayList<>();
+
   CatalogStore(StorageFiles folder, DiskWriter disk, DamageListener damage, Catalog initial) {
     this.file = folder.catalog();
     this.disk = disk;
@@ -43,7 +53,7 @@ public final class CatalogStore {
 
   void recover() {
     try {
-      Signed signed = read();
+      Signed signed = read(file);
       offered = new Published(Catalog.decode(signed.content()), signed);
       take(offered);
     } catch (NoSuchFileException e) {
@@ -51,6 +61,30 @@ public final class CatalogStore {
     } catch (IOException | FormatException e) {
       damage.found(file, e);
     }
+  }
+
+  /** Reads the catalogs that were given up before the start, if they are this cluster's. */
+  void recoverGivenUp(Quarantine quarantine, PublicKey publisher) {
+    for (Path kept : quarantine.copiesOf(file)) {
+      try {
+        Signed signed = read(kept);
+        if (signed.verify(publisher)) {
+          givenUp.add(new Published(Catalog.decode(signed.content()), signed));
+        }
+      } catch (IOException | FormatException e) {
+        LOG.warn("can't read {}: {}", kept, e.toString());
+      }
+    }
+  }
+
+  /** The newest published one, or one that was given up while that lacks any of its revocations. */
+  public @Nullable Signed forProxies() {
+    givenUp.removeIf(old -> stored != null && !revokesMore(old.catalog, stored.catalog));
+    return givenUp.isEmpty() ? after(-1) : givenUp.get(0).signed;
+  }
+
+  private static boolean revokesMore(Catalog old, Catalog live) {
+    return !Revocations.of(old).applyTo(live).equals(live);
   }
 
   public void onCatalog(Consumer<Catalog> listener) {
@@ -77,6 +111,10 @@ public final class CatalogStore {
    */
   public CompletableFuture<?> accept(Catalog catalog, Signed signed) {
     if (offered == null || catalog.version() > offered.catalog.version()) {
+      if (offered != null && revokesMore(offered.catalog, catalog)) {
+        givenUp.add(offered);
+        disk.quarantine(file);
+      }
       offered = new Published(catalog, signed);
     } else if (catalog.version() == offered.catalog.version() && !catalog.equals(offered.catalog)) {
       throw new ConflictException("a catalog of version " + catalog.version());
@@ -99,7 +137,9 @@ public final class CatalogStore {
     return disk.quarantine(file)
         .thenCompose(
             kept -> {
+              Optional.ofNullable(offered).ifPresent(givenUp::add);
               offered = null;
+              stored = null;
               current = catalog;
               return accept(catalog, signed);
             });
@@ -107,7 +147,7 @@ public final class CatalogStore {
 
   Scrubber.Check check() {
     return new Scrubber.Check(
-        () -> (long) read().content().length,
+        () -> (long) read(file).content().length,
         failure -> {
           if (failure != null && offered != null) {
             damage.found(file, failure);
@@ -124,7 +164,7 @@ public final class CatalogStore {
     listeners.forEach(listener -> listener.accept(current));
   }
 
-  private Signed read() throws IOException {
+  private static Signed read(Path file) throws IOException {
     return FORMAT.read(Files.readAllBytes(file), Signed::read);
   }
 

@@ -50,6 +50,7 @@ public record LocalStore(
     List<StorageFiles.Entry> files = folder.list();
     syncLogs(folder, files, device);
     catalogs.recover();
+    catalogs.recoverGivenUp(new Quarantine(folder, disk), context.publisherKey());
     chain.recover(files);
     requireOurs(context, chain.head());
     requireOurs(context, catalogs.after(-1));

@@ -3,6 +3,8 @@ package throng.storage.writes;
 import com.google.common.base.Throwables;
 import java.security.PublicKey;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +25,10 @@ import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.Node;
 import throng.model.Partitions;
+import throng.model.Quorum;
+import throng.model.Role;
 import throng.model.Signed;
 import throng.net.loop.Loop;
 import throng.protocol.EpochSummary;
@@ -52,6 +57,11 @@ public final class WriteHandler {
   private final LocalStore store;
   private final StorageMetrics metrics;
   private final BooleanSupplier confirmed;
+  private final long newestAtStart;
+
+  /** The version of the last catalog that each peer has sent. */
+  private final Map<String, Long> catalogsShown = new HashMap<>();
+
   private CompletableFuture<?> adopting = CompletableFuture.completedFuture(null);
   private @Nullable String contradiction;
   private boolean caughtUp;
@@ -70,6 +80,7 @@ public final class WriteHandler {
     this.workers = new BoundedExecutor(loop, 2);
     this.store = store;
     this.metrics = metrics;
+    newestAtStart = store.chain().newest();
   }
 
   public CompletableFuture<?> blocks(List<byte[]> blocks) {
@@ -103,15 +114,22 @@ public final class WriteHandler {
   public CompletableFuture<?> catalog(Signed signed) {
     return take(
         () -> Catalog.decode(verified(signed).content()),
-        catalog -> store.catalogs().accept(catalog, signed));
+        catalog -> {
+          try {
+            return store.catalogs().accept(catalog, signed);
+          } catch (ConflictException rival) {
+            // The proxies settle that themselves, with a later version.
+            throw StorageErrors.invalid(String.valueOf(rival.getMessage()));
+          }
+        });
   }
 
   /** Takes what is new in a peer's news. They go in turn, as most repeat the one before. */
-  public CompletableFuture<?> adopt(ReadProtocol.Seen asked, ReadProtocol.News news) {
+  public CompletableFuture<?> adopt(Node peer, ReadProtocol.Seen asked, ReadProtocol.News news) {
     adopting =
         adopting
             .handle((done, failure) -> news)
-            .thenCompose(turn -> adoptCatalog(news.catalog()))
+            .thenCompose(turn -> adoptCatalog(peer, news.catalog()))
             .thenCompose(
                 done ->
                     adoptManifest(
@@ -136,7 +154,7 @@ public final class WriteHandler {
   }
 
   /** A peer's disk may be from before a restore, with a higher version that takes changes back. */
-  private CompletableFuture<?> adoptCatalog(@Nullable Signed signed) {
+  private CompletableFuture<?> adoptCatalog(Node peer, @Nullable Signed signed) {
     if (signed == null) {
       return CompletableFuture.completedFuture(null);
     }
@@ -145,12 +163,25 @@ public final class WriteHandler {
     // Until one is published here, ours is the settings', which an older build may have written.
     Predicate<Catalog> follows =
         store.catalogs().published() < 0 ? theirs::mayFollow : theirs::follows;
-    // A server that has kept up was given each change before it began. Proxies send it any other.
+    catalogsShown.put(peer.name(), theirs.version());
     return theirs.version() > store.catalogs().published()
-            && !(caughtUp && theirs.backdates(ours, frames.epochs(), store.chain().newest()))
+            && !altersOwnEpochs(theirs, ours)
             && (theirs.version() <= ours.version() || follows.test(ours))
         ? catalog(signed)
         : CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * A server was given each change before the epochs that follow it, and proxies send it any that
+   * it missed. One that is starting may have lost its catalog, so it believes enough peers.
+   */
+  private boolean altersOwnEpochs(Catalog theirs, Catalog ours) {
+    if (caughtUp) {
+      return theirs.backdates(ours, frames.epochs(), store.chain().newest());
+    }
+    int holders = Collections.frequency(catalogsShown.values(), theirs.version());
+    return theirs.backdates(ours, frames.epochs(), newestAtStart)
+        && !Quorum.blocked(holders, ours.nodes(Role.STORAGE).size());
   }
 
   /** Takes a manifest only if it is newer than any here, and descends from them. */

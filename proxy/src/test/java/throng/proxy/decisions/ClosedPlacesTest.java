@@ -1,0 +1,165 @@
+package throng.proxy.decisions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static throng.proxy.ProxyCluster.SQUARE;
+import static throng.proxy.decisions.ReconcilingTest.EPOCH;
+import static throng.proxy.decisions.ReconcilingTest.assertCounts;
+import static throng.proxy.decisions.ReconcilingTest.loseTheLedger;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Node;
+import throng.model.Place;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.rpc.Empty;
+import throng.net.rpc.Network;
+import throng.protocol.AdminProtocol;
+import throng.protocol.PublishProtocol.Tip;
+import throng.proxy.ProxyCluster;
+import throng.testkit.SimMachine;
+
+/** Whatever catalogs a restore leaves, closed epochs keep the places that they were made with. */
+class ClosedPlacesTest {
+  private static final long LATER = EPOCH + 60;
+
+  private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+  private final Network operator = cluster.world.client("operator", Role.OPERATOR).network();
+  private final Catalog first = cluster.world.catalog();
+  private final Place retired = SQUARE.retiredAt(cluster.parameters.epochs().slot(EPOCH + 40));
+
+  @Test
+  void aProxysSettingsBringBackOnlyRevocations() {
+    assertCounts(cluster, LATER * 10_000);
+    cluster.world.setCatalog(catalog(3, retired, "edge"));
+
+    cluster.proxies.get(2).restart();
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(4, SQUARE, "edge"));
+  }
+
+  @Test
+  void aLedgerThatIsLostAgainTakesNoChangeOfEpochsThatMostServersHold() {
+    propose(catalog(2, SQUARE));
+    assertAnOldDiskMisleadsNoEmptyLedger();
+  }
+
+  @Test
+  @ExpectedToFail("ops-26: servers that were never given a catalog look like emptied ones")
+  void norIfTheCatalogHasNeverChanged() {
+    assertAnOldDiskMisleadsNoEmptyLedger();
+  }
+
+  private void assertAnOldDiskMisleadsNoEmptyLedger() {
+    assertCounts(cluster, LATER * 10_000);
+    loseTheLedger(cluster);
+    claim(0, tip(0).manifest(), catalog(5, retired));
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(6, SQUARE));
+  }
+
+  @Test
+  void placesCannotBeChangedWhileAServerMayYetBringLaterEpochs() {
+    assertCounts(cluster, EPOCH * 10_000);
+    loseTheLedger(cluster);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(10_000);
+
+    assertThatThrownBy(() -> propose(catalog(2, retired))).hasMessageContaining("throng reopen");
+
+    cluster.reopen(EPOCH);
+    assertThat(propose(catalog(2, retired)).places()).containsExactly(retired);
+  }
+
+  @Test
+  void norWhileAnEmptyLedgerHasYetToHearMostOfStorage() {
+    assertCounts(cluster, LATER * 10_000);
+    loseTheLedger(cluster);
+    cluster.storage.stream().limit(3).forEach(SimMachine::crash);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(10_000);
+
+    assertThatThrownBy(() -> propose(catalog(2, retired))).hasMessageContaining("have closed");
+    assertThat(propose(catalog(2, SQUARE, "edge")).revoked()).contains("edge");
+  }
+
+  @Test
+  void aServerThatBringsLaterEpochsBringsTheirPlaces() {
+    assertCounts(cluster, EPOCH * 10_000);
+    Signed backedUp = tip(0).manifest();
+    propose(catalog(2, retired));
+    assertCounts(cluster, LATER * 10_000);
+    Tip kept = tip(0);
+    loseTheLedger(cluster);
+    cluster.storage.get(0).crash();
+    for (int i = 1; i < ProxyCluster.STORAGE; i++) {
+      claim(i, backedUp, catalog(3, SQUARE, "edge"));
+    }
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(10_000);
+
+    cluster.archive.claim(cluster.storage.get(0).name(), kept);
+    cluster.storage.get(0).start();
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(4, retired, "edge"));
+  }
+
+  @Test
+  void aChangeThatReachesTheLedgerAfterItsTimeIsNotTaken() {
+    assertCounts(cluster, EPOCH * 10_000);
+    SimMachine<?> slow =
+        cluster.proxies.stream()
+            .filter(proxy -> !proxy.name().equals(cluster.ledger.leader()))
+            .findFirst()
+            .orElseThrow();
+    cluster.world.tap(
+        call ->
+            call.request(AdminProtocol.PROPOSE)
+                .ifPresent(change -> cluster.world.schedule(0, slow::pause)));
+    operator.call(slow.node(), AdminProtocol.PROPOSE, catalog(2, retired), 1000);
+    cluster.world.runFor(20_000);
+    assertCounts(cluster, LATER * 10_000);
+
+    slow.resume();
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(first);
+  }
+
+  private Tip tip(int server) {
+    return cluster.archive.tip(cluster.storage.get(server).name());
+  }
+
+  private void claim(int server, Signed manifest, Catalog catalog) {
+    Signed signed = Signed.sign(catalog.encode(), cluster.world.signingKey());
+    cluster.archive.claim(cluster.storage.get(server).name(), new Tip(manifest, signed, null));
+  }
+
+  private Catalog propose(Catalog next) {
+    Node leader = cluster.world.machine(cluster.ledger.leader()).node();
+    Catalog decided =
+        cluster.world.await(operator.call(leader, AdminProtocol.PROPOSE, next, 5000)).catalog();
+    cluster.world.runFor(1000);
+    return decided;
+  }
+
+  private void assertEverywhere(Catalog expected) {
+    for (SimMachine<?> proxy : cluster.proxies) {
+      var current = operator.call(proxy.node(), AdminProtocol.READ, Empty.VALUE, 5000);
+      assertThat(cluster.world.await(current).catalog()).isEqualTo(expected);
+    }
+  }
+
+  private Catalog catalog(long version, Place place, String... revoked) {
+    return new Catalog(version, first.nodes(), List.of(place), List.of(), List.of(revoked));
+  }
+}
