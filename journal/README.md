@@ -179,6 +179,12 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-24: with one of four servers dead, the other three never got ready after a restart](bug-ops-24-restart-with-a-server-down.md)
 - [ops-25: an interrupted `node add` left a node that could never start](bug-ops-25-interrupted-node-add.md)
 - [ops-26: an old disk's changes were taken backdated](bug-ops-26-an-old-disk-backdates-changes.md)
+- [ops-27: an old disk's revocations were thrown away](bug-ops-27-a-forked-disks-revocations-are-lost.md)
+- [ops-28: a proxy's settings brought back changes that a restore gave up](bug-ops-28-a-proxys-settings-backdate-changes.md)
+- [ops-29: after a restore, a place had another's counts](bug-ops-29-one-place-with-anothers-counts.md)
+- [ops-30: with an empty ledger, a change applied from the start](bug-ops-30-changes-from-the-start.md)
+- [ops-31: a paused proxy appended a change after its time](bug-ops-31-a-paused-proxy-backdates-a-change.md)
+- [ops-32: a gateway that ran through a restore kept a key that nobody could revoke](bug-ops-32-a-gateway-keeps-an-abandoned-catalog.md)
 
 ### Coverage
 
