@@ -182,13 +182,26 @@ final class WatchedPhone {
 
   /** Whether a phone with no position is still watched: it is for a while, if it was at rest. */
   boolean miss(boolean shed) {
-    silentSeconds += elapsedSeconds;
-    if (onTheMove() || silentSeconds > mostSilentSeconds) {
+    // A shed phone may well be reporting.
+    silentSeconds += shed ? gapSeconds : elapsedSeconds;
+    if (onTheMove() || (silentSeconds > mostSilentSeconds && !awaited())) {
       moveTo(0, Sign.NONE);
       return false;
     }
     moveTo(newSlot ? index.at(longitude, latitude, slot) : places, shed ? Sign.SHED : Sign.NONE);
     return true;
+  }
+
+  /** Whether any of its visits outlasts this much silence. */
+  private boolean awaited() {
+    long stay = stays;
+    for (long ids = places; ids != 0; ids >>>= PlaceLocator.ID_BITS, stay >>>= STAY_BITS) {
+      if ((stay & COUNTED) == COUNTED
+          && silentSeconds <= mostSilentSeconds + counter.patience(phone, first(ids))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean onTheMove() {
@@ -240,7 +253,8 @@ final class WatchedPhone {
     if (stay >= RATIONED) {
       return stay == COUNTED || (newSlot && counter.enter(phone, place, false)) ? COUNTED : stay;
     }
-    int seconds = stay < 0 || unseen ? 0 : Math.min(LONG_ENOUGH, stay + elapsedSeconds);
+    int lasted = sign == Sign.SHED ? stay : stay + elapsedSeconds;
+    int seconds = stay < 0 || unseen ? 0 : Math.min(LONG_ENOUGH, lasted);
     long needed = index.minStayMillis(place);
     // With no min_stay, a stay is waiting only if its phone was shed. It may have left since.
     boolean waits = needed > 0 || stay >= 0;

@@ -82,6 +82,41 @@ class VisitsTest {
     assertThat(silence().present(1)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"30000, 18", "30000, 90", "30000, 300", "0, 1"})
+  void aPhoneThatDozesIsPresentWheneverItReports(long carry, int silentEpochs) {
+    for (int doze = 0; doze < 30; doze++) {
+      assertThat(report(100, false).present(1)).as("after %d silences", doze).isOne();
+      for (int i = 0; i < silentEpochs; i++) {
+        visits = visits.step(++epoch, index, carry).finish();
+      }
+    }
+    assertThat(report(5000, false).present(1)).isZero();
+  }
+
+  @Test
+  void aPhoneOnItsLastEntryLeavesAfterAnHourMoreOfSilence() {
+    for (int entry = 0; entry < 6; entry++) {
+      report(5000, false);
+      report(100, false);
+    }
+    epoch += 371;
+
+    assertThat(silence().present(1)).isOne();
+    assertThat(silence().present(1)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("est-19: a phone that has walked in six times is left out for up to four hours")
+  void aPhoneThatComesInASeventhTimeIsPresent() {
+    for (int entry = 0; entry < 6; entry++) {
+      report(100, false);
+      report(5000, false);
+    }
+
+    assertThat(report(100, false).present(1)).isOne();
+  }
+
   @Test
   void poorFixesEndNoVisit() {
     report(10, false);
@@ -116,6 +151,21 @@ class VisitsTest {
       assertThat(report(100, false).present(1)).as("after overload %d", overload).isOne();
     }
     assertThat(visits.tally().visitorsToday(1)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13, 1", "1, 0"})
+  void aLongOverloadNeitherEndsAStayNorProvesOne(int reports, int present) {
+    index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 120_000)));
+    for (int i = 0; i < reports; i++) {
+      report(100, false);
+    }
+    for (int i = 0; i < 100; i++) {
+      visits = visits.step(++epoch, index, CARRY, phone -> true).finish();
+    }
+
+    assertThat(silence().present(1)).isZero();
+    assertThat(report(100, false).present(1)).isEqualTo(present);
   }
 
   @Test
