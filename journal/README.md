@@ -242,6 +242,10 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-16: passers-by were forecast as present at a place with a `min_stay`](bug-est-16-passers-by-forecast-as-present.md)
 - [est-17: a forecast that storage was too slow for stayed missing](bug-est-17-a-slow-forecast-is-remembered.md)
 - [est-18: a shed phone entered a named place again with no report](bug-est-18-a-shed-phone-returns-without-a-report.md)
+- [est-19: a named place dropped phones that had dozed six times](bug-est-19-the-ration-drops-phones-that-doze.md)
+- [est-20: after a long overload, a place with a `min_stay` read 30% of its crowd](bug-est-20-an-overload-ends-stays.md)
+- [est-21: phones with coarse fixes were left out of their city, and given to empty land](bug-est-21-phones-with-no-position-fill-empty-land.md)
+- [est-22: a place that a crowd had left had about 100 visitors](bug-est-22-an-empty-place-has-visitors.md)
 
 ### Tests and the release
 

@@ -19,7 +19,11 @@ The tester's case now reads 8,320 (512 to 8,600) for 8,600, and CROWD. The demo 
 **Attempts that failed.** Holding the straight lines alone left a leaving crowd out of range as often as before (58% held, 15 minutes ahead, at 400,000 phones):
 under half of the walkers keep a vector, and most have yet to set out. Widening by any outflow widens every busy area. Weighing it against recent entries tells the two apart.
 
-**What is left.** In the first minutes after a final whistle nothing stored shows it, and the range misses. For a leaving crowd only the range is mended; the value is still late.
+**A crowd that is about to leave.** In the first minutes after a final whistle nothing stored shows it, and the range still missed. What is stored does show that the crowd was not there some hours ago.
+So `Gathering` compares the newest epoch with the starts of two earlier hours, and the range holds a crowd that has doubled the people there leaving within 15 minutes, unless it is still growing.
+`aCrowdThatHasGatheredMayLeave`, in `AreaEstimateTest` and `PlaceForecastAnswerTest`, failed without it.
 
-**Cost.** Wider ranges; [accuracy.md](../docs/accuracy.md) has them. Three weights went back to what `ForecastTest` first allowed, and a trend must now last, so the value follows a moving
+**What can't be mended.** The value can't know the minute of the whistle: the same objects are stored whether the crowd leaves then or in an hour. Nor can a crowd that was there before the data began, or five hours ago, be told from residents.
+
+**Cost.** A forecast reads two more epochs. A seated crowd, or an office district at noon, has a `low` far under its value. Wider ranges; [accuracy.md](../docs/accuracy.md) has them. Three weights went back to what `ForecastTest` first allowed, and a trend must now last, so the value follows a moving
 crowd a little less closely.

@@ -8,4 +8,5 @@
 
 **Tests.** `AreaEstimateTest.aFeedThatStartsIsNoTrend`; `PlaceForecastAnswerTest.aRealTrendStopsAtAllThePhonesThereAre` for the cap.
 
-**What is left.** A crowd that grew for five minutes and stopped within the last one is still taken to grow. The range holds the same as now.
+**A crowd that has just stopped.** One that grew for five minutes and stopped within the last was still taken to grow: 19,044 for 6,090. Now growth is dropped from the value once 30 s have brought none where more than chance was due
+(`Course.stopped`), and stays in the range. `AreaEstimateTest.aCrowdThatStoppedGrowingSoManyEpochsAgoStays` failed without it. A stop that is newer, or ends a trickle, can't be told from the holdback's noise; the range holds it.

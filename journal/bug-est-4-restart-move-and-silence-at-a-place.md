@@ -15,4 +15,7 @@ even on other ground. And `WatchedPhone` added a whole gap to a stay, since only
 
 **Options that lost.** Ending counted visits at a long gap too would empty every place with a `min_stay` after each one, though its phones had already proved their stay.
 
-**Cost.** Only estimates of stored windows change. Their `count` still adds the parts as [counts.md](../docs/counts.md#answers) defines, so it is high after a restart and low after a move.
+**The `count`.** At first only the estimate was mended. `count` now leaves out those present on both sides of a restart too, and a new shape's first phones only as far as the shapes overlap.
+The two tests of `PlaceVisitorsTest` check it, and failed before: 1,877 for 1,000 across a restart. The checker's `VisitorScan` has the same rule for restarts.
+
+**Cost.** The `count` and `estimate` of stored windows that hold a restart or a move change. `min` and `max` do not.

@@ -14,4 +14,7 @@
 newly present phone being a visit.
 
 **Cost.** A phone that is taken again adds a visit, so the range of a window that holds an overload's end reaches lower. That entry is one more noisy view of its stay; the privacy study has no overload.
-Epochs that were stored before the fix keep their high estimate, since nothing in them tells who was shed. A phone that is shed for over four carries needs a new `min_stay`.
+
+**Epochs that were stored before the fix.** Nothing in them tells who was shed, but their rules' version tells that a shed phone at rest stayed for four carries. So `PlaceHour` scales them by the highest share that was taken in that time,
+and the range also holds the epoch's own share. It looks no further back than the hour's start, since the hour before may expire while this one's answers must stand; there the range holds no scaling at all.
+`PlaceVisitorsTest.shedPhonesThatAnEarlierReleaseStillCountedAreNotScaledUp` and `theyMayBeLeftFromTheHourBefore` failed without it. In the hour of an upgrade, new proxies still write version 2's rules, so an overload's first two minutes read low there, within range.

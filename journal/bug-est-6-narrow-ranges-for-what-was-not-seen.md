@@ -7,13 +7,16 @@
 **Cause.** Each variance was a share of what was seen, so seeing nothing gave certainty. And a long outline was taken for a broad area, whose held-back people need not be shared out to single cells.
 
 **Fix.** A `Figure` tells how many compact pieces a shape comes to. The outline of one piece sets the depth, pieces err alike, and each may hide a crowd that is held back, as far as `max` allows.
-Where next to no entries are seen, the range holds everybody present being on the move. Lost coverage widens `high` in the same spirit.
+The range of visitors holds everybody present being on the move. Lost coverage widens `high` in the same spirit.
 
 **Tests.** `AreaEstimateTest.groundThatReleasedNothingMayHoldACrowdThatIsHeldBack`, `manyStopsInOneQuestionAreAsTheyAreOneByOne`, `peopleWithoutVectorsMayBeWalkingThrough` and `theRangeAllowsForLostReports`.
 The stops now read 10,698 (8,846 to 12,550), and the walkers 2,975 (2,664 to 12,855).
 
-**What is left.** Storage can't tell standing from no velocity, so the value stays low, and CAMARA's device count has no range. Where one feed has velocities and another has none, the range does not allow for it:
-`AreaEstimateTest.peopleWithoutVectorsMayBeWalkingBesideSomeWhoHaveThem` is expected to fail. No gateway can mend that, since the same objects are stored if those people stand. It needs the proxies to publish
-how many reports had no velocity, which is a new format and a new number for the privacy study. That was not tried.
+**Feeds with and without velocities.** At first each entry that was seen ruled out ten that were not, which is wrong if it came from another feed: 60,000 visitors read 27,924 (23,071 to 33,041).
+Now nothing rules them out. `AreaEstimateTest.peopleWithoutVectorsMayBeWalkingBesideSomeWhoHaveThem` was expected to fail until then.
+
+**What is left.** Storage can't tell standing from no velocity, so the value stays low, and CAMARA's device count has no range. The range allows for walkers, not for drivers:
+`AreaEstimateTest.peopleWithoutVectorsMayBeDriving` is expected to fail. Holding those would make every area's range eight times as high. It needs the proxies to publish
+how many reports had no velocity, which the wire format does not tell from a speed of 0. That was not tried.
 
 **Cost.** A crowd that really stands has the same wide range of visitors. An area of many pieces is followed to single cells, which takes storage longer.

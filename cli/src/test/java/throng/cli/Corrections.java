@@ -54,28 +54,34 @@ final class Corrections {
           .flatMap(List::stream)
           .toList();
 
-  /** Ranges that were too narrow. Every value, count, min and max is as it was saved. */
+  /**
+   * Today's range of each estimate that version 2 saved. The release's own ranges held the truth
+   * less than nine times in ten, so they were corrected: in each line the first two ends must be
+   * what the fixture has, and the last two what today's code answers. These pin closed answers
+   * against any further change. They don't show that a range is right, which the studies do. Every
+   * value, count, min and max must be as it was saved.
+   */
   private static final List<Correction> WIDENED =
       List.of(
-          range("/0/answer/people", 529, 225, 833, 225, 893),
-          range("/0/answer/peak", 529, 225, 833, 225, 893),
-          range("/0/answer/mean", 529, 225, 833, 225, 893),
-          range("/1/answer/people", 549, 245, 853, 245, 913),
-          range("/1/answer/peak", 549, 245, 853, 245, 913),
-          range("/1/answer/mean", 549, 245, 853, 245, 913),
-          range("/2/answer/people", 659, 355, 962, 260, 963),
-          range("/2/answer/peak", 659, 413, 904, 260, 963),
-          range("/2/answer/mean", 557, 260, 853, 260, 913),
-          range("/2/answer/series/0", 549, 245, 853, 245, 913),
-          range("/2/answer/series/1", 563, 264, 862, 264, 922),
-          range("/2/answer/series/2", 565, 274, 855, 274, 913),
-          range("/2/answer/series/3", 544, 243, 846, 243, 906),
-          range("/3/answer/people", 659, 355, 962, 260, 963),
-          range("/3/answer/peak", 659, 413, 904, 260, 963),
-          range("/3/answer/mean", 557, 260, 853, 260, 913),
-          range("/4/answer/people", 444, 409, 479, 397, 488),
-          range("/4/answer/peak", 421, 394, 448, 376, 447),
-          range("/4/answer/mean", 407, 384, 430, 376, 430));
+          range("/0/answer/people", 529, 225, 833, 225, 894),
+          range("/0/answer/peak", 529, 225, 833, 225, 894),
+          range("/0/answer/mean", 529, 225, 833, 225, 894),
+          range("/1/answer/people", 549, 245, 853, 245, 915),
+          range("/1/answer/peak", 549, 245, 853, 245, 915),
+          range("/1/answer/mean", 549, 245, 853, 245, 915),
+          range("/2/answer/people", 659, 355, 962, 260, 967),
+          range("/2/answer/peak", 659, 413, 904, 260, 967),
+          range("/2/answer/mean", 557, 260, 853, 260, 914),
+          range("/2/answer/series/0", 549, 245, 853, 245, 915),
+          range("/2/answer/series/1", 563, 264, 862, 264, 923),
+          range("/2/answer/series/2", 565, 274, 855, 274, 914),
+          range("/2/answer/series/3", 544, 243, 846, 243, 907),
+          range("/3/answer/people", 659, 355, 962, 260, 967),
+          range("/3/answer/peak", 659, 413, 904, 260, 967),
+          range("/3/answer/mean", 557, 260, 853, 260, 914),
+          range("/4/answer/people", 444, 409, 479, 395, 491),
+          range("/4/answer/peak", 421, 394, 448, 377, 460),
+          range("/4/answer/mean", 407, 384, 430, 377, 443));
 
   private Corrections() {}
 

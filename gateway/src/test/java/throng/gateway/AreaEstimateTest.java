@@ -35,6 +35,9 @@ class AreaEstimateTest {
   private final int tile = grid.nearestTile(grid.x(10.1), grid.y(45.07));
   private final Map<Long, Integer> weights = new TreeMap<>();
 
+  /** The phones with no position. */
+  private int nowhere;
+
   AreaEstimateTest() {
     cluster.publisher.follow(parameters.initialRules());
   }
@@ -137,6 +140,41 @@ class AreaEstimateTest {
     return cluster.count("{'area':%s,'from':'now','to':'+1h'}".formatted(circle(cell, 500))).json();
   }
 
+  /** It grew by 160 an epoch for over five minutes. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6})
+  void aCrowdThatStoppedGrowingSoManyEpochsAgoStays(int ago) {
+    long cell = grid.region(tile, 0, 0);
+    weights.put(CloakedObjects.key(grid.region(0, 0, 255), Motions.STILL), 100_000);
+    for (int epoch = -31; epoch <= 0; epoch++) {
+      weights.put(CloakedObjects.key(cell, Motions.STILL), 6000 + 160 * Math.min(0, epoch + ago));
+      publish(epoch, epoch + 1);
+    }
+
+    JsonNode peak = nextHour(cell).get("peak");
+
+    assertNear(peak, 6000 + LEFT_OVER, 0.1);
+    // It may only have paused.
+    assertHolds(peak, 15_000);
+  }
+
+  /** Nothing has moved for an hour. Whoever was there hours before is taken to belong there. */
+  @ParameterizedTest
+  @CsvSource({"600, 600, 1200", "8000, 7500, 8100"})
+  void aCrowdThatHasGatheredMayLeave(int before, int leastLow, int mostLow) {
+    long cell = grid.region(tile, 0, 0);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), before);
+    publish(0, 3);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 8000);
+    publish(4 * 360 + 50, 4 * 360 + 90);
+
+    JsonNode later =
+        cluster.count("{'area':%s,'from':'+15m'}".formatted(circle(cell, 500))).json().get("mean");
+
+    assertNear(later, 8000 + LEFT_OVER, 0.01);
+    assertThat(later.at("/estimate/low").asInt()).isBetween(leastLow, mostLow);
+  }
+
   @Test
   void aFeedThatStartsIsNoTrend() {
     long cell = grid.region(tile, 0, 0);
@@ -204,7 +242,6 @@ class AreaEstimateTest {
 
   /** Those who seem to stand come from a feed without velocities. */
   @Test
-  @ExpectedToFail("est-6: where only some feeds have velocities, the others' walkers are missed")
   void peopleWithoutVectorsMayBeWalkingBesideSomeWhoHaveThem() {
     long cell = grid.region(tile, 0, 0);
     weights.put(CloakedObjects.key(cell, Motions.STILL), 20_000);
@@ -215,6 +252,46 @@ class AreaEstimateTest {
 
     // In 20 minutes, walkers at 1.4 m/s renew a circle of 500 m twice.
     assertHolds(people, 3 * 20_000);
+  }
+
+  @Test
+  @ExpectedToFail("est-6: the range allows for walkers without velocities, but not for drivers")
+  void peopleWithoutVectorsMayBeDriving() {
+    long cell = grid.region(tile, 0, 51);
+    weights.put(CloakedObjects.key(cell, Motions.STILL), 3000);
+    publish(0, 120);
+
+    // At 12 m/s they renew the circle 30 times.
+    assertHolds(ask(circle(cell, 300), 0, 120).get("people"), 90_000);
+  }
+
+  @Test
+  void phonesWithNoPositionMayBeInTheCityAndNotAroundAVillage() {
+    long city = cityWithCoarseFixes();
+
+    assertHolds(ask(circle(city, 5000), 0, 1).get("people"), 19_900);
+    assertHolds(ask(circle(grid.regionAt(0, 24, 24), 4000), 0, 1).get("people"), 500 + LEFT_OVER);
+  }
+
+  @Test
+  @ExpectedToFail("est-21: phones with no position are shared out by tiles, and not by people")
+  void phonesWithNoPositionMayBeInTheCitysCentre() {
+    assertHolds(ask(circle(cityWithCoarseFixes(), 300), 0, 1).get("people"), 12_000 * 4 / 3);
+  }
+
+  /** Gives the centre of a city of 20,000, of which 5,000 have no position. */
+  private long cityWithCoarseFixes() {
+    long centre = grid.regionAt(0, 88, 88);
+    weights.put(CloakedObjects.key(grid.regionAt(0, 24, 24), Motions.STILL), 500);
+    for (int column = 72; column <= 104; column += 16) {
+      for (int row = 72; row <= 104; row += 16) {
+        weights.put(CloakedObjects.key(grid.regionAt(0, column, row), Motions.STILL), 280);
+      }
+    }
+    weights.put(CloakedObjects.key(centre, Motions.STILL), 11_960);
+    nowhere = 5000;
+    publish(0, 1);
+    return centre;
   }
 
   @Test
@@ -253,7 +330,7 @@ class AreaEstimateTest {
     weights.forEach(objects::add);
     long tiles =
         weights.keySet().stream().map(key -> grid.tile(key >> Motions.BITS)).distinct().count();
-    Rest rest = new Rest(grid.extent(), (int) (LEFT_OVER * tiles));
+    Rest rest = new Rest(grid.extent(), (int) (LEFT_OVER * tiles) + nowhere);
     for (long epoch = first; epoch < end; epoch++) {
       cluster.publisher.publish(START + epoch, objects.build(), () -> rest);
     }

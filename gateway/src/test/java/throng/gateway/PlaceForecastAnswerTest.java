@@ -88,6 +88,20 @@ class PlaceForecastAnswerTest {
     assertNear(answer.at("/series/14"), 3000, 0.02);
   }
 
+  @ParameterizedTest
+  @CsvSource({"30, 500, 1200", "0, 7000, 8000"})
+  void aCrowdThatHasGatheredMayLeave(int comes, int leastLow, int mostLow) {
+    StationCrowds station =
+        new StationCrowds(1, 0).stay("staff", 600, 0, ALWAYS).stay("fans", 7400, comes, ALWAYS);
+    station.publish(0, 3);
+    station.publish(4 * 360 + 50, 4 * 360 + 90);
+
+    JsonNode later = station.nextQuarter().at("/series/14");
+
+    assertNear(later, 8000, 0.01);
+    assertThat(later.at("/estimate/low").asInt()).isBetween(leastLow, mostLow);
+  }
+
   @Test
   void theEndOfTheFirstMinStay() {
     StationCrowds station = new StationCrowds(1, 300_000).stay("all", 2000, 30, ALWAYS);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.EpochCoverage;
 import throng.model.Place;
@@ -52,6 +53,47 @@ class PlaceVisitorsTest {
     assertThat(station.ask(27, 120).at("/people/estimate").isNull()).isTrue();
   }
 
+  /** Midnight is at epoch 2,880. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2520})
+  void aPlaceThatACrowdHasLeftHasTooFew(int start) {
+    StationCrowds station = new StationCrowds(1, 0).stay("crowd", 400, start + 100, start + 132);
+    station.publish(start + 60, start + 540);
+
+    for (int from = start + 144; from < start + 180; from += 6) {
+      assertThat(station.ask(from, from + 360).at("/people/estimate").isNull()).isTrue();
+    }
+  }
+
+  /** A crowd came while 30% were taken. The others' stays began only when that ended. */
+  private static StationCrowds overloadedUntil(int end) {
+    StationCrowds station =
+        new StationCrowds(1, 120_000)
+            .stay("taken", 900, end - 16, ALWAYS)
+            .stay("shed", 2100, end + 12, ALWAYS);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
+    station.publish(end - 30, end);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
+    station.publish(end, end + 30);
+    return station;
+  }
+
+  @Test
+  @ExpectedToFail("est-20: the range allows for no overload before the hour's start")
+  void theOverloadMayHaveEndedWithTheHourBefore() {
+    assertHolds(overloadedUntil(360).ask(365, 366).get("people"), 3000);
+  }
+
+  @Test
+  void thoseWhoCameInAnOverloadMayHaveYetToProveTheirStay() {
+    StationCrowds station = overloadedUntil(30);
+
+    for (int epoch = 20; epoch < 60; epoch++) {
+      assertHolds(station.ask(epoch, epoch + 1).get("people"), 3000);
+    }
+    assertThat(station.ask(59, 60).at("/people/estimate/high").asInt()).isLessThan(3500);
+  }
+
   @Test
   void theEndOfABlankIsNoArrival() {
     StationCrowds station = new StationCrowds(1, 0).stay("staff", 110, 0, ALWAYS);
@@ -77,7 +119,44 @@ class PlaceVisitorsTest {
     station.since = 60;
     station.publish(60, 120);
 
-    assertNear(station.ask(0, 120).get("people"), 1000, 0.08);
+    JsonNode people = station.ask(0, 120).get("people");
+
+    assertNear(people, 1000, 0.08);
+    assertThat(people.get("count").asInt()).isBetween(800, 1000);
+  }
+
+  /** Up to version 2, shed phones stayed in their places for four carries: 12 epochs. */
+  private static StationCrowds overloadedInVersionTwo(int overload) {
+    StationCrowds station =
+        new StationCrowds(1, 0).stay("taken", 1500, 0, ALWAYS).stay("shed", 3500, 0, overload + 12);
+    station.cluster.publisher.follow(
+        station.cluster.world.parameters().initialRules().inVersion(2));
+    station.publish(0, overload);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
+    station.publish(overload, overload + 30);
+    return station;
+  }
+
+  @Test
+  void shedPhonesThatAnEarlierReleaseStillCountedAreNotScaledUp() {
+    StationCrowds station = overloadedInVersionTwo(20);
+
+    for (int epoch = 20; epoch < 50; epoch++) {
+      assertNear(station.ask(epoch, epoch + 1).get("people"), 5000, 0.03);
+    }
+    for (String field : List.of("people", "peak", "mean")) {
+      assertNear(station.ask(27, 50).get(field), 5000, 0.05);
+    }
+  }
+
+  @Test
+  void theyMayBeLeftFromTheHourBefore() {
+    int hour = 12 * SLOT - Math.floorMod(START, 12 * SLOT);
+    StationCrowds station = overloadedInVersionTwo(hour - 6);
+
+    for (int epoch = hour; epoch < hour + 20; epoch++) {
+      assertHolds(station.ask(epoch, epoch + 1).get("people"), 5000);
+    }
   }
 
   /** A quarter of the phones are taken from epoch 20 on. */
@@ -107,6 +186,9 @@ class PlaceVisitorsTest {
     station.since = SLOT;
     station.stay("new", 600, SLOT, ALWAYS).publish(SLOT, 2 * SLOT);
 
-    assertNear(station.ask(0, 2 * SLOT).get("people"), 1600, 0.05);
+    JsonNode people = station.ask(0, 2 * SLOT).get("people");
+
+    assertNear(people, 1600, 0.05);
+    assertThat(people.get("count").asInt()).isBetween(1350, 1600);
   }
 }

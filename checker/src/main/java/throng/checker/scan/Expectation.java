@@ -146,8 +146,8 @@ final class Expectation {
     } else if (window.first() == window.last()) {
       check("the method", method, "snapshot");
       expect("/people", present.get(window.first()));
-    } else if (!samples.isEmpty()) {
-      expectVisitors(method);
+    } else if (place != null && !samples.isEmpty()) {
+      expectVisitors(place, method);
     } else if (method.equals("distinct") && place != null) {
       expectDistinct(place);
     } else {
@@ -157,8 +157,9 @@ final class Expectation {
   }
 
   /** With other epochs beside a place's own, the count is only held to its bounds. */
-  private void expectVisitors(String method) {
-    List<Numbers> parts = VisitorScan.parts(epochs, samples);
+  private void expectVisitors(Place named, String method) {
+    List<Numbers> parts =
+        VisitorScan.parts(epochs, samples).stream().map(VisitorScan::visitors).toList();
     Collection<Numbers> others =
         Maps.filterKeys(present, epoch -> !samples.containsKey(epoch)).values();
     check("the method", method, parts.size() == 1 && others.isEmpty() ? "distinct" : "visits");
@@ -166,10 +167,8 @@ final class Expectation {
     Numbers peak = highest(present.values());
     double min = Math.max(highest(parts).min(), peak.min());
     double max = Math.max(min, sum.max() + others.stream().mapToDouble(Numbers::max).sum());
-    double count =
-        others.isEmpty()
-            ? sum.count()
-            : Math.max(sum.count(), answer.at("/people/count").asDouble());
+    double own = VisitorScan.count(epochs, samples, named.minStayMillis());
+    double count = others.isEmpty() ? own : Math.max(own, answer.at("/people/count").asDouble());
     expect("/people", new Numbers(Math.min(max, Math.max(count, peak.count())), min, max));
   }
 

@@ -26,18 +26,33 @@ final class VisitorScan {
     this.samples = samples;
   }
 
-  /** The numbers of each part of a window, which is cut wherever the proxies lost their memory. */
-  static List<Numbers> parts(Epochs epochs, NavigableMap<Long, PlaceSample> window) {
-    List<Numbers> parts = new ArrayList<>();
+  /** The parts of a window, latest first. It is cut wherever the proxies lost their memory. */
+  static List<VisitorScan> parts(Epochs epochs, NavigableMap<Long, PlaceSample> window) {
+    List<VisitorScan> parts = new ArrayList<>();
     for (NavigableMap<Long, PlaceSample> left = new TreeMap<>(window); !left.isEmpty(); ) {
       long since = left.lastEntry().getValue().since();
-      parts.add(new VisitorScan(epochs, new TreeMap<>(left.tailMap(since, true))).visitors());
+      parts.add(new VisitorScan(epochs, new TreeMap<>(left.tailMap(since, true))));
       left = new TreeMap<>(left.headMap(since, false));
     }
     return parts;
   }
 
-  private Numbers visitors() {
+  /** The sum of the parts' counts, less those who stayed through each cut. */
+  static double count(Epochs epochs, NavigableMap<Long, PlaceSample> window, long minStayMillis) {
+    long settling = minStayMillis == 0 ? 0 : 1 + (minStayMillis + 60_000) / epochs.lengthMillis();
+    double count = 0;
+    for (VisitorScan part : parts(epochs, window)) {
+      Map.Entry<Long, PlaceSample> last = part.samples.lastEntry();
+      Long after = window.higherKey(last.getKey());
+      int again =
+          after == null ? 0 : window.floorEntry(after + settling).getValue().entry().present();
+      double stayed = Math.min(count, Math.min(last.getValue().entry().present(), again));
+      count += part.visitors().count() - stayed;
+    }
+    return count;
+  }
+
+  Numbers visitors() {
     PlaceSample a = samples.firstEntry().getValue();
     PlaceSample b = samples.lastEntry().getValue();
     double min = Math.max(a.entry().present(), b.entry().present());

@@ -62,10 +62,17 @@ record Forecaster(
         }
       }
     }
+    long yesterday = epoch - Forecast.dayEpochs(plan.epochs()) / 2;
+    double fewest =
+        stored.entrySet().stream()
+            .filter(earlier -> yesterday < earlier.getKey() && earlier.getKey() < recently)
+            .mapToDouble(Map.Entry::getValue)
+            .reduce(now.present().value(), Math::min);
     Forecast forecast =
         new Forecast(
             now.present(),
             earlier -> stored.getOrDefault(earlier, Double.NaN),
+            fewest,
             entries.atThisRate(epoch - recently).value(),
             straightLines(now),
             plan.window().end());

@@ -76,6 +76,7 @@ public record GridEstimate(
             now.present(),
             earlier -> Double.NaN,
             now.present().value(),
+            now.present().value(),
             straight,
             sums.epoch() + 1);
     return now.later(forecast.estimate(sums.epoch()));

@@ -83,7 +83,10 @@ final class PeopleSum {
       PlaceAnswers answers = PlaceEstimator.answers(outline, hours);
       places.add(
           new Own(
-              outline, answers.visitors(from, to), first, answers.presentOnceSettled(first, to)));
+              outline,
+              answers.visitors(from, to),
+              first,
+              answers.presentOnceSettled(first, to).estimate()));
     }
   }
 
@@ -125,8 +128,9 @@ final class PeopleSum {
     long max = cells.max() + predictedMax;
     // Vectors miss those who arrive without one, but all who were there at once had come.
     double least = whole.peak();
-    for (Own place : places) {
-      int there = isFirst(place) ? 0 : place.first.entry().present();
+    for (int i = 0; i < places.size(); i++) {
+      Own place = places.get(i);
+      long there = isFirst(place) ? 0 : Math.round(sameGround(i) * place.first.entry().present());
       count += place.visitors.count() - there;
       min = Math.max(min, (long) place.visitors.min());
       least = Math.max(least, place.visitors.count());
@@ -147,8 +151,7 @@ final class PeopleSum {
     for (int i = 0; i < places.size(); i++) {
       Own place = places.get(i);
       Approximation own = place.visitors.estimate();
-      visits =
-          visits.plus(isFirst(place) ? own : newcomers(place, i == 0 ? place : places.get(i - 1)));
+      visits = visits.plus(isFirst(place) ? own : newcomers(place, sameGround(i)));
       least = least.max(own);
       // A quiet place may be blank in every epoch, and still have had a crowd in all.
       grounds = place.visitors.blank() ? grounds : grounds.or(Basis.RELEASED);
@@ -165,15 +168,19 @@ final class PeopleSum {
    * Those at a place's start were counted before it, unless its name was given to other ground.
    * Then as many were as stand on the old ground, though any may have moved with the name.
    */
-  private static Approximation newcomers(Own place, Own before) {
-    Geometry ground = place.outline.geometry();
-    double same =
-        OverlayNGRobust.overlay(ground, before.outline.geometry(), OverlayNG.INTERSECTION).getArea()
-            / ground.getArea();
+  private static Approximation newcomers(Own place, double same) {
     Approximation all = place.visitors.estimate();
     Approximation came = all.plusAlike(Approximation.normal(-place.there.value(), 0));
     Approximation either = same < MOSTLY ? came.holding(all) : came;
     return either.at(Math.max(0, all.value() - same * place.there.value()));
+  }
+
+  /** The share of a place's ground that had its name before it did. */
+  private double sameGround(int place) {
+    Geometry ground = places.get(place).outline.geometry();
+    Geometry before = places.get(Math.max(0, place - 1)).outline.geometry();
+    return OverlayNGRobust.overlay(ground, before, OverlayNG.INTERSECTION).getArea()
+        / ground.getArea();
   }
 
   private boolean startsWithCells() {

@@ -15,6 +15,7 @@ import throng.gateway.question.Window;
 import throng.index.geometry.ReferenceFrames;
 import throng.index.places.PlaceForecast;
 import throng.index.prediction.Forecast;
+import throng.index.prediction.Gathering;
 import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.net.loop.Loop;
@@ -106,6 +107,13 @@ public final class ForecastInputs {
       long ago = back * Forecast.dayEpochs(plan.epochs());
       reads.add(read(plan, trendStart - ago, plan.window().end() - ago, worker));
     }
+    // In a young cluster, the first epochs may lack feeds that had yet to start.
+    long oldest = follower.range().oldest();
+    Gathering.earlierEpochs(plan.epochs(), newest)
+        .map(epoch -> epoch < oldest ? oldest + Forecast.trendEpochs(plan.epochs()) : epoch)
+        .filter(epoch -> epoch < trendStart)
+        .distinct()
+        .forEach(epoch -> reads.add(read(plan, epoch, epoch + 1, worker)));
     return all(reads);
   }
 

@@ -1,14 +1,19 @@
 package throng.gateway.read;
 
 import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import throng.index.counts.Approximation;
 import throng.index.estimate.AreaEstimator;
 import throng.index.history.PlaceColumn;
 import throng.index.places.PlaceSample;
+import throng.index.places.SettledHistory;
 import throng.model.EpochTotals;
+import throng.model.Epochs;
+import throng.model.Place;
 import throng.protocol.EpochSummary;
 import throng.protocol.Slice;
 import throng.protocol.SliceResult;
@@ -24,6 +29,10 @@ record PlaceHour(
     Slice slice,
     NavigableMap<Long, EpochTotals.V2> totals,
     List<SliceResult<PlaceColumn>> columns) {
+
+  // Up to this version of the rules, a shed phone at rest stayed in its places for so many carries.
+  private static final int LAST_TO_KEEP_SHED = 2;
+  private static final int KEPT_CARRIES = 4;
 
   /** An hour whose columns are yet to be read, from the summaries of its span. */
   static PlaceHour of(int partition, long span, long first, List<EpochSummary> summaries) {
@@ -49,13 +58,13 @@ record PlaceHour(
   }
 
   /** The sample of each epoch of the span, which starts at {@code first}, up to the last read. */
-  @Nullable PlaceSample[] unpack(int place, long first) {
+  @Nullable PlaceSample[] unpack(Place place, Epochs epochs, long first) {
     @Nullable PlaceSample[] samples = new PlaceSample[slice.epochs().length()];
     for (SliceResult<PlaceColumn> held : columns) {
       BitSet usable = slice.within(held.slice().epochs()).epochs();
       held.value()
           .forEach(
-              place,
+              place.id(),
               (epoch, since, entry) -> {
                 long at = epoch - first;
                 if (at >= 0 && at < samples.length && usable.get((int) at)) {
@@ -67,10 +76,36 @@ record PlaceHour(
                           entry,
                           then.rules().k(),
                           then.rules().holdback(),
-                          AreaEstimator.admitted(then));
+                          AreaEstimator.admitted(then),
+                          kept(place, epochs, first, epoch));
                 }
               });
     }
     return samples;
+  }
+
+  /**
+   * Phones that are taken again may have yet to prove their {@code min_stay}, and those that an
+   * earlier release shed may have yet to leave. This looks no further back than the span, since the
+   * one before may expire first.
+   */
+  private Approximation kept(Place place, Epochs epochs, long first, long epoch) {
+    EpochTotals.V2 then = totals.floorEntry(epoch).getValue();
+    double admitted = AreaEstimator.admitted(then);
+    long settling = SettledHistory.settlingEpochs(epochs, place.minStayMillis());
+    double least = settling == 0 ? admitted : admittedIn(epoch - settling, epoch).getMin();
+    if (then.rules().version() > LAST_TO_KEEP_SHED || admitted == 1) {
+      return Approximation.between(least, admitted, admitted);
+    }
+    long heard = epoch - KEPT_CARRIES * then.rules().carryMillis() / epochs.lengthMillis();
+    double most = admittedIn(heard, epoch).getMax();
+    return Approximation.between(least, most, heard < first ? 1 : most);
+  }
+
+  private DoubleSummaryStatistics admittedIn(long from, long through) {
+    long start = totals.floorKey(Math.max(totals.firstKey(), from));
+    return totals.subMap(start, true, through, true).values().stream()
+        .mapToDouble(AreaEstimator::admitted)
+        .summaryStatistics();
   }
 }

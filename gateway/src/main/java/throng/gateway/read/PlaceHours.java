@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
+import throng.model.Epochs;
 import throng.model.Place;
 
 /**
@@ -17,11 +18,13 @@ public final class PlaceHours implements PlaceHistory {
   private static final int MAX_UNPACKED = 8;
 
   private final Place place;
+  private final Epochs epochs;
   private final int epochsPerSpan;
   private final NavigableMap<Long, PlaceHour> hours = new TreeMap<>();
   private final Map<Long, @Nullable PlaceSample[]> unpacked = new HashMap<>();
 
-  PlaceHours(Place place, int epochsPerSpan) {
+  PlaceHours(Place place, Epochs epochs, int epochsPerSpan) {
+    this.epochs = epochs;
     this.place = place;
     this.epochsPerSpan = epochsPerSpan;
   }
@@ -82,7 +85,8 @@ public final class PlaceHours implements PlaceHistory {
         unpacked.clear();
       }
       PlaceHour hour = hours.get(span);
-      samples = hour == null ? new PlaceSample[0] : hour.unpack(place.id(), span * epochsPerSpan);
+      samples =
+          hour == null ? new PlaceSample[0] : hour.unpack(place, epochs, span * epochsPerSpan);
       unpacked.put(span, samples);
     }
     return samples;

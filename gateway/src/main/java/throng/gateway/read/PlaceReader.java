@@ -65,7 +65,7 @@ public final class PlaceReader {
 
   /** Where a question keeps what it reads of a place. */
   public PlaceHours open(Place place) {
-    return new PlaceHours(place, follower.frames().epochsPerSpan());
+    return new PlaceHours(place, follower.frames().epochs(), follower.frames().epochsPerSpan());
   }
 
   /**

@@ -29,6 +29,12 @@ public final class AreaEstimator {
   /** An area holds more than its share more often than less, so the range reaches further up. */
   private static final double GATHERING = 1.2;
 
+  /** An area's tiles may hold so many times their share of the phones that have no position. */
+  private static final double CROWDED = 2;
+
+  /** They are taken to be at most so many for each that has one. */
+  private static final double MOST_UNPLACED = 0.5;
+
   /** Phones that are on but unheard, or have no position, as a share of all. */
   private static final double UNSEEN = 0.003;
 
@@ -115,7 +121,12 @@ public final class AreaEstimator {
             + square(EDGE_ERROR * users * (1 - ofReleasing)) / Math.max(1, area.releasing);
     // Areas are drawn where people gather, so many of them err alike, and each may hide a crowd.
     double reach = Approximation.REACH * Math.sqrt(Math.max(0, variance) * figure.pieces());
-    Approximation counted = new Approximation(users, reach, GATHERING * reach);
+    // What seem to be the blank tiles' people may be phones with no position, among the others.
+    double fewer = Math.max(0, inItsBlank - inBlank * ofReleasing * ofReleasing);
+    double unplaced = inBlank * Math.min(1, CROWDED * ofReleasing) - inItsBlank;
+    double more = Math.max(0, Math.min(unplaced, MOST_UNPLACED * area.users));
+    Approximation counted =
+        new Approximation(users, reach, GATHERING * reach).plus(new Approximation(0, fewer, more));
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     counted = counted.within((double) min, (double) max);
     double all = counted.value();

@@ -40,9 +40,6 @@ public final class EntryEstimator {
   /** In metres a second. People who walk every way cross a line as if at 1 / π of it. */
   private static final double WALKING = 1.4;
 
-  /** Each entry that was seen rules out so many that were not. */
-  private static final double RULED_OUT = 10;
-
   private long epochs;
   private double firstPresent;
   private double lastPresent;
@@ -90,7 +87,7 @@ public final class EntryEstimator {
 
   /**
    * Reports need not have a velocity, and storage can't tell those without one from people who
-   * stand. So where next to no entries are seen, the range holds all being on the move.
+   * stand. Entries that are seen may be another feed's, so the range holds all being on foot.
    */
   public Approximation entries() {
     double all = entries + PER_DRIFT * Math.max(0, driftInSlot);
@@ -99,7 +96,7 @@ public final class EntryEstimator {
     double above = StrictMath.hypot(all * SHORT_ABOVE / outlineCells, IDLE_ABOVE * idleDrift);
     return Approximation.normal(all, all * ENTRY_ERROR)
         .plus(new Approximation(0, below, above).times(Approximation.REACH))
-        .holding(Math.max(all, ifWalking - RULED_OUT * all));
+        .holding(Math.max(all, ifWalking));
   }
 
   /** The entries in so many epochs, at the rate of those that were added. */

@@ -1,5 +1,6 @@
 package throng.index.places;
 
+import com.google.common.primitives.Doubles;
 import java.util.Objects;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
@@ -44,18 +45,20 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
    * Those who were there when the proxies began to count stays: the phones present once a {@code
    * min_stay} has passed, or in the last epoch before {@code to} if that is sooner.
    */
-  public Approximation presentOnceSettled(PlaceSample first, long to) {
+  public PlaceAnswer presentOnceSettled(PlaceSample first, long to) {
     long settled = first.epoch() + SettledHistory.settlingEpochs(epochs, errors.minStayMillis());
     PlaceSample sample = history.last(first.epoch(), Math.min(to, settled + 1));
-    return present(Objects.requireNonNullElse(sample, first)).estimate();
+    return present(Objects.requireNonNullElse(sample, first));
   }
 
   /** Takes the samples on both sides of the cut. Those who stayed through it count once. */
   private PlaceAnswer join(
       PlaceAnswer earlier, PlaceSample before, PlaceSample after, PlaceAnswer later, long to) {
     boolean forgot = before.since() != after.since();
-    Approximation again = forgot ? presentOnceSettled(after, to) : present(after).estimate();
-    double stayed = Math.min(present(before).estimate().value(), again.value());
+    PlaceAnswer there = present(before);
+    PlaceAnswer again = forgot ? presentOnceSettled(after, to) : present(after);
+    double stayed = Math.min(there.estimate().value(), again.estimate().value());
+    double twice = forgot ? Doubles.min(there.count(), again.count(), later.count()) : 0;
     // The parts share their biases.
     Approximation both = earlier.estimate().plusAlike(later.estimate());
     Approximation larger = earlier.estimate().max(later.estimate());
@@ -64,7 +67,7 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
       estimate = estimate.holding(both.high());
     }
     return new PlaceAnswer(
-        earlier.count() + later.count(),
+        earlier.count() + later.count() - twice,
         Math.max(earlier.min(), later.min()),
         earlier.max() + later.max(),
         // Nobody knows how many more had come before.

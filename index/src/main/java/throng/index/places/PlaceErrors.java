@@ -13,21 +13,23 @@ import throng.index.geometry.Figure;
  */
 public record PlaceErrors(Figure figure, long minStayMillis) {
   // These are fitted to simulated phones, at a place of the usual breadth.
-  private static final Fit PRESENT_BELOW = new Fit(0.55, 0.021, 0.5);
-  private static final Fit PRESENT_ABOVE = new Fit(0.2, 0.018, 3);
-  private static final Fit VISITORS_BELOW = new Fit(0.8, 0.015, 1);
-  private static final Fit VISITORS_ABOVE = new Fit(0.3, 0.033, 1);
+  private static final Fit PRESENT_BELOW = new Fit(0.3, 0.03, 0.5);
+  private static final Fit PRESENT_ABOVE = new Fit(0.2, 0.025, 1);
+  private static final Fit VISITORS_BELOW = new Fit(0.6, 0.033, 0);
+  private static final Fit VISITORS_ABOVE = new Fit(0.5, 0.033, 1.5);
   private static final Fit PASSING_BELOW = new Fit(0, 0.08, 0.5);
-  private static final Fit PASSING_ABOVE = new Fit(0, 0.09, 0.5);
+  private static final Fit PASSING_ABOVE = new Fit(0, 0.06, 0.5);
 
-  /** A stay that barely lasts a {@code min_stay} is missed if one report is outside. */
-  private static final Fit BRIEF_ABOVE = new Fit(0, 0.029, 3.5);
+  /** Stray fixes from a road just outside. */
+  private static final Road STRAYS = new Road(new Fit(0, 0.165, 1.4), 300);
 
-  /** At a quiet place, most who seem to pass may be stray fixes from a road beside it. */
-  private static final Fit STRAYS_BELOW = new Fit(0, 0.165, 1.4);
+  /** Those on a road just inside, whose fixes are often outside. */
+  private static final Road MISSED_PRESENT = new Road(new Fit(0, 0.05, 1), 2000);
 
-  /** A place that so many pass in an hour is half as quiet as can be. */
-  private static final double QUIET = 300;
+  private static final Road MISSED_PASSING = new Road(new Fit(0, 0.26, 0.5), 2500);
+
+  /** One fix outside starts a stay afresh, so those who walk along the outline make no visit. */
+  private static final Road MISSED_STAYS = new Road(new Fit(0, 0.33, 0.5), 600);
 
   // In metres. The fits say nothing of narrower or broader places.
   private static final double USUAL_BREADTH = 250;
@@ -48,13 +50,28 @@ public record PlaceErrors(Figure figure, long minStayMillis) {
     }
   }
 
+  /**
+   * An error from a road along the outline, which nothing stored shows. A road carries only so
+   * many, so the busier the place is, the less of its number it can explain.
+   *
+   * @param busy with so many, present or in an hour, it explains half as much as it can
+   */
+  private record Road(Fit fit, double busy) {
+    double reach(double phones, double hours, double narrowness) {
+      return fit.reach(phones / (1 + phones / hours / busy), narrowness);
+    }
+  }
+
   double narrowness() {
     return USUAL_BREADTH / Math.max(LEAST_BREADTH, Math.min(MOST_BREADTH, figure.breadth()));
   }
 
   static Approximation present(Approximation counted, double narrowness, double admitted) {
     return withShed(
-        counted.plus(error(PRESENT_BELOW, PRESENT_ABOVE, counted.value(), narrowness)), admitted);
+        counted
+            .plus(error(PRESENT_BELOW, PRESENT_ABOVE, counted.value(), narrowness))
+            .plus(new Approximation(0, 0, MISSED_PRESENT.reach(counted.value(), 1, narrowness))),
+        admitted);
   }
 
   /** Of a window of so many hours. A share of its visitors may only have been {@code passing}. */
@@ -62,17 +79,22 @@ public record PlaceErrors(Figure figure, long minStayMillis) {
     return withShed(
         counted
             .plus(error(VISITORS_BELOW, VISITORS_ABOVE, counted.value(), narrowness()))
-            .plus(errorOfPassers(passing * counted.value(), hours)),
+            .plus(errorOfPassers(passing * counted.value(), passing, hours)),
         admitted);
   }
 
-  private Approximation errorOfPassers(double passers, double hours) {
+  private Approximation errorOfPassers(double passers, double passing, double hours) {
     if (minStayMillis > 0) {
-      return new Approximation(0, 0, BRIEF_ABOVE.reach(passers, narrowness()));
+      // Where many are still there as the window ends, few of the others can have been so brief.
+      return new Approximation(
+          0, 0, passing * passing * MISSED_STAYS.reach(passers, hours, narrowness()));
     }
-    double strays = STRAYS_BELOW.reach(passers / (1 + passers / hours / QUIET), narrowness());
     return error(PASSING_BELOW, PASSING_ABOVE, passers, narrowness())
-        .plus(new Approximation(0, strays, 0));
+        .plus(
+            new Approximation(
+                0,
+                STRAYS.reach(passers, hours, narrowness()),
+                MISSED_PASSING.reach(passers, hours, narrowness())));
   }
 
   private static Approximation error(Fit below, Fit above, double phones, double narrowness) {

@@ -7,14 +7,17 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import throng.index.counts.Approximation;
 import throng.index.prediction.Course;
 import throng.index.prediction.Forecast;
+import throng.index.prediction.Gathering;
 import throng.index.prediction.StraightLines;
 import throng.model.Epochs;
 
@@ -51,6 +54,9 @@ public final class PlaceForecast {
 
   /** A growing crowd is taken to grow at most so many times as fast as in the last five minutes. */
   private static final double MOST_QUICKENING = 1.5;
+
+  /** A rush hour may go on building, or ebbing, so many times as fast. */
+  private static final double MOST_OF_TIDE = 2;
 
   /** Past this a trend has no more to say. */
   private static final double FURTHEST_MINUTES = 15;
@@ -92,12 +98,16 @@ public final class PlaceForecast {
 
   private final double latestSlope;
 
+  /** The same for the last quarter of an hour, which shows a slow tide under the trains. */
+  private final double tide;
+
   /** What a fall stops at, if it only undoes a rise. */
   private final double floor;
 
   /** The range of the same as now, with what has lately come and gone at once. */
   private final Approximation swinging;
 
+  private final Gathering gathering;
   private final List<Day> days = new ArrayList<>();
 
   /**
@@ -133,6 +143,7 @@ public final class PlaceForecast {
     double pace = Math.min(fast / minute, MOST_QUICKENING * lasting * Math.max(0, slow) / slot);
     slope = sharp * pace + (1 - sharp) * SLOW_GAIN * (1 - turned) * lasting * slow / slot;
     latestSlope = sharp * fast / minute;
+    tide = course.trend(newest - ROUGH_MINUTES * minute, newest) / (ROUGH_MINUTES * minute);
     // Without a clear change, half of the last minute's wobble is taken to pass.
     double lately =
         LongStream.range(0, minute)
@@ -153,6 +164,13 @@ public final class PlaceForecast {
         present
             .holding(now - undone * belief(undone, chance))
             .holding(Math.max(now, Math.min(now, swings.base()) + spike));
+    double fewest =
+        DoubleStream.concat(
+                Arrays.stream(past),
+                Gathering.earlierEpochs(epochs, newest).mapToDouble(course::at))
+            .filter(Double::isFinite)
+            .reduce(now, Math::min);
+    gathering = Gathering.of(now, fewest, belief(Math.max(0, slope) * slot, chance));
     for (int back : Forecast.DAYS_BACK) {
       long ago = back * Forecast.dayEpochs(epochs);
       double then = course.at(newest - ago);
@@ -171,6 +189,8 @@ public final class PlaceForecast {
     long settling = SettledHistory.settlingEpochs(epochs, minStayMillis);
     RangeSet<Long> reads = TreeRangeSet.create();
     reads.add(Range.closedOpen(newest - MEMORY_MINUTES * minute(epochs) - settling, newest + 1));
+    Gathering.earlierEpochs(epochs, newest)
+        .forEach(epoch -> reads.add(Range.closedOpen(epoch - settling, epoch + 1)));
     for (int back : Forecast.DAYS_BACK) {
       long then = newest - back * Forecast.dayEpochs(epochs);
       long end = Math.min(newest, then + Math.max(0, until - newest)) + 1;
@@ -202,7 +222,9 @@ public final class PlaceForecast {
         present
             .blurred(Math.sqrt(variance))
             .holding(swinging)
-            .holding(Math.min(straight.total(), now + latestSlope * ahead));
+            .holding(Math.min(straight.total(), now + latestSlope * ahead))
+            .holding(Math.min(straight.total(), now + MOST_OF_TIDE * tide * ahead));
+    range = gathering.mayLeave(range, (epoch - newest) * epochs.lengthMillis());
     double sum = 0;
     double weight = 0;
     for (Day day : days) {

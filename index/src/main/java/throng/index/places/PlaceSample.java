@@ -1,5 +1,6 @@
 package throng.index.places;
 
+import throng.index.counts.Approximation;
 import throng.model.HoldbackSpec;
 import throng.model.PlaceBlock;
 import throng.model.PlaceHoldback;
@@ -9,9 +10,23 @@ import throng.model.PlaceHoldback;
  *
  * @param since as in its {@link PlaceBlock}
  * @param admitted the share of phones that were not shed, at most 1
+ * @param kept the share of the phones there that are in its numbers. For a while after the share
+ *     that is admitted has changed, it may be another.
  */
 public record PlaceSample(
-    long epoch, long since, PlaceBlock.Entry entry, int k, double holdback, double admitted) {
+    long epoch,
+    long since,
+    PlaceBlock.Entry entry,
+    int k,
+    double holdback,
+    double admitted,
+    Approximation kept) {
+
+  /** One that has just the phones that were admitted. */
+  public PlaceSample(
+      long epoch, long since, PlaceBlock.Entry entry, int k, double holdback, double admitted) {
+    this(epoch, since, entry, k, holdback, admitted, new Approximation(admitted, 0, 0));
+  }
 
   StoredCount present() {
     return count(entry.present(), PlaceHoldback.PRESENT);

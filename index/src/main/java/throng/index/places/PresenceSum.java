@@ -18,7 +18,9 @@ public final class PresenceSum {
   private long blanks;
   private long most;
   private long expected;
-  private long admitted;
+  private long leastKept;
+  private long kept;
+  private long mostKept;
   private long noise;
   private long blankBelow;
   private long blankAbove;
@@ -35,7 +37,9 @@ public final class PresenceSum {
     one.blanks = present.blank() ? 1 : 0;
     one.most = present.most();
     one.expected = Math.round(present.expected() * PARTS);
-    one.admitted = Math.round(sample.admitted() * EpochCoverage.WHOLE);
+    one.leastKept = Math.round(sample.kept().low() * EpochCoverage.WHOLE);
+    one.kept = Math.round(sample.kept().value() * EpochCoverage.WHOLE);
+    one.mostKept = Math.round(sample.kept().high() * EpochCoverage.WHOLE);
     if (present.blank()) {
       one.blankBelow = Math.round(estimate.below() * PARTS);
       one.blankAbove = Math.round(estimate.above() * PARTS);
@@ -51,7 +55,9 @@ public final class PresenceSum {
     blanks += other.blanks;
     most += other.most;
     expected += other.expected;
-    admitted += other.admitted;
+    leastKept += other.leastKept;
+    kept += other.kept;
+    mostKept += other.mostKept;
     noise += other.noise;
     blankBelow += other.blankBelow;
     blankAbove += other.blankAbove;
@@ -73,13 +79,18 @@ public final class PresenceSum {
 
   /** The mean number of phones. There must be an epoch. */
   public Approximation estimate() {
+    return ifCounted(kept).holding(ifCounted(leastKept)).holding(ifCounted(mostKept));
+  }
+
+  /** Takes the sum of the shares of all phones that the epochs counted. */
+  private Approximation ifCounted(long shares) {
     double scales = epochs == 1 ? 0 : StrictMath.log((double) epochs) / StrictMath.log(4);
-    double kept = Math.max(NEVER_AVERAGED, 1 - AVERAGED_PER_SCALE * scales);
+    double left = Math.max(NEVER_AVERAGED, 1 - AVERAGED_PER_SCALE * scales);
     double parts = PARTS * epochs;
     return PlaceErrors.present(
         new Approximation(expected / parts, blankBelow / parts, blankAbove / parts)
-            .blurred(Math.sqrt(kept) * noise / parts),
+            .blurred(Math.sqrt(left) * noise / parts),
         narrowness,
-        (double) admitted / EpochCoverage.WHOLE / epochs);
+        (double) shares / EpochCoverage.WHOLE / epochs);
   }
 }

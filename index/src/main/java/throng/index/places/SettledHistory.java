@@ -64,7 +64,7 @@ public final class SettledHistory implements PlaceHistory {
   }
 
   /** How long it takes until those who are there are all present, once their stays start afresh. */
-  static long settlingEpochs(Epochs epochs, long minStayMillis) {
+  public static long settlingEpochs(Epochs epochs, long minStayMillis) {
     return minStayMillis == 0 ? 0 : 1 + (minStayMillis + REPORT_MILLIS) / epochs.lengthMillis();
   }
 
@@ -88,7 +88,7 @@ public final class SettledHistory implements PlaceHistory {
     return sample == null
         ? Double.NaN
         : sample.present().expected()
-            / sample.admitted()
+            / sample.kept().value()
             * reached.applyAsDouble(newest)
             / reached.applyAsDouble(epoch);
   }

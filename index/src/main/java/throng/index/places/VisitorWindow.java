@@ -80,8 +80,9 @@ final class VisitorWindow {
    */
   private Approximation withShed(Approximation counted, double passing, PlaceErrors errors) {
     List<PlaceSample> ends = lastOfEachShare();
-    double most = ends.stream().mapToDouble(PlaceSample::admitted).max().orElseThrow();
-    Approximation missed = first.present().estimate().times(1 / first.admitted() - 1 / most);
+    double most =
+        ends.stream().mapToDouble(PlaceSample::admitted).reduce(first.kept().value(), Math::max);
+    Approximation missed = first.present().estimate().times(1 / first.kept().value() - 1 / most);
     double back = 0;
     PlaceSample from = first;
     for (PlaceSample end : ends) {
@@ -94,7 +95,7 @@ final class VisitorWindow {
     double hours = (last.epoch() + 1 - first.epoch()) * epochs.lengthMillis() / HOUR_MILLIS;
     Approximation taken = errors.visitors(counted, passing, hours, most);
     return taken
-        .holding(taken.low() - back)
+        .holding(taken.low() * most / Math.max(most, first.kept().high()) - back)
         .holding(taken.plus(missed).high())
         .at(taken.value() + passing * Math.max(0, missed.value()));
   }
@@ -214,7 +215,10 @@ final class VisitorWindow {
           outer.variance() * (1 - 0.2 * between)
               + between / 2 * guides
               + between / 4 * (returned + square(RETURNS_ERROR * returned));
-      return Approximation.normal(outer.expected() - share * gone, Math.sqrt(variance));
+      Approximation until =
+          Approximation.normal(outer.expected() - share * gone, Math.sqrt(variance));
+      // A blank may stand for nobody.
+      return inner.blank() ? until.holding(until.low() - share * Math.max(0, stayed)) : until;
     }
 
     /**

@@ -26,6 +26,11 @@ public record Course(Epochs epochs, LongToDoubleFunction people) {
   /** Chance moves a count of n about as it would n + this many, because of the holdback. */
   public static final double NOISE_PHONES = 500;
 
+  /** Growth has stopped if so long brought none, where more than chance was due. */
+  private static final long STOP_MILLIS = 30_000;
+
+  private static final double STOP_CHANCE = 4;
+
   public double at(long epoch) {
     return people.applyAsDouble(epoch);
   }
@@ -51,6 +56,18 @@ public record Course(Epochs epochs, LongToDoubleFunction people) {
       }
     }
     return least > 0 ? least * least / change : 0;
+  }
+
+  /** The epoch from which {@link #stopped} looks. */
+  public static long justBefore(Epochs epochs, long epoch) {
+    return epoch - Math.max(1, STOP_MILLIS / epochs.lengthMillis());
+  }
+
+  /** From 0 to 1, how sure it is that growth of so many an epoch has just ended. */
+  public double stopped(double pace, long epoch) {
+    long from = justBefore(epochs, epoch);
+    double missing = pace * (epoch - from) - 2 * Math.max(0, at(epoch) - at(from));
+    return missing > 0 ? belief(missing, STOP_CHANCE * (at(epoch) + NOISE_PHONES)) : 0;
   }
 
   /** The first epoch after {@code from} that a step led to, or {@code until}. */

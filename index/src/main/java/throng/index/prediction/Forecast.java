@@ -98,6 +98,11 @@ public final class Forecast {
   private final boolean hasTrend;
   private final Changes expected;
 
+  /** How sure it is that the growth which those carry on has just ended. */
+  private final double stopped;
+
+  private final Gathering gathering;
+
   /** If what looks like a step was the start of a trend. */
   private final Changes possible;
 
@@ -115,11 +120,13 @@ public final class Forecast {
    * @param present the area's estimate in the newest epoch
    * @param earlier its estimate in an earlier one, or NaN. It is asked about the last {@link
    *     #trendEpochs}, and about those and the forecast epochs on each of the {@link #DAYS_BACK}.
+   * @param fewest the lowest of its estimates now and in the {@link Gathering#earlierEpochs}
    * @param entering how many have lately come in a trend's length
    */
   public Forecast(
       Approximation present,
       LongToDoubleFunction earlier,
+      double fewest,
       double entering,
       StraightLines straight,
       long until) {
@@ -134,6 +141,9 @@ public final class Forecast {
     double trend = stored.trend(newest - near, newest);
     hasTrend = !Double.isNaN(before);
     expected = changes(trend);
+    stopped = stored.stopped(trend / near, newest);
+    double growing = Course.belief(Math.max(0, trend), TREND_CHANCE * now) * (1 - stopped);
+    gathering = Gathering.of(now, fewest, growing);
     double latest = now - stored.at(Course.part(newest - near, newest, Course.PARTS - 1));
     possible = Double.isNaN(latest) ? expected : changes(latest * Course.PARTS);
     double outflow = Math.max(0, -straight.change(newest + near));
@@ -205,6 +215,7 @@ public final class Forecast {
     Approximation range =
         same.holding(Math.min(straight.total(), now + possible.after(ahead))).holding(now - swing);
     range = range.holding(now - FOLLOWERS * leaving * Math.min(FAR, ahead));
+    range = gathering.mayLeave(range, (epoch - newest) * straight.epochs().lengthMillis());
     double sum = 0;
     double weight = 0;
     for (Day day : days) {
@@ -218,9 +229,11 @@ public final class Forecast {
         }
       }
     }
-    double change = weight >= 1 ? sum / weight : sum + (1 - weight) * expected.after(ahead);
-    change = Math.max(-now, change);
-    return straight.applyTo(Course.changed(range, change, CHANGE_ERROR), epoch);
+    double byTrend = Math.max(0, 1 - weight) * expected.after(ahead);
+    double change = Math.max(-now, sum / Math.max(1, weight) + byTrend);
+    // Growth that has stopped may only have paused.
+    double value = Math.max(0, now + change - stopped * Math.max(0, byTrend));
+    return straight.applyTo(Course.changed(range, change, CHANGE_ERROR).at(value), epoch);
   }
 
   private static double share(double part, double other) {

@@ -20,9 +20,25 @@ class PlaceErrorsTest {
   }
 
   @Test
-  @ExpectedToFail("est-7: a square with busy roads along its edges reads low, outside its range")
   void aSquareWithBusyRoadsAlongItsEdgesMayMissAQuarter() {
     assertThat(visitors(220, 3010, 2).high()).isGreaterThan(3920);
+  }
+
+  @Test
+  void aBroadSquareMayMissThoseWhoWalkAlongItsEdgeForAMinStay() {
+    PlaceErrors errors = new PlaceErrors(new Figure(1200, 90_000), 60_000);
+
+    assertThat(errors.visitors(Approximation.normal(2480, 20), 0.97, 12, 1).high())
+        .isGreaterThan(3120);
+  }
+
+  @Test
+  @ExpectedToFail("est-7: a square whose people are mostly on its outline reads low, out of range")
+  void aSquareWithACrowdWalkingAlongItsEdgeMayMissAQuarterOfThosePresent() {
+    double narrowness = new PlaceErrors(new Figure(880, 48_400), 0).narrowness();
+
+    assertThat(PlaceErrors.present(Approximation.normal(359, 12), narrowness, 1).high())
+        .isGreaterThan(456);
   }
 
   @Test

@@ -47,6 +47,13 @@ class PlaceForecastTest {
   }
 
   @Test
+  void aRushHourUnderTheTrainsMayGoOnBuilding() {
+    LongToDoubleFunction rush = at -> 1800 + 5 * at + 60 * Math.cos(at * Math.PI / 15 + 1.5);
+
+    assertThat(after(150, rush).estimate(NEWEST + 90).high()).isGreaterThan(rush.applyAsDouble(90));
+  }
+
+  @Test
   void yesterdayCountsOnlyIfItWasLikeToday() {
     LongToDoubleFunction yesterday = at -> Math.max(1000, 5000 - 200 * Math.max(0, at + DAY));
 

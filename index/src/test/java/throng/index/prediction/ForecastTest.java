@@ -162,6 +162,7 @@ class ForecastTest {
     return new Forecast(
         Approximation.normal(now, 20),
         stored,
+        now,
         0,
         new StraightLines(EPOCHS, 0, now, 1e6, straight),
         361);

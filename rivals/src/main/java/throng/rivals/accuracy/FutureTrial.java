@@ -6,8 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.city.Landmark;
 import throng.city.Scenario;
@@ -22,6 +23,7 @@ import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.prediction.Course;
 import throng.index.prediction.Forecast;
+import throng.index.prediction.Gathering;
 import throng.index.prediction.Prediction;
 
 /**
@@ -132,16 +134,31 @@ final class FutureTrial {
   /** The epochs that a spell's predictions need, today and yesterday. */
   private LongFunction<Moment> live(Scenario scenario, Spell spell) {
     Simulation simulation = population.living(scenario);
+    Set<Long> needed = new TreeSet<>();
+    for (long epoch = spell.first - TREND; epoch < spell.end + FURTHEST; epoch += EPOCHS_APART) {
+      needed.addAll(List.of(epoch, epoch - DAY));
+    }
+    for (long now = spell.first; now < spell.end; now += EPOCHS_APART) {
+      needed.addAll(today(now));
+    }
     Map<Long, Moment> moments = new HashMap<>();
-    for (long ago : List.of(DAY, 0L)) {
-      long first = spell.first - TREND - ago;
-      for (long epoch = first; epoch < spell.end + FURTHEST - ago; epoch += EPOCHS_APART) {
-        EpochSnapshot snapshot = pipeline.release(pipeline.census(simulation, epoch));
-        List<SpanCounts> stored = StoredSpan.counts(snapshot, areas);
-        moments.put(epoch, new Moment(snapshot, stored, Entries.present(simulation, zones, epoch)));
-      }
+    for (long epoch : needed) {
+      EpochSnapshot snapshot = pipeline.release(pipeline.census(simulation, epoch));
+      List<SpanCounts> stored = StoredSpan.counts(snapshot, areas);
+      moments.put(epoch, new Moment(snapshot, stored, Entries.present(simulation, zones, epoch)));
     }
     return epoch -> requireNonNull(moments.get(epoch));
+  }
+
+  /** Those of the day's own epochs that decide a forecast of the people present, in order. */
+  private static Set<Long> today(long now) {
+    Set<Long> epochs = new TreeSet<>();
+    Gathering.earlierEpochs(Population.EPOCHS, now).forEach(epochs::add);
+    epochs.add(Course.justBefore(Population.EPOCHS, now));
+    for (int part = 0; part <= Course.PARTS; part++) {
+      epochs.add(Course.part(now - TREND, now, part));
+    }
+    return epochs;
   }
 
   private void score(
@@ -157,9 +174,7 @@ final class FutureTrial {
       Prediction prediction =
           Prediction.of(plan.area(), plan.prediction(), newest.snapshot.index());
       List<SpanCounts> trend =
-          IntStream.rangeClosed(0, Course.PARTS)
-              .mapToObj(part -> like.apply(Course.part(now - TREND, now, part)).stored.get(zone))
-              .toList();
+          today(now).stream().map(epoch -> like.apply(epoch).stored.get(zone)).toList();
       int truth = like.apply(then).truth[zone];
       double unchanged = (double) Math.abs(present - truth);
       AccuracyMeasure.addRatio(samples, scene.group(Method.SAME_AS_NOW, minutes), unchanged, truth);

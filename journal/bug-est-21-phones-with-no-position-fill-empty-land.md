@@ -1,0 +1,18 @@
+# est-21: phones with coarse fixes were left out of their city, and given to empty land
+
+**Partly fixed.** **Found by** the `t-clients` tester, a model.
+
+**How it showed.** A quarter of a city's 20,000 phones had only coarse fixes. The city read 15,717 (15,128 to 16,422), and 5 km around a village of 500 read 1,380 (719 to 2,173).
+
+**Cause.** Phones with no position are in the rest object, beside the people of blank tiles. `AreaEstimator` took all of them for the latter, and was sure of it.
+
+**Fix.** Nothing stored tells the two apart, so the range holds both readings. It reaches down by what the area's blank tiles were given, and up by the area's part of the same phones.
+
+**Test.** `AreaEstimateTest.phonesWithNoPositionMayBeInTheCityAndNotAroundAVillage`.
+
+**Attempts that failed.** With no limit on the upward reach, a thin city's one crowd of 574 reached up to 3,262, which is every phone there. It is now at most half of the area's people, so it holds while a third of the phones have no position.
+
+**What is left.** The value is as it was. The area's part goes by its share of the tiles, so a small, crowded area gets too little: `AreaEstimateTest.phonesWithNoPositionMayBeInTheCitysCentre` is expected to fail.
+Going by its share of the people needs the epoch's total, which a manifest does not have.
+
+**Cost.** Wider ranges where many tiles are blank.
