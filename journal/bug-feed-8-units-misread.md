@@ -20,8 +20,11 @@ such as `0.1 km/h`, and a later header that can't be read or has another separat
 ## A header in which no name is known
 
 It was `invalid`, and the rows below it were read by the header before: swapped, or all `invalid`, with exit 0. Stopping at every line of words was rejected, since `not,a,valid,row` must harm no other row.
-So `UnknownHeaders` holds the rows below such a line back until one reads like the row above it, and stops `feed` at the tenth that does not.
-`ReportCsvTest.stopsAtAHeaderOfUnknownNamesBeforeItMisreadsARow` failed before the fix.
+So `UnknownHeaders` holds the rows below such a line back until one reads like the rows above it, and stops `feed` at the tenth that does not.
+`UnknownHeadersTest.stopsAtAHeaderOfUnknownNamesBeforeItMisreadsARow` failed before the fix.
+
+The first fix compared each position with the one row above. A tester, a model, stopped a good file with a row at 0,0 before a line of words. Now a position counts against the header only
+if the whole degrees of the 100 rows above stand in other columns. `oddPositionsOnEitherSideOfALineOfWordsStopNothing` failed before that.
 
 **Left.** If time and position stay in their columns, nothing tells such a header from a bad row, and a change in the other columns is missed.
 `stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion` is expected to fail.

@@ -112,15 +112,6 @@ final class RowParser {
     }
   }
 
-  /** A row's latitude or longitude, or NaN if it is no number. */
-  static double degrees(Fields row, ReportField field) {
-    try {
-      return number(row, field);
-    } catch (BadRow e) {
-      return Double.NaN;
-    }
-  }
-
   private long time(Fields row) throws BadRow {
     try {
       return times.millis(row.text(ReportField.TIME));

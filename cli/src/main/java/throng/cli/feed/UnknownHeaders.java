@@ -1,26 +1,49 @@
 package throng.cli.feed;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import throng.cli.feed.ReportCsv.Fields;
+import throng.client.PhoneNames;
 import throng.client.input.ReportField;
 
 /**
  * Tells a header in which no name is known from a bad row, by the rows below it. They wait here
- * until one reads like the row above, so that none is sent by the wrong header.
+ * until one reads like the rows above, so that none is sent by the wrong header.
  */
 final class UnknownHeaders {
   /** So many rows in turn are no longer a few bad ones. */
   private static final int MAX_UNLIKE = 10;
 
-  /** A position that is this many degrees from the one above is read from other columns. */
-  private static final double FAR_DEGREES = 10;
+  /** So many rows above show where the phones are. */
+  private static final int SAMPLE_ROWS = 100;
+
+  /** A position's whole degrees, as they are written. */
+  private record Square(String lat, String lon) {
+    static final Square NO_FIX = new Square("0", "0");
+
+    private static final Splitter POINT = Splitter.on(CharMatcher.anyOf(".,")).trimResults();
+
+    static Square of(Fields row) {
+      return of(row.text(ReportField.LAT), row.text(ReportField.LON));
+    }
+
+    static Square of(String lat, String lon) {
+      return new Square(POINT.splitToList(lat).get(0), POINT.splitToList(lon).get(0));
+    }
+  }
 
   private final Consumer<Fields> next;
   private final List<Fields> held = new ArrayList<>();
-  private @Nullable Fields above;
+  private final Queue<Fields> above = EvictingQueue.create(SAMPLE_ROWS);
   private long suspect;
 
   UnknownHeaders(Consumer<Fields> next) {
@@ -39,7 +62,7 @@ final class UnknownHeaders {
 
   /** Throws an {@link IllegalArgumentException} once the rows show that a suspect is a header. */
   void add(Fields row) {
-    if (suspect != 0 && !isLikeTheRowAbove(row)) {
+    if (suspect != 0 && hasOtherColumns(row)) {
       held.add(row);
       if (held.size() == MAX_UNLIKE) {
         throw new IllegalArgumentException(
@@ -51,7 +74,7 @@ final class UnknownHeaders {
     }
     release();
     if (row.hasPosition()) {
-      above = row;
+      above.add(row);
     }
     next.accept(row);
   }
@@ -63,18 +86,29 @@ final class UnknownHeaders {
     suspect = 0;
   }
 
-  private boolean isLikeTheRowAbove(Fields row) {
-    if (!row.hasPosition() || !RowParser.isTime(row.text(ReportField.TIME))) {
-      return false;
-    }
-    if (above == null) {
+  /** A row that only lacks a value, or comes from elsewhere, says nothing about its columns. */
+  private boolean hasOtherColumns(Fields row) {
+    if (row.problem() != null
+        || !isBlankOr(row, ReportField.TIME, RowParser::isTime)
+        || !isBlankOr(row, ReportField.LAT, Header::isNumber)
+        || !isBlankOr(row, ReportField.LON, Header::isNumber)) {
       return true;
     }
-    double lat = RowParser.degrees(row, ReportField.LAT);
-    double lon = RowParser.degrees(row, ReportField.LON);
-    double latAbove = RowParser.degrees(above, ReportField.LAT);
-    double lonAbove = RowParser.degrees(above, ReportField.LON);
-    double apart = Math.hypot(lat - latAbove, lon - lonAbove);
-    return apart < FAR_DEGREES && apart <= Math.hypot(lon - latAbove, lat - lonAbove);
+    Set<Square> seen = above.stream().map(Square::of).collect(Collectors.toSet());
+    seen.remove(Square.NO_FIX);
+    if (seen.contains(Square.of(row))) {
+      return false;
+    }
+    List<String> numbers = row.record().getFields().stream().filter(Header::isNumber).toList();
+    return IntStream.range(1, numbers.size())
+        .anyMatch(
+            i ->
+                seen.contains(Square.of(numbers.get(i - 1), numbers.get(i)))
+                    || seen.contains(Square.of(numbers.get(i), numbers.get(i - 1))));
+  }
+
+  private static boolean isBlankOr(Fields row, ReportField field, Predicate<String> readable) {
+    String text = row.text(field).strip();
+    return PhoneNames.isNoValue(text) || readable.test(text);
   }
 }

@@ -30,10 +30,10 @@ import throng.client.PhoneNames;
 import throng.client.Report;
 
 class ReportCsvTest {
-  private static final String HEADER = "phone,time,lat,lon,speed,heading\n";
-  private static final String ROW = "007,2027-01-05T17:00:03Z,45.5,10.25,1.5,90\n";
+  static final String HEADER = "phone,time,lat,lon,speed,heading\n";
+  static final String ROW = "007,2027-01-05T17:00:03Z,45.5,10.25,1.5,90\n";
   private static final long TIME = Instant.parse("2027-01-05T17:00:03Z").toEpochMilli();
-  private static final Report REPORT = new Report("007", TIME, 45.5, 10.25, 1.5, 90);
+  static final Report REPORT = new Report("007", TIME, 45.5, 10.25, 1.5, 90);
 
   @ParameterizedTest
   @ValueSource(
@@ -200,47 +200,6 @@ class ReportCsvTest {
         .withMessageContainingAll("line 3: ", cause);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          numero,ora,est,nord,v,rotta  | 007,1799168403,10.25,45.5,1.5,90
-          ora,numero,nord,est,v,rotta  | 1799168403,007,45.5,10.25,1.5,90
-          numero,ora,v,rotta,nord,est  | 007,1799168403,1.5,90,45.5,10.25
-          numero,ora,nord,est          | 007,1799168403,45.5,10.25
-          numero;ora;nord;est;v;rotta  | 007;1799168403;45.5;10.25;1.5;90
-          col1,col2,col3,col4,col5,col6| 007,1799168403,10.25,45.5,1.5,90
-          """)
-  void stopsAtAHeaderOfUnknownNamesBeforeItMisreadsARow(String header, String row) {
-    List<ReportCsv.Fields> rows = new ArrayList<>();
-    byte[] csv = (HEADER + ROW + header + ("\n" + row).repeat(30) + "\n").getBytes(UTF_8);
-    assertThatIllegalArgumentException()
-        .isThrownBy(
-            () ->
-                new ReportCsv(new ByteArrayInputStream(csv), new FeedOptions().choices())
-                    .split(rows::add))
-        .withMessageContainingAll("line 3", "header");
-    assertThat(rows).map(ReportCsv.Fields::line).isSubsetOf(2L, 3L);
-  }
-
-  @Test
-  void aLineOfWordsAmongOtherBadRowsIsOnlyABadRow() throws IOException {
-    String bad = "not,a,valid,row,at,all\n" + "a,never,45.5,10.25,,\n".repeat(5);
-    assertThat(read(HEADER + ROW + bad + ROW + bad))
-        .map(row -> row.equals(REPORT) ? "good" : row.toString().replaceAll("line |:.*", ""))
-        .containsExactly(
-            "good", "3", "4", "5", "6", "7", "8", "good", "10", "11", "12", "13", "14", "15");
-  }
-
-  @Test
-  @ExpectedToFail("feed-8: above rows that fit, a header of unknown names reads just as a bad row")
-  void stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion() {
-    String below =
-        "numero,ora,nord,est,rotta,v\n" + "007,1799168403,45.5,10.25,90,1.5\n".repeat(30);
-    assertThatIllegalArgumentException().isThrownBy(() -> read(HEADER + ROW + below));
-  }
-
   /** Each line names its phone by its number, so a line that vanishes or is misread shows. */
   @Test
   void everyLineThatIsNoHeaderAndNotBlankIsOneRowWhateverIsAroundIt() throws IOException {
@@ -397,7 +356,7 @@ class ReportCsvTest {
     return bytes.toByteArray();
   }
 
-  private static List<Object> read(String csv) throws IOException {
+  static List<Object> read(String csv) throws IOException {
     return read(csv.getBytes(UTF_8));
   }
 

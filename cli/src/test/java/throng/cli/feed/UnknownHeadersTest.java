@@ -1,0 +1,80 @@
+package throng.cli.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static throng.cli.feed.ReportCsvTest.HEADER;
+import static throng.cli.feed.ReportCsvTest.REPORT;
+import static throng.cli.feed.ReportCsvTest.ROW;
+import static throng.cli.feed.ReportCsvTest.read;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class UnknownHeadersTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          numero,ora,est,nord,v,rotta  | 007,1799168403,10.25,45.5,1.5,90
+          ora,numero,nord,est,v,rotta  | 1799168403,007,45.5,10.25,1.5,90
+          numero,ora,v,rotta,nord,est  | 007,1799168403,1.5,90,45.5,10.25
+          numero,ora,nord,est          | 007,1799168403,45.5,10.25
+          numero;ora;nord;est;v;rotta  | 007;1799168403;45.5;10.25;1.5;90
+          col1,col2,col3,col4,col5,col6| 007,1799168403,10.25,45.5,1.5,90
+          """)
+  void stopsAtAHeaderOfUnknownNamesBeforeItMisreadsARow(String header, String row) {
+    List<ReportCsv.Fields> rows = new ArrayList<>();
+    byte[] csv = (HEADER + ROW + header + ("\n" + row).repeat(30) + "\n").getBytes(UTF_8);
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                new ReportCsv(new ByteArrayInputStream(csv), new FeedOptions().choices())
+                    .split(rows::add))
+        .withMessageContainingAll("line 3", "header");
+    assertThat(rows).map(ReportCsv.Fields::line).isSubsetOf(2L, 3L);
+  }
+
+  @Test
+  void aLineOfWordsAmongOtherBadRowsIsOnlyABadRow() throws IOException {
+    String bad = "not,a,valid,row,at,all\n" + "a,never,45.5,10.25,,\n".repeat(5);
+    assertThat(read(HEADER + ROW + bad + ROW + bad))
+        .map(row -> row.equals(REPORT) ? "good" : row.toString().replaceAll("line |:.*", ""))
+        .containsExactly(
+            "good", "3", "4", "5", "6", "7", "8", "good", "10", "11", "12", "13", "14", "15");
+  }
+
+  @Test
+  @ExpectedToFail("feed-8: above rows that fit, a header of unknown names reads just as a bad row")
+  void stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion() {
+    String below =
+        "numero,ora,nord,est,rotta,v\n" + "007,1799168403,45.5,10.25,90,1.5\n".repeat(30);
+    assertThatIllegalArgumentException().isThrownBy(() -> read(HEADER + ROW + below));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0,0", "40.7,-74", "10.25,45.5", ","})
+  void oddPositionsOnEitherSideOfALineOfWordsStopNothing(String position) throws IOException {
+    String odd = ("x,1799168403," + position + ",0,0\n").repeat(15);
+    String words = "WARN,modem reset,link down,retrying\n";
+    assertThat(read(HEADER + ROW + odd + words + ROW.repeat(30))).hasSize(47).endsWith(REPORT);
+    assertThat(read(HEADER + ROW + odd + words + odd + ROW)).hasSize(33).endsWith(REPORT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0,0", "40.7,-74", ","})
+  void norDoThoseThatAreOnOnlyOneSide(String position) throws IOException {
+    String odd = ("x,1799168403," + position + ",0,0\n").repeat(15);
+    String words = "WARN,modem reset,link down,retrying\n";
+    assertThat(read(HEADER + odd + words + ROW.repeat(30))).hasSize(46).endsWith(REPORT);
+    assertThat(read(HEADER + ROW + words + odd + ROW)).hasSize(18).endsWith(REPORT);
+  }
+}
