@@ -22,7 +22,8 @@ never before the last published epoch. A late row that the open epoch would take
 | k phones and no more | A large city has k phones in a wrong time zone. Hence a share of the recent crowd. |
 | A tenth of the last five minutes' | The first fix. 60 fast phones beside 500 moved time. |
 | Half of the last five minutes' | A crowd that fades would lose its last five minutes. |
-| **That tenth, and over half of the last minute's** | Fast clocks are left over all at once. |
+| That tenth, and over half of the last minute's most | A tester, a model, lost the last quarter of a file after one epoch with twice the phones. |
+| **That tenth, and over half of the last minute's median or of the first minute's most** | Fast clocks are left over all at once, and the start shows the crowd without them. |
 | That share, always | A crowd that truly falls at once would be refused for ever. A wrong group under a third can't make a third of all rows, so that is the way out. |
 | Hold a first file to the machine's clock, within a day | Simulated recordings are often dated ahead. **Five years** lets those pass, and stops misread dates and a GPS week's rollover. |
 | Refuse ten digits that spell a date | They are true Unix times from 2033 on. The jump of over a day is what is wrong, whatever its cause. |
@@ -35,5 +36,5 @@ In `ReplayEndingTest`, `threeTenthsOfThePhonesNeverMoveTimeWithOneFastClock` and
 
 **Cost.** A recording of fewer than k phones, the last rows of a thin one, an ending in which half of the crowd leaves at once and the rest all joined later, and a file that starts over a day after the last need `--to`. Counting each epoch's phones costs a hash-set insert a row.
 
-**Left.** About a third of the phones with one wrong clock still win, and so do k phones that are fast by exactly one epoch, for that epoch. A new cluster believes a first file that is up to five years ahead.
+**Left.** About a third of the phones with one wrong clock still win, or a tenth if the recording starts small or comes in bursts, and so do k phones that are fast by exactly one epoch, for that epoch. A new cluster believes a first file that is up to five years ahead.
 No rule can end this: each of these files is, byte for byte, also a true recording. Only `--to` says which. `ReplayEndingTest.norDoAsManyAsTheRest` is expected to fail.

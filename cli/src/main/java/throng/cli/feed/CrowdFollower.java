@@ -1,5 +1,6 @@
 package throng.cli.feed;
 
+import com.google.common.math.Quantiles;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
@@ -18,10 +19,10 @@ import throng.model.Parameters;
  * <ul>
  *   <li>At least k phones are in the service area in it, or in the five minutes after. Only a
  *       recording's {@linkplain #ending last epochs} can do with fewer.
- *   <li>It has over half as many phones as the last minute had in an epoch, and a tenth as many as
- *       the last five, since many phones may share a wrong time zone. Or its k phones were there
- *       when the recording began, as fast clocks are not. Or the recording has gone on so thinly
- *       for a third of its rows.
+ *   <li>It has over half as many phones as the last minute or the first had in an epoch, and a
+ *       tenth as many as the last five, since many phones may share a wrong time zone. Or its k
+ *       phones were there when the recording began, as fast clocks are not. Or the recording has
+ *       gone on so thinly for a third of its rows.
  *   <li>It is at most a day on, unless the user names the end. A longer hole inside a recording is
  *       crossed to over a tenth of the rows, if that expires nothing.
  *   <li>If the cluster has no time yet, it is at most five years past the machine's.
@@ -58,6 +59,11 @@ final class CrowdFollower {
   /** The phones of the recording's first epoch, or of as many epochs as it took to have k. */
   private LongSet firstPhones = new LongOpenHashSet();
 
+  /** The recording's first epoch, and the most phones in an epoch of the minute from it. */
+  private long firstEpoch;
+
+  private int phonesAtStart;
+
   private LongSet phonesAtClock = new LongOpenHashSet();
 
   /** Takes the most rows that wait at a time, whether the end is named, and the machine's time. */
@@ -81,6 +87,9 @@ final class CrowdFollower {
    */
   long reach(NavigableMap<Long, EpochBuffer> waiting, long clock, long sent, boolean full) {
     passed.computeIfPresent(clock, (epoch, phones) -> Math.max(phones, phonesAtClock.size()));
+    if (clock <= firstEpoch + minute) {
+      phonesAtStart = Math.max(phonesAtStart, passed.getOrDefault(clock, 0));
+    }
     borneOut = new TreeMap<>(passed);
     boolean beginning = passed.isEmpty();
     if (beginning) {
@@ -108,6 +117,13 @@ final class CrowdFollower {
       }
       if (beginning && firstPhones.size() < k) {
         firstPhones.addAll(buffer.phones());
+      }
+      if (borneOut.isEmpty()) {
+        firstEpoch = buffer.epoch;
+        phonesAtStart = 0;
+      }
+      if (buffer.epoch <= firstEpoch + minute) {
+        phonesAtStart = Math.max(phonesAtStart, buffer.phoneCount());
       }
       if (!isThin(buffer) || isCrowded(waiting, buffer, firstPhones::contains)) {
         borneOut.put(buffer.epoch, buffer.phoneCount());
@@ -245,16 +261,18 @@ final class CrowdFollower {
             waiting.subMap(buffer.epoch, true, buffer.epoch + near, true).values(), k, counts);
   }
 
-  /** A crowd fades, or reports in bursts. Fast clocks are left over all at once. */
+  /** A crowd fades, surges, or reports in bursts. Fast clocks are left over all at once. */
   private boolean isThin(EpochBuffer buffer) {
-    return buffer.phoneCount() * 2 <= mostPhones(minute)
-        || buffer.phoneCount() * MINORITY < mostPhones(near);
+    if (borneOut.isEmpty()) {
+      return false;
+    }
+    double usual = Math.min(phonesAtStart, Quantiles.median().compute(lastPhones(minute)));
+    return buffer.phoneCount() * 2 <= usual
+        || buffer.phoneCount() * MINORITY < Collections.max(lastPhones(near));
   }
 
-  /** The most phones in one of the last epochs that were borne out. */
-  private int mostPhones(long epochs) {
-    return borneOut.isEmpty()
-        ? 0
-        : Collections.max(borneOut.tailMap(borneOut.lastKey() - epochs).values());
+  /** How many phones each of the last epochs that were borne out had. */
+  private Collection<Integer> lastPhones(long epochs) {
+    return borneOut.tailMap(borneOut.lastKey() - epochs).values();
   }
 }

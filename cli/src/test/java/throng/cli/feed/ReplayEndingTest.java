@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
@@ -228,6 +229,19 @@ class ReplayEndingTest extends Recordings {
     for (int epoch = 1; epoch < 90; epoch++) {
       for (int phone = 0; phone < Math.max(50, 400 - 6 * epoch); phone++) {
         cluster.add(-1 - phone, NOW + epoch);
+      }
+    }
+    assertThat(cluster.replay(List.of()).refused).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 1", "200, 3", "200, 40", "500, 1", "500, 3"})
+  void andOneThatIsBackToItsUsualSizeAfterASurge(int atStart, int surge) {
+    Cluster cluster = new Cluster(NOW, ROOMY);
+    for (int epoch = 0; epoch < 180; epoch++) {
+      int phones = epoch < 6 ? atStart : epoch >= 140 - surge && epoch < 140 ? 900 : 200;
+      for (int phone = 0; phone < phones; phone++) {
+        cluster.add(epoch / 30 * 1000 + phone, NOW + epoch);
       }
     }
     assertThat(cluster.replay(List.of()).refused).isEmpty();
