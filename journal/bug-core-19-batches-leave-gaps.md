@@ -11,8 +11,11 @@ A recording's hole is sealed only if that holds for all of it, so longer holes s
 
 A first fix lacked the 99%. The `core4` tester, a model, showed that phones of earlier epochs then run out unseen: 6,000 of 10,000 at coverage 1 after a feed closed. A JSON source's were called missing, though they had switched off.
 
-With the 99%, an epoch between two batches was still a gap if over 1% of the phones ran out in it. But the ledger shows the feeds' rhythm (`Batches`). If the last two runs of epochs with reports were each shorter than a carry,
-no report is due until the silence is longer than the one between them. Until then the count is what it would be with no fault, so the epoch is sealed, and its silence alone makes no source fail.
+**What is left.** If over 1% of the phones run out in an epoch between two batches, it is still a gap. `CarryTest.batchesWhosePhonesSwitchOffLeaveNoGap` is expected to fail.
+
+A second fix read the feeds' rhythm from the ledger, and waived the 99% until the next batch was due. It was undone: the `core` tester, a model, sent a file every 30 s, and every third epoch read 5,336 of 10,000 phones at coverage 1.
+A carry runs from a report's time, so phones that were in the last batch run out too. Telling them from those that it left out would take each report's epoch of arrival, which the phone tables do not keep.
+The rhythm (`Batches`) now only keeps a source from failing in an epoch that has the 99%.
 
 **Tests.** Six in `CarryTest`. `StorageAudit` now checks epochs without reports too.
 

@@ -13,7 +13,7 @@ final class Batches {
   /**
    * Whether an epoch lies between two batches, so that no report is due in it: the last two runs of
    * epochs with reports were each shorter than a carry, and this silence is no longer than the one
-   * between them. A phone that runs out now was left out of a batch that came in time.
+   * between them. Phones of the last batch may run out all the same.
    */
   static boolean between(EpochDraft draft) {
     RangeSet<Long> reported = TreeRangeSet.create();

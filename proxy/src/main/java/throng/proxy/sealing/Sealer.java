@@ -279,7 +279,7 @@ public final class Sealer {
               }
               TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
               if (tallied.onlyNotices()
-                  || (!plan.hasReports() && !carriesEnough(draft, tallied.phones()))) {
+                  || (!plan.hasReports() && !draft.carriesEnough(tallied.phones()))) {
                 return decide(draft.before(), draft.gap(survey.inventories()));
               }
               CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);
@@ -292,10 +292,6 @@ public final class Sealer {
                   .relyingOn(talliers, builder.build(cloakers(current, tallied)))
                   .thenCompose(release -> decide(draft.before(), release));
             });
-  }
-
-  private static boolean carriesEnough(EpochDraft draft, long phones) {
-    return Batches.between(draft) ? phones >= draft.rules().k() : draft.carriesEnough(phones);
   }
 
   /**
