@@ -24,13 +24,24 @@ The simulated epochs were cached between runs, and are from before version 3 of 
 | Areas | 49 | 11 | 0 | 38 | 0 |
 | Named places | 47 | 17 | 4 | 30 | 11 |
 
+**A second fit for places.** That fit rested on few places, and told the landmarks from the squares by a steep power of their breadth. So 300 m squares had the narrowest ranges, and missed.
+The second used about 130 squares of 110 to 300 m, on seeds 201 to 203 at a million phones, with copies scaled to 400,000 and 4 million, and seed 201 at 4 million. About one square in ten has a road along its outline.
+Each such error is now a `Road`, which explains less of a place's number the busier it is. A place's forecast also holds the last 15 minutes' steady change going on, which trains had hidden.
+
+| Squares whose range held under 70%, at or scaled to 4 million | First fit | Second |
+|---|---|---|
+| Present | 7 of 31 | 1 of 35 |
+| Visitors | 15 of 126 | 13 of 133 |
+| Visitors with a `min_stay` | 24 of 90 | 7 of 96 |
+
+It was then measured once, on seeds 301 to 304. All 47 rows of 100 answers or more hold 85%, one of them just. But the first fit held 46 of those rows too, and 17 are now over a quarter wider than with it.
+Three of those are forecasts, mostly for [a crowd that may leave](bug-est-1-forecast-ignores-an-arriving-crowd.md). The last table has each row. On seed 201, Port Ansel's station went from 82% to 97%, and Halvern's streets from 70 to 78% to 78 to 81%.
+
 **What is open.**
-- Three rows are Halvern's streets at 4 million phones, at 70 to 78%. Two 220 m squares there read 10 to 25% low, probably for roads just inside their outlines.
-  `PlaceErrorsTest.aSquareWithBusyRoadsAlongItsEdgesMayMissAQuarter` is expected to fail.
-- The fourth is Port Ansel's station, 15 minutes ahead, at 82%. It held before, when a train was taken for a trend ([est-3](bug-est-3-a-step-read-as-a-trend.md)).
+- The worst squares, such as those of seed 201. `PlaceErrorsTest.aSquareWithACrowdWalkingAlongItsEdgeMayMissAQuarterOfThosePresent` is expected to fail.
 - The widths. Nothing that is stored tells those squares from a station of the same breadth, so holding one widens the other. Holding came first.
 - A quiet place beside a road still reads up to double, though its range now allows for it. `VisitsTest.aCarOnTheRoadOutsideIsNoVisitor` is expected to fail.
-- With noise in every number, an inner window's `value` can still be over an outer one's. Their ranges overlapped in all 94,587 pairs.
+- With noise in every number, an inner window's `value` can still be over an outer one's. Their ranges overlapped in all 83,934 pairs.
 
 **Attempts that failed.**
 
@@ -38,11 +49,13 @@ The simulated epochs were cached between runs, and are from before version 3 of 
 |---|---|
 | A vehicle enters only if it is 8 m inside, measured across its heading (in the study, on seeds 1 and 2) | A roadside square went from 36% high to 6%. But Halvern's street stop went from 10 and 12% low to 23 and 32%, and another square from 14 to 32%. One fix can't tell a road just outside from one just inside. |
 | Fitting the earlier form again, with no term for quiet places | It held no more street rows, with ranges of 110 to 140% for narrow places |
+| Telling a square with a road from a station by its turnover, its visits for each visitor, or how long its visitors stay | Squares that read a quarter low lay among the stations on each measure. Only how busy a place is helped. |
+| A fit that holds 98% of the squares' answers | The landmarks' ranges of visitors were 54 to 69% wide, for errors of 3% |
 | The first fit, on seed 1 alone | It missed three rows on seed 101, and four of seed 201's at 4 million: the same as now, at 59 to 83% |
 
-**Tests.** `PlaceErrorsTest`. `TrialsTest.estimatesAreNearTheTruthAndMostRangesHoldIt` and `PlaceAnswersTest` hold small runs to 85%. Neither has the rows that fail, which only the studies show.
+**Tests.** `PlaceErrorsTest`, and `PlaceForecastTest.aRushHourUnderTheTrainsMayGoOnBuilding`. `TrialsTest.estimatesAreNearTheTruthAndMostRangesHoldIt` and `PlaceAnswersTest` hold small runs to 85%. Neither has the rows that fail, which only the studies show.
 
-## Before and after
+## Before and after the first fit
 
 Widths are medians, as shares of the truth. Forecasts are 5 / 15 minutes ahead.
 
@@ -144,3 +157,57 @@ Widths are medians, as shares of the truth. Forecasts are 5 / 15 minutes ahead.
 | Port Ansel, 4,000,000 | Place forecast: The stadium, filling and emptying | 91% / 86% | 91% / 88% | 45.6% / 82.0% | 51.0% / 90.5% |
 | Port Ansel, 4,000,000 | Place forecast: The main station | 94% / 88% | 94% / 82% | 19.6% / 27.9% | 24.4% / 30.4% |
 | Port Ansel, 4,000,000 | Place forecast: Anywhere else | 90% / 97% | 99% / 98% | 17.2% / 26.1% | 45.4% / 50.4% |
+
+## Before and after the second fit
+
+Named places on seeds 301 to 304. "Before" is commit 7c27ba6e, asked about the same counts.
+
+| City, phones | Row | Held before | After | Width before | After |
+|---|---|---|---|---|---|
+| Halvern, 400,000 | Landmarks: present, 500+ | 97.6% | 99.7% | 8.4% | 11.9% |
+| Halvern, 400,000 | Landmarks: present, 150 to 499 | 93.0% | 95.4% | 19.8% | 22.2% |
+| Halvern, 400,000 | Landmarks: visitors, 500+ | 98.8% | 99.1% | 30.4% | 45.1% |
+| Halvern, 400,000 | Landmarks: stayers, 500+ | 98.9% | 99.5% | 11.1% | 22.1% |
+| Halvern, 400,000 | Landmarks: stayers, 150 to 499 | 97.5% | 97.7% | 32.3% | 33.1% |
+| Halvern, 400,000 | Streets: visitors, 500+ | 98.7% | 99.5% | 44.9% | 65.5% |
+| Halvern, 400,000 | Streets: stayers, 500+ | 100.0% | 97.0% | 68.7% | 54.8% |
+| Halvern, 400,000 | A quiet day: visitors, 400 to 1,200 | 100.0% | 100.0% | 53.0% | 80.8% |
+| Halvern, 400,000 | A quiet day: stayers, 400 to 1,200 | 96.9% | 99.7% | 53.6% | 57.5% |
+| Port Ansel, 400,000 | Landmarks: present, 500+ | 98.7% | 99.8% | 12.1% | 15.7% |
+| Port Ansel, 400,000 | Landmarks: present, 150 to 499 | 96.2% | 98.3% | 16.9% | 20.0% |
+| Port Ansel, 400,000 | Landmarks: visitors, 500+ | 99.1% | 99.5% | 30.8% | 41.3% |
+| Port Ansel, 400,000 | Landmarks: stayers, 500+ | 99.4% | 99.7% | 12.5% | 21.1% |
+| Port Ansel, 400,000 | Landmarks: stayers, 150 to 499 | 96.4% | 96.8% | 31.8% | 33.5% |
+| Port Ansel, 400,000 | Streets: present, 150+ | 99.6% | 97.8% | 44.9% | 29.1% |
+| Port Ansel, 400,000 | Streets: visitors, 500+ | 97.3% | 98.1% | 47.5% | 70.1% |
+| Port Ansel, 400,000 | Streets: stayers, 500+ | 99.3% | 99.1% | 52.8% | 34.7% |
+| Port Ansel, 400,000 | A quiet day: visitors, 400 to 1,200 | 84.8% | 85.0% | 83.8% | 121.9% |
+| Port Ansel, 400,000 | A quiet day: stayers, 400 to 1,200 | 98.0% | 98.4% | 64.2% | 60.1% |
+| Halvern, 4,000,000 | Landmarks: present, 500+ | 94.4% | 99.1% | 7.8% | 11.0% |
+| Halvern, 4,000,000 | Landmarks: present, 150 to 499 | 94.1% | 97.6% | 19.9% | 21.6% |
+| Halvern, 4,000,000 | Landmarks: visitors, 500+ | 96.7% | 98.6% | 22.2% | 24.2% |
+| Halvern, 4,000,000 | Landmarks: stayers, 500+ | 98.8% | 99.8% | 10.1% | 12.6% |
+| Halvern, 4,000,000 | Landmarks: stayers, 150 to 499 | 98.0% | 98.2% | 31.1% | 31.8% |
+| Halvern, 4,000,000 | Streets: present, 150+ | 92.8% | 90.5% | 25.3% | 25.1% |
+| Halvern, 4,000,000 | Streets: visitors, 500+ | 90.4% | 90.7% | 43.6% | 60.4% |
+| Halvern, 4,000,000 | Streets: stayers, 500+ | 98.3% | 93.5% | 52.1% | 43.1% |
+| Port Ansel, 4,000,000 | Landmarks: present, 500+ | 96.6% | 99.9% | 8.6% | 11.6% |
+| Port Ansel, 4,000,000 | Landmarks: present, 150 to 499 | 91.1% | 96.4% | 21.1% | 22.7% |
+| Port Ansel, 4,000,000 | Landmarks: visitors, 500+ | 97.5% | 98.6% | 26.9% | 27.6% |
+| Port Ansel, 4,000,000 | Landmarks: stayers, 500+ | 99.5% | 100.0% | 11.5% | 13.9% |
+| Port Ansel, 4,000,000 | Landmarks: stayers, 150 to 499 | 98.7% | 98.8% | 31.4% | 32.1% |
+| Port Ansel, 4,000,000 | Streets: present, 150+ | 97.6% | 95.3% | 28.7% | 24.9% |
+| Port Ansel, 4,000,000 | Streets: visitors, 500+ | 89.3% | 89.8% | 45.0% | 56.5% |
+| Port Ansel, 4,000,000 | Streets: stayers, 500+ | 99.6% | 99.8% | 22.8% | 33.5% |
+| Halvern, 400,000 | Forecast: The stadium, filling and emptying | 96% / 95% | 98% / 98% | 45.7% / 85.5% | 47.2% / 87.3% |
+| Halvern, 400,000 | Forecast: The main station | 100% / 97% | 100% / 98% | 28.4% / 37.7% | 30.1% / 40.1% |
+| Halvern, 400,000 | Forecast: Anywhere else | 97% / 88% | 98% / 100% | 9.3% / 18.8% | 16.5% / 109.0% |
+| Port Ansel, 400,000 | Forecast: The stadium, filling and emptying | 96% / 94% | 98% / 98% | 45.7% / 85.3% | 47.0% / 87.1% |
+| Port Ansel, 400,000 | Forecast: The main station | 100% / 99% | 100% / 100% | 25.1% / 33.1% | 27.3% / 34.9% |
+| Port Ansel, 400,000 | Forecast: Anywhere else | 97% / 90% | 98% / 100% | 9.4% / 18.9% | 16.6% / 109.0% |
+| Halvern, 4,000,000 | Forecast: The stadium, filling and emptying | 92% / 90% | 92% / 92% | 53.3% / 91.7% | 54.1% / 92.7% |
+| Halvern, 4,000,000 | Forecast: The main station | 100% / 98% | 100% / 100% | 12.6% / 20.8% | 15.0% / 22.7% |
+| Halvern, 4,000,000 | Forecast: Anywhere else | 98% / 97% | 98% / 99% | 53.7% / 62.5% | 41.6% / 69.6% |
+| Port Ansel, 4,000,000 | Forecast: The stadium, filling and emptying | 93% / 90% | 93% / 91% | 53.5% / 91.7% | 54.3% / 92.5% |
+| Port Ansel, 4,000,000 | Forecast: The main station | 98% / 88% | 100% / 98% | 16.5% / 23.9% | 19.0% / 26.9% |
+| Port Ansel, 4,000,000 | Forecast: Anywhere else | 98% / 89% | 99% / 96% | 41.6% / 46.3% | 21.9% / 89.7% |
