@@ -9,6 +9,9 @@ It and the overlay also look at every two edges whose bounding boxes overlap, wh
 
 **Fix.** Those pairs are what all of JTS's work goes by, so they are counted first, and an area with over a million gets 400.
 
-**Tests.** Two cases of `CrossingsTest`, which failed before. With the tester's script the question gets 400, also from a gateway with a 256 MB heap.
+**The first attempt** counted only pairs whose own boxes overlap. The `v-feed` tester, a model, then held a worker for over a minute with a square spiral: JTS compares the edges of any two stretches whose boxes overlap.
+Now every pair that it hands over is counted, before and after rounding. Edges that rounding lays on each other count towards the limit of 2,000 for a clipped area too.
+
+**Tests.** Four cases of `CrossingsTest`, which failed before. With the tester's script the question gets 400, also from a gateway with a 256 MB heap.
 
 **Cost.** A new limit: about 600 holes at one corner, or 500 long slivers side by side. Each area's edges are indexed once or twice more.

@@ -4,7 +4,6 @@ import java.util.List;
 import org.locationtech.jts.algorithm.Distance;
 import org.locationtech.jts.algorithm.RobustLineIntersector;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.noding.BasicSegmentString;
@@ -65,6 +64,7 @@ final class Crossings {
 
   /** Throws if too many edges cross once they are rounded, or would when they are clipped. */
   static void checkRounded(Geometry projected, String field) {
+    visit(projected, Polygons.STEP, new Overlaps(0, field));
     visit(projected, Polygons.STEP, new NearEdges(field));
   }
 
@@ -76,7 +76,7 @@ final class Crossings {
                 .toList());
   }
 
-  /** Counts the pairs of edges whose bounding boxes overlap. */
+  /** Counts the pairs of edges that JTS compares: those in stretches whose boxes overlap. */
   private static final class Overlaps implements SegmentIntersector {
     private final String field;
     private int pairs;
@@ -88,15 +88,10 @@ final class Crossings {
 
     @Override
     public void processIntersections(SegmentString one, int i, SegmentString other, int j) {
-      if (Envelope.intersects(
-              one.getCoordinate(i),
-              one.getCoordinate(i + 1),
-              other.getCoordinate(j),
-              other.getCoordinate(j + 1))
-          && ++pairs > MAX_OVERLAPS) {
+      if (++pairs > MAX_OVERLAPS) {
         throw AreaException.invalid(
             field,
-            "has over %d pairs of edges whose bounding boxes overlap; simplify it"
+            "is too tangled: over %d pairs of its edges would have to be compared; simplify it"
                 .formatted(MAX_OVERLAPS));
       }
     }
@@ -107,7 +102,7 @@ final class Crossings {
     }
   }
 
-  /** Counts the pairs of edges that come within a step, other than at a shared vertex. */
+  /** Counts the pairs of edges that come within a step, other than at one shared vertex. */
   private static final class NearEdges implements SegmentIntersector {
     private final String field;
     private int pairs;
@@ -122,7 +117,7 @@ final class Crossings {
       Coordinate b = one.getCoordinate(i + 1);
       Coordinate c = other.getCoordinate(j);
       Coordinate d = other.getCoordinate(j + 1);
-      boolean joined = a.equals2D(c) || a.equals2D(d) || b.equals2D(c) || b.equals2D(d);
+      boolean joined = (a.equals2D(c) || a.equals2D(d)) != (b.equals2D(c) || b.equals2D(d));
       if (!joined
           && Distance.segmentToSegment(a, b, c, d) < Polygons.STEP
           && ++pairs > MAX_AFTER_ROUNDING) {

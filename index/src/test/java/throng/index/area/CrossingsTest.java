@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.index.IndexSamples.HALVERN;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ class CrossingsTest {
     assertThat(read(List.of(townWithFan(300))).clipped()).isFalse();
     assertThatThrownBy(() -> read(List.of(townWithFan(800))))
         .isInstanceOf(AreaException.class)
-        .hasMessageContaining("pairs of edges whose bounding boxes overlap");
+        .hasMessageContaining("too tangled");
   }
 
   @Test
@@ -75,7 +76,37 @@ class CrossingsTest {
 
     assertThatThrownBy(() -> read(slivers))
         .isInstanceOf(AreaException.class)
-        .hasMessageContaining("pairs of edges whose bounding boxes overlap");
+        .hasMessageContaining("too tangled");
+  }
+
+  @Test
+  void soIsASquareSpiralWhoseTurnsLieInEachOthersCorners() {
+    assertThat(spiral(50, 1e-7).clipped()).isTrue();
+    assertThatThrownBy(() -> spiral(500, 1e-7))
+        .isInstanceOf(AreaException.class)
+        .hasMessageContaining("too tangled");
+  }
+
+  @Test
+  void edgesThatRoundingLaysOnEachOtherAreRefusedBeforeTheyAreClipped() {
+    assertThatThrownBy(() -> spiral(50, 1e-13))
+        .isInstanceOf(AreaException.class)
+        .hasMessageContaining("within 0.1 mm");
+  }
+
+  /** A band that winds inwards, over the service area's edge. */
+  private static Area spiral(int turns, double gap) {
+    double west = HALVERN.rules().bounds().east() - 0.001;
+    List<double[]> outer = new ArrayList<>();
+    List<double[]> inner = new ArrayList<>();
+    for (int i = 0; i < 2 * turns; i++) {
+      List<double[]> turn =
+          box(west + i * gap, 45 + i * gap, 0.002 - 2 * i * gap, 0.002 - 2 * i * gap);
+      turn.get(0)[0] -= 2 * gap;
+      (i % 2 == 0 ? outer : inner).addAll(turn);
+    }
+    outer.addAll(Lists.reverse(inner));
+    return read(List.of(List.of(outer)));
   }
 
   private static List<List<double[]>> townWithFan(int holes) {
