@@ -14,4 +14,4 @@ Now every pair that it hands over is counted, before and after rounding. Edges t
 
 **Tests.** Four cases of `CrossingsTest`, which failed before. With the tester's script the question gets 400, also from a gateway with a 256 MB heap.
 
-**Cost.** A new limit: about 600 holes at one corner, or 500 long slivers side by side. Each area's edges are indexed once or twice more.
+**Cost.** A new limit: about 600 holes at one corner, or 500 long slivers side by side. A ragged star of 3,600 rays passes, and one of 7,200 does not. Each area's edges are indexed once or twice more.
