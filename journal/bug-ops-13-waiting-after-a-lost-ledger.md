@@ -30,6 +30,9 @@ A gap is right for the first, and changes a closed answer in the second. The clo
 The proxies hear the same answers in both pasts, so no change to them can help. Gateways, `dump` and `backup` could all hold every manifest back until a majority has it, and stop handing it on.
 That was not tried: it changes how every answer is read, to save a wait that takes the loss of every ledger disk and a server together.
 
+A second way was worked out on paper, and not built. The notice could carry the signed manifests. A manifest leaves only once each block has three copies, so a new ledger could publish one whose blocks the live servers all have,
+and make a gap of one that lacks any. It needs a new version of the notice and a call for blocks that no manifest names yet. And it errs if the same disaster has emptied the other two copies' disks, which the wait does not.
+
 What did change: `status` names the commands that end the wait, and they now work. Changes of the catalog went only to proxies that were ready, which these are not.
 
 Test: `ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait, and `LostHistoryTest.removingTheDeadServerAsStatusSaysEndsTheWaitAfterALostLedger` its end. `LostHistoryTest.sealingGoesOnAfterALostLedgerThoughOneServerIsDead` is marked as expected to fail.
