@@ -13,7 +13,9 @@ The fall counts an hour after it comes into force: a change can be decided just 
 
 **Test.** `ExpiryMarkTest`.
 
-**What is left.** A retention that fell under an earlier release is still made up at a minute an epoch. And the mark does not move back for a longer retention, so if that is
+**After an upgrade,** the first decision also takes what the earlier release still owed: each fall, less a minute for every epoch since. One that was made up long ago gives a wrong clock nothing.
+
+**What is left.** The mark does not move back for a longer retention, so if that is
 shortened again before the history has grown into it, while the operator has accepted a wrong clock, the mark can follow that clock by up to the fall.
 
 **Cost.** No format changes.

@@ -34,13 +34,6 @@ record EpochDraft(
     Catalog catalog,
     LedgerState before,
     boolean forgetsVisitors) {
-  /**
-   * With each decision the expiry mark moves at most an epoch and this, so no clock can make it
-   * jump.
-   */
-  private static final long CATCH_UP_MILLIS = 60_000;
-
-  private static final long HOUR_MILLIS = 3_600_000;
   private static final double NEARLY_ALL = 0.99;
 
   EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
@@ -134,29 +127,12 @@ record EpochDraft(
   Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals, Headcount headcount) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
-    return Manifest.of(epoch, parent, blocks, totals, expiryMark(), headcount);
-  }
-
-  private long expiryMark() {
-    Epochs epochs = parameters.epochs();
-    long due = epochs.at(epochs.endMillis(epoch) - retentionMillis(epoch));
-    Manifest last = before.last();
-    if (last == null) {
-      return due;
-    }
-    long step = 1 + Math.max(1, CATCH_UP_MILLIS / epochs.lengthMillis());
-    long shortened =
-        Math.max(0, retentionMillis(last.epoch()) - retentionMillis(epoch)) / epochs.lengthMillis();
-    return Math.max(last.expiredBefore(), Math.min(due, last.expiredBefore() + step + shortened));
-  }
-
-  /**
-   * A shorter retention counts from an hour after it comes into force. Even if it was decided late,
-   * one decision then sees it fall, and moves the mark by as much.
-   */
-  private long retentionMillis(long at) {
-    long hourBefore = at - HOUR_MILLIS / parameters.epochMillis();
-    return Math.max(
-        catalog.retentionAt(parameters, hourBefore), catalog.retentionAt(parameters, at));
+    return Manifest.of(
+        epoch,
+        parent,
+        blocks,
+        totals,
+        new ExpiryMark(parameters, catalog).at(epoch, last),
+        headcount);
   }
 }

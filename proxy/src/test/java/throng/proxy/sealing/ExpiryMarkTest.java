@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.Catalog;
@@ -54,7 +53,6 @@ class ExpiryMarkTest {
   }
 
   @Test
-  @ExpectedToFail("ops-8: it is made up by a minute an epoch")
   void whatAnEarlierReleaseHadYetToMakeUpGoesAtOnce() {
     keep(2 * HOUR, START);
     sealedByAnEarlierRelease(START + DAY, START - 92 * DAY + 7 * (DAY + 1));
