@@ -11,6 +11,7 @@
 **Test.** `AreaEstimateTest.phonesWithNoPositionMayBeInTheCityAndNotAroundAVillage`.
 
 **Attempts that failed.** With no limit on the upward reach, a thin city's one crowd of 574 reached up to 3,262, which is every phone there. It is now at most half of the area's people, so it holds while a third of the phones have no position.
+Adding the reach to the other errors widened every range in a small city, until `TrialsTest` found them too wide. It now counts only where it is the larger.
 
 **What is left.** The value is as it was. The area's part goes by its share of the tiles, so a small, crowded area gets too little: `AreaEstimateTest.phonesWithNoPositionMayBeInTheCitysCentre` is expected to fail.
 Going by its share of the people needs the epoch's total, which a manifest does not have.

@@ -35,6 +35,9 @@ public final class AreaEstimator {
   /** They are taken to be at most so many for each that has one. */
   private static final double MOST_UNPLACED = 0.5;
 
+  /** The range goes a little past what an area would hold if they were so many. */
+  private static final double ROUGHLY = 1.1;
+
   /** Phones that are on but unheard, or have no position, as a share of all. */
   private static final double UNSEEN = 0.003;
 
@@ -126,7 +129,8 @@ public final class AreaEstimator {
     double unplaced = inBlank * Math.min(1, CROWDED * ofReleasing) - inItsBlank;
     double more = Math.max(0, Math.min(unplaced, MOST_UNPLACED * area.users));
     Approximation counted =
-        new Approximation(users, reach, GATHERING * reach).plus(new Approximation(0, fewer, more));
+        new Approximation(
+            users, Math.max(reach, ROUGHLY * fewer), Math.max(GATHERING * reach, ROUGHLY * more));
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     counted = counted.within((double) min, (double) max);
     double all = counted.value();
