@@ -1,6 +1,7 @@
 # core-16: Four failures that were not shown again
 
-**Found by** earlier benchmarks and fault runs. The testers, who are models, did not show them on version 2's last commit. **All four are open, and none was tried.** None has a test, since none can be made to happen at will.
+**Found by** earlier benchmarks and fault runs. The testers, who are models, did not show them on version 2's last commit. **All four are open.** Only the third can be made to happen at will: `DamageTest.aServerWithAFlippedBitIsNotWell` is expected to fail.
+No fix of it is possible short of reading every file for each `status`, since a bit may flip just after any read. The block still has two sound copies, so the next fault within the budget loses nothing. The other three were not tried.
 
 | What | Seen | What is known |
 |---|---|---|

@@ -28,6 +28,11 @@ A `chaos` run with 10 s epochs, through slow and thin links, a rolling restart a
 
 A leader that is often busy for a moment now hands over from time to time, since its moments add up.
 
+## How close it is
+
+On real processes, with five proxies in sites 25 ms apart, a leader, its site or a follower that was 60 to 500 ms slower, or a leader on 10 kB/s, gave 12.2 to 14.0 s in 14 faults.
+In virtual time, such a leader with 14 kB/s a connection is past `SlowNodeTest`'s 14 s in 3 of the seeds 100 to 139, and published after 14.4 s at worst. Its links show as thin only once it seals, and it makes two attempts before it hands over.
+
 ## What did not work
 
 Weighing round trips by their length alone. A leader on a thin link then took 14.3 s in virtual time, where the ledger's own links cost nothing.

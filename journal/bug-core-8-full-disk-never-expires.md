@@ -9,10 +9,13 @@
 **Fix.** A manifest's mark counts as soon as its signature is checked and it fits the chain, written or not. A server whose disk has failed expires without waiting to catch up.
 The hour of its own newest manifest always stays, so that it can still tell which history it holds.
 
-**Test.** `FullDiskTest`, with and without a restart.
+**When all disks were full,** nothing was published, so the mark stood still. Now the leader goes on deciding: once eight releases wait, it makes one gap a minute of epochs that are lost anyway (`Backlog`).
+It sends the newest decided mark to storage every 20 s, in a call that writes nothing, and only a server that can't write heeds it. The manifests that follow carry the same mark.
 
-**What is left.** The mark comes with published manifests. If so many disks are full that no epoch can be published, it stands still, and the operator must make room.
-`FullDiskTest.soDoServersThatAreAllFull` shows it, and is expected to fail. No fix was built. The mark could travel apart from the manifests, but gateways and repair go by the newest published one,
-so they would take the deleted hours for lost until publishing had caught up. They would all have to learn the new mark too.
+That stops after 64 gaps, which expire an hour, so that the ledger stays bounded. If that hour held nothing, a shorter `retention` still moves the mark. Under `--clock feed` time stands still with publishing, so nothing comes to expire.
 
-**Cost.** None.
+**Options that lost.** A reserve file to give up: it buys some epochs, and a shorter retention takes up to two hours. A mark from the publisher's own clock: later manifests would have a lower one, and the deleted hours would pass for lost.
+
+**Tests.** `FullDiskTest`, with and without a restart; `FullStorageTest` and `BacklogTest`, of the proxies. On real processes, four full servers deleted an hour about two minutes after its time, and publishing went on.
+
+**Cost.** Until publishing goes on, a question about such an hour gets 503, and not 410. After a long outage up to 64 more manifests are published first.

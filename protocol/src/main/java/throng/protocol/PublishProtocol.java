@@ -2,6 +2,7 @@ package throng.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.model.ManifestId;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.rpc.Empty;
@@ -72,6 +73,16 @@ public final class PublishProtocol {
   public static final RpcMethod<Empty, AdminProtocol.Time> CLOCK =
       RpcMethod.of(15, "read-clock", Empty.class, AdminProtocol.Time.class, Role.PROXY)
           .replyingWithin(MAX_TIME_BYTES);
+
+  /** The newest decided expiry mark, and the newest manifest that was published before it. */
+  public record Expiry(long expiredBefore, ManifestId published) {}
+
+  /**
+   * Sent while nothing can be published, since full disks take no manifest until something has
+   * expired. Nothing is written, and only a server that can't write heeds it.
+   */
+  public static final RpcMethod<Expiry, Empty> EXPIRY =
+      RpcMethod.of(16, "publish-expiry", Expiry.class, Empty.class, Role.PROXY);
 
   private PublishProtocol() {}
 }

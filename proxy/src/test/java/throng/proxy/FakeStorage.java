@@ -43,6 +43,7 @@ public final class FakeStorage {
 
   private final Map<String, PublishProtocol.Tip> claims = new HashMap<>();
   private boolean refusingNotices;
+  private long offeredMark = Epochs.NONE;
 
   private record Key(long epoch, int partition) {}
 
@@ -80,6 +81,14 @@ public final class FakeStorage {
     context
         .router()
         .answer(PublishProtocol.CLOCK, any -> new AdminProtocol.Time(context.loop().wallMillis()));
+    context
+        .router()
+        .answer(
+            PublishProtocol.EXPIRY,
+            expiry -> {
+              offeredMark = expiry.expiredBefore();
+              return Empty.VALUE;
+            });
     context.router().answer(PublishProtocol.TIP, any -> claims.getOrDefault(name, tip(name)));
     context.router().answer(ReadProtocol.SUMMARIES, read -> summaries(read.request()));
     context
@@ -106,6 +115,11 @@ public final class FakeStorage {
   /** Has every server answer notices as invalid, or stop doing so. */
   public void refuseNotices(boolean refuse) {
     refusingNotices = refuse;
+  }
+
+  /** The last expiry mark that came without a manifest. */
+  public long offeredMark() {
+    return offeredMark;
   }
 
   public boolean hasBlocksOf(long epoch) {

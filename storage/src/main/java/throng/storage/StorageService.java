@@ -22,6 +22,7 @@ import throng.net.rpc.Router;
 import throng.net.rpc.RpcMethod;
 import throng.net.tls.Credentials;
 import throng.protocol.AdminProtocol;
+import throng.protocol.Ancestry;
 import throng.protocol.AnchoredRead;
 import throng.protocol.BackupProtocol;
 import throng.protocol.CountProtocol;
@@ -176,6 +177,7 @@ public final class StorageService implements Service {
     router.on(
         PublishProtocol.MANIFEST,
         manifest -> confirm(catchUp.onPublished(writes.manifest(manifest))));
+    router.answer(PublishProtocol.EXPIRY, this::makeRoom);
     router.on(ReadProtocol.RELAY, relay -> confirm(writes.relay(relay)));
     router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog)));
     router.answer(
@@ -186,6 +188,14 @@ public final class StorageService implements Service {
                 store.catalogs().forProxies(),
                 store.notices().newest(),
                 !forks.isConfirmed()));
+  }
+
+  private Empty makeRoom(PublishProtocol.Expiry expiry) {
+    if (store.disk().problem().isPresent()
+        && store.chain().ancestry(expiry.published()) != Ancestry.CONFLICTING) {
+      store.chain().offerMark(expiry.expiredBefore());
+    }
+    return Empty.VALUE;
   }
 
   private void answerReaders(Router router) {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static throng.storage.StorageCluster.FIRST;
 import static throng.storage.StorageCluster.SPAN;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.model.Digest;
+import throng.model.ManifestId;
+import throng.protocol.PublishProtocol;
 import throng.testkit.SimMachine;
 
 class FullDiskTest {
@@ -43,23 +47,51 @@ class FullDiskTest {
     cluster.checkReads(mark, cluster.nextEpoch());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "core-8: the expiry mark comes only with a published epoch, which needs room",
-      withExceptions = AssertionError.class)
-  void soDoServersThatAreAllFull() {
+  @ParameterizedTest(name = "restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void soDoServersThatAreAllFull(boolean restart) {
     cluster.publish(2 * SPAN + 3);
     cluster.world.runFor(10_000);
-    for (int each = 0; each < 4; each++) {
-      cluster.device(cluster.server(each)).set(FaultyDevice.Fault.FULL);
+    List<SimMachine<StorageService>> all = IntStream.range(0, 4).mapToObj(cluster::server).toList();
+    all.forEach(each -> cluster.device(each).set(FaultyDevice.Fault.FULL));
+    if (restart) {
+      all.forEach(SimMachine::restart);
     }
+    cluster.world.runFor(5000);
+    catchThrowable(() -> cluster.changeNodes(nodes -> nodes));
+    long span = cluster.placement().span(FIRST);
+    long mark = cluster.placement().firstEpoch(span + 1);
+    ManifestId newest = cluster.anchored("").anchor();
 
-    cluster.releases.expireBefore(cluster.nextEpoch());
-    catchThrowable(() -> cluster.publish(1));
-    cluster.world.runFor(60_000);
+    offer(all, mark, new ManifestId(newest.epoch(), Digest.NONE));
+    assertThat(StorageCluster.files(server, span + ".manifests")).hasSize(1);
+    offer(all, mark, newest);
+    assertThat(all).allMatch(each -> StorageCluster.files(each, span + ".manifests").isEmpty());
 
+    all.forEach(each -> cluster.device(each).set(FaultyDevice.Fault.NONE));
+    cluster.world.runFor(5000);
+    cluster.releases.expireBefore(mark);
+    cluster.publish(1);
+    cluster.awaitNoProblems();
+    cluster.checkReads(mark, cluster.nextEpoch());
+  }
+
+  @Test
+  void aServerWithRoomWaitsForTheManifest() {
+    cluster.publish(2 * SPAN + 3);
+    cluster.world.runFor(10_000);
+
+    offer(List.of(server), cluster.nextEpoch(), cluster.anchored("").anchor());
+
+    cluster.checkReads();
     assertThat(StorageCluster.files(server, cluster.placement().span(FIRST) + ".manifests"))
-        .isEmpty();
+        .hasSize(1);
+  }
+
+  private void offer(List<SimMachine<StorageService>> servers, long mark, ManifestId published) {
+    PublishProtocol.Expiry expiry = new PublishProtocol.Expiry(mark, published);
+    servers.forEach(each -> cluster.asProxy(each, PublishProtocol.EXPIRY, expiry));
+    cluster.world.runFor(5000);
   }
 
   @Test

@@ -194,6 +194,11 @@ public final class TrafficCheck implements Consumer<Message> {
       Notice notice = Notice.decode(bytes);
       exactly(bytes, notice.encode());
       notices.onNotice(message, notice.epoch());
+    } else if (method == PublishProtocol.EXPIRY.id()) {
+      long mark = request(PublishProtocol.EXPIRY, message).expiredBefore();
+      if (mark > message.millis() / epochMillis - epochsKept) {
+        findings.add(Promise.P1, "%s expires what is still to be kept", message.caller());
+      }
     } else if (method == PublishProtocol.TIP.id()) {
       request(PublishProtocol.TIP, message);
     } else if (method == PublishProtocol.CLOCK.id()) {

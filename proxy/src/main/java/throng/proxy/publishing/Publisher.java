@@ -32,6 +32,9 @@ public final class Publisher {
   private static final long STAGGER_MILLIS = 150;
   private static final long RETRY_MILLIS = 200;
 
+  /** How long a release waits before full servers are told what has expired, and how often. */
+  private static final long STUCK_MILLIS = 20_000;
+
   private final NodeContext context;
   private final Loop loop;
   private final PrivateKey key;
@@ -53,6 +56,7 @@ public final class Publisher {
   /** A majority of storage has notice of every epoch up to this one. */
   private long noticed = Epochs.NONE;
 
+  private long expiryOfferedAt = Long.MIN_VALUE;
   private boolean recording;
   private @Nullable String problem;
 
@@ -97,6 +101,10 @@ public final class Publisher {
     if (!unpublished.isEmpty() && unpublished.get(0).decision().epoch() != oldest) {
       oldest = unpublished.get(0).decision().epoch();
       oldestSince = now;
+    }
+    if (!unpublished.isEmpty() && now - Math.max(oldestSince, expiryOfferedAt) >= STUCK_MILLIS) {
+      expiryOfferedAt = now;
+      offerExpiry();
     }
     if (now < notBefore || !reconciler.caughtUp()) {
       return;
@@ -165,6 +173,25 @@ public final class Publisher {
               }
               noticed = epoch;
             });
+  }
+
+  /** Storage may be too full to publish, and only the newest decision's mark can make room. */
+  private void offerExpiry() {
+    LedgerState now = ledgerClient.now();
+    if (now.last() == null || !ledgerClient.ledger().leading() || !reconciler.caughtUp()) {
+      return;
+    }
+    PublishProtocol.Expiry expiry =
+        new PublishProtocol.Expiry(
+            now.last().expiredBefore(), now.unpublished().get(0).decision().manifest().parent());
+    for (Node server : ledgerClient.catalog().nodes(Role.STORAGE)) {
+      loop.when(
+          context
+              .network()
+              .call(server, PublishProtocol.EXPIRY, expiry, PublishProtocol.CALL_MILLIS),
+          taken -> {},
+          failure -> {});
+    }
   }
 
   /** Storage may have lost its newest epochs, and only their manifest shows that they existed. */

@@ -50,9 +50,6 @@ public final class Sealer {
 
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
 
-  /** Sealing waits while storage is this many releases behind. */
-  private static final int MAX_UNPUBLISHED = 8;
-
   /** What is at hand is sealed this long before it would become a gap, whoever is missing. */
   private static final long LAST_CALL_MILLIS = 15_000;
 
@@ -119,9 +116,12 @@ public final class Sealer {
       loop.when(skip(ledgerState, reconciler.noticed()), done -> end(false), failure -> end(false));
       return;
     }
+    if (Backlog.full(ledgerState)) {
+      keepExpiring(ledgerState);
+      return;
+    }
     long through = clock.closed();
-    if (through <= Math.max(ledgerState.lastEpoch(), emptyThrough)
-        || ledgerState.unpublished().size() >= MAX_UNPUBLISHED) {
+    if (through <= Math.max(ledgerState.lastEpoch(), emptyThrough)) {
       return;
     }
     if (attempts == null || attempts.after != ledgerState.lastEpoch()) {
@@ -140,6 +140,17 @@ public final class Sealer {
           LOG.warn("an attempt to seal failed: {}", failure.getMessage());
           end(current.failures++ == 0 && failure.code() == CallException.Code.LOST);
         });
+  }
+
+  private void keepExpiring(LedgerState ledgerState) {
+    long lost = expired(clock, 0);
+    if (Backlog.gapDue(ledgerState, parameters.epochs(), lost)) {
+      Release gap = draft(ledgerState, lost, Shedding.ALL).gap(List.of());
+      if (Backlog.takes(ledgerState, parameters.epochs(), gap.decision().manifest())) {
+        busy = true;
+        loop.when(decide(ledgerState, gap), done -> end(false), failure -> end(false));
+      }
+    }
   }
 
   private void end(boolean again) {

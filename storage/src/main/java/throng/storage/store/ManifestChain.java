@@ -47,7 +47,7 @@ public final class ManifestChain {
   private @Nullable ChainedManifest head;
   private int history;
 
-  /** The highest expiry mark of the signed manifests that fit, be they written or not. */
+  /** The highest expiry mark that proxies have offered, be its manifest written or not. */
   private long offeredMark = Epochs.NONE;
 
   /**
@@ -170,6 +170,11 @@ public final class ManifestChain {
             : Math.min(head.epoch(), Math.max(offeredMark, head.manifest().expiredBefore())));
   }
 
+  /** Takes an expiry mark that is decided, and whose manifest can't be written yet. */
+  public void offerMark(long expiredBefore) {
+    offeredMark = Math.max(offeredMark, expiredBefore);
+  }
+
   public boolean knows(long from, long to) {
     return known.encloses(Range.closedOpen(from, to));
   }
@@ -225,7 +230,7 @@ public final class ManifestChain {
     }
     if (chained.isSigned()) {
       // A full disk takes no manifest until something has expired.
-      offeredMark = Math.max(offeredMark, chained.manifest().expiredBefore());
+      offerMark(chained.manifest().expiredBefore());
     }
     int began = history;
     return files

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Format;
 import throng.model.Signed;
 import throng.protocol.AnchoredRead;
@@ -63,6 +64,19 @@ class DamageTest {
     cluster.world.runFor(45_000);
 
     checkWholeOnItsOwn();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-16: damage shows only once its file is read",
+      withExceptions = AssertionError.class)
+  void aServerWithAFlippedBitIsNotWell() throws IOException {
+    Path file = StorageCluster.files(server, ".segment").get(0);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 4;
+    Files.write(file, bytes);
+
+    assertThat(server.service().status().problems()).isNotEmpty();
   }
 
   @ParameterizedTest(name = "it still has its log: {0}")
