@@ -19,3 +19,9 @@ The same mistake was in the feeds' `progress` call, which a starting proxy took 
 
 It takes feeds until its 10 s run out, and `cert revoke` returned before that. Nothing can tell such a proxy sooner, so the command now waits 15 s if any proxy does not answer: the lease, and the time to notice that the ledger is gone.
 `AdminClientTest.aRevocationOutlastsTheLeaseOfAProxyThatDoesNotAnswer` failed before the fix. A shorter lease was rejected, since every election would then refuse reports.
+
+## A proxy that was paused
+
+A tester, a model, paused a proxy through the whole revocation. On waking, its ledger member had not yet noticed that it was behind, which renewed the lease: 90 reports were counted, in 2 of 4 runs.
+After a pause that is longer than the lease, `RevocationLease` now takes only storage's word for 5 s, and the proxy asks at once. An answer counts from when it was asked for, since it may have waited through the pause.
+`RevocationTest.aProxyThatWakesDoesNotAtOnceTakeItsLedgersWord` failed before the fix. Such a proxy takes feeds one call to storage later.

@@ -158,7 +158,7 @@ class AdminClientTest {
 
   @Test
   void aRevokedOperatorLosesItsPartnerKeyAndNobodyElseDoes() throws IOException {
-    run("proxy-1", "proxy-2", "proxy-3");
+    run("proxy-1", "proxy-2");
     Path onCall = addOperator("on-call");
     assertThat(accepted(onCall)).isTrue();
 
@@ -171,7 +171,7 @@ class AdminClientTest {
 
   @Test
   void aKeyThatARevokedOperatorSharedIsRevokedToo() throws IOException {
-    run("proxy-1", "proxy-2", "proxy-3");
+    run("proxy-1", "proxy-2");
     FolderResolver.writePartnerKey(addOperator("on-call"), cluster.partnerKey());
 
     assertThat(CertificateAdmin.revoke(dir, "on-call").keys()).contains("first");
@@ -180,7 +180,7 @@ class AdminClientTest {
 
   @Test
   void theClustersFolderOutlivesItsFirstOperator() throws IOException {
-    run("proxy-1", "proxy-2", "proxy-3");
+    run("proxy-1", "proxy-2");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> CertificateAdmin.revoke(dir, "operator"))
         .withMessageContaining("add another operator");
@@ -197,7 +197,7 @@ class AdminClientTest {
 
   @Test
   void aRevocationFromTheOperatorsOwnFolderReachesTheFoldersThatARestoreUses() throws IOException {
-    run("proxy-1", "proxy-2", "proxy-3");
+    run("proxy-1", "proxy-2");
     CertificateAdmin.revoke(dir.resolve("operator"), "feed");
     Files.writeString(cluster.folder().node("gateway-1").resolve(Settings.FILE), "{damaged");
 

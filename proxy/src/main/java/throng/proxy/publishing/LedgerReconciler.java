@@ -2,7 +2,6 @@ package throng.proxy.publishing;
 
 import com.google.common.collect.Maps;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,6 @@ import throng.model.Role;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Empty;
-import throng.protocol.AdminProtocol;
 import throng.protocol.BackupProtocol;
 import throng.protocol.PublishProtocol;
 import throng.proxy.clock.ClusterClock;
@@ -60,12 +58,11 @@ public final class LedgerReconciler {
   private final LedgerClient ledgerClient;
   private final StorageClient storage;
   private final CatalogArbiter catalogs;
+  private final RevocationLease lease;
   private final Set<String> asking = new HashSet<>();
 
-  /** The newest manifest that each server has shown, and when it last answered. */
+  /** The newest manifest that each server has shown. */
   private final Map<String, Manifest> heads = new TreeMap<>();
-
-  private final Map<String, Long> answeredAt = new HashMap<>();
 
   /** The servers that have answered since the ledger last may have lost something. */
   private Set<String> heard = new HashSet<>();
@@ -79,7 +76,6 @@ public final class LedgerReconciler {
   private LedgerState probed = LedgerState.NOTHING;
   private int probes;
   private long catalogAgreedAt;
-  private long ledgerUpAt;
   private long majoritySince = Long.MAX_VALUE;
   private boolean heardEnough;
   private boolean heardUnconfirmed;
@@ -95,7 +91,7 @@ public final class LedgerReconciler {
     this.storage = storage;
     loop = context.loop();
     catalogs = new CatalogArbiter(context.settings());
-    ledgerUpAt = loop.elapsedMillis();
+    lease = new RevocationLease(loop);
     catalogAgreedAt = loop.elapsedMillis();
     context.router().answer(BackupProtocol.RECONCILE, call -> askAgain());
     loop.repeat(PROBE_MILLIS, this::probe);
@@ -126,8 +122,8 @@ public final class LedgerReconciler {
     if (waiting()) {
       askAllBut(heard);
     }
-    if (ledgerClient.ledger().problems().isEmpty()) {
-      ledgerUpAt = loop.elapsedMillis();
+    if (lease.poll(ledgerClient.ledger().problems().isEmpty())) {
+      catalog().nodes(Role.STORAGE).forEach(this::probe);
     }
     Optional<Catalog> lost = lostCatalog().or(this::unrecordedSettings);
     if (lost.isEmpty() || !ledgerClient.ledger().problems().isEmpty()) {
@@ -156,7 +152,7 @@ public final class LedgerReconciler {
     probed = now;
     List<Node> servers = catalog().nodes(Role.STORAGE);
     boolean leading = ledgerClient.ledger().leading();
-    if ((leading && stuck) || !ledgerClient.ledger().problems().isEmpty()) {
+    if ((leading && stuck) || lease.isWaking() || !ledgerClient.ledger().problems().isEmpty()) {
       servers.forEach(this::probe);
     } else if (leading) {
       probe(servers.get(Math.floorMod(probes++, servers.size())));
@@ -199,9 +195,7 @@ public final class LedgerReconciler {
 
   /** Whether the ledger, or most of storage, has lately had the chance to say who is revoked. */
   public boolean knowsRevocations() {
-    long since = loop.elapsedMillis() - AdminProtocol.REVOCATION_LEASE_MILLIS;
-    return ledgerUpAt >= since
-        || majority(Maps.filterValues(answeredAt, at -> at >= since).keySet());
+    return lease.holds(this::majority);
   }
 
   public boolean isRevoked(String name) {
@@ -389,12 +383,14 @@ public final class LedgerReconciler {
    * its catalog is taken, since changing that may be what brings a majority back.
    */
   private CompletableFuture<StorageHighWatermark> read(Node server) {
+    long asked = loop.elapsedMillis();
     return storage
         .call(server, PublishProtocol.TIP, Empty.VALUE)
-        .thenCompose(tip -> read(server, tip));
+        .thenCompose(tip -> read(server, tip, asked));
   }
 
-  private CompletableFuture<StorageHighWatermark> read(Node server, PublishProtocol.Tip tip) {
+  private CompletableFuture<StorageHighWatermark> read(
+      Node server, PublishProtocol.Tip tip, long asked) {
     return loop.offload(() -> StorageHighWatermark.in(tip, context.publisherKey()))
         .thenApply(
             shown -> {
@@ -405,7 +401,7 @@ public final class LedgerReconciler {
                 throw new IllegalStateException(server.name() + " has yet to hear from its peers");
               }
               shown.manifest().ifPresent(head -> heads.put(server.name(), head));
-              answeredAt.put(server.name(), loop.elapsedMillis());
+              lease.noteAnswer(server.name(), asked);
               return shown;
             });
   }

@@ -164,6 +164,25 @@ class RevocationTest {
     assertThat(letsIn(alone, edge)).isTrue();
   }
 
+  @ParameterizedTest(name = "storage answers: {0}")
+  @ValueSource(booleans = {true, false})
+  void aProxyThatWakesDoesNotAtOnceTakeItsLedgersWord(boolean storageAnswers) {
+    SimMachine<?> sleeper = cluster.proxies.get(3);
+    Network edge = cluster.world.client("edge", Role.FEED).network();
+    if (!storageAnswers) {
+      cluster.storage.forEach(server -> cluster.world.cut(sleeper.name(), server.name()));
+    }
+    sleeper.pause();
+    cluster.world.runFor(15_000);
+    sleeper.resume();
+    cluster.world.runFor(300);
+    assertThat(letsIn(sleeper, edge)).isEqualTo(storageAnswers);
+
+    cluster.world.runFor(6000);
+
+    assertThat(letsIn(sleeper, edge)).isTrue();
+  }
+
   @Test
   void aProxyThatHasYetToLearnWhoIsRevokedTakesNoJson() {
     propose(catalog(2, List.of("edge")));
