@@ -6,7 +6,7 @@
 
 **Cause.** `Losses` took every `invalid` row for a bad one, as long as any row was read.
 
-**Fix.** `RowParser` tells a row that lacks a value from one that is written in a way that it does not read. 100 of the second kind in turn fail the run, as do 100 anywhere that only need `--zone`.
+**Fix.** `RowParser` tells a row that lacks a value from one that is written in a way that it does not read. A damaged name, such as `3.9347121E+11`, is of the second kind; the first fix missed that. 100 such in turn fail the run, as do 100 anywhere that only need `--zone`.
 
 | Option | Why not |
 |---|---|

@@ -28,7 +28,7 @@ A number with and without its country code was still two phones. A plus is often
 
 `PhoneNamesTest.aNumberIsOnePhoneWithAndWithoutItsCountryCode` failed before the fix, for all 12 numbers. `idsThatAreCountedUpOrOfOtherAreasStayApart` holds the other side.
 
-**Cost.** One national number in two countries is one phone. The library's version is part of the hash. Case-sensitive ids such as `AB3` and `ab3` are one, by the same choice of k over a count:
+**Cost.** One national number in two countries is one phone. So is one local number in two areas whose codes are also countries', as with +55 51 and +55 84: without the 55, they can be valid numbers of Peru and Vietnam. The library's version is part of the hash. Case-sensitive ids such as `AB3` and `ab3` are one, by the same choice of k over a count:
 1.3% of all base-62 ids of three characters are lost so, and 0.4% of four.
 
-**Left.** A national prefix other than 0, such as Russia's 8 or Hungary's 06, can't be told from digits without the country. `orWithAPrefixThatOnlyItsOwnCountryDials` is expected to fail.
+**Left.** A national prefix other than 0, such as Russia's 8 or Hungary's 06, can't be told from digits without the country. Nor is the code taken off a number of under 10 digits in all, or one that is not listed as mobile, since ids that are counted up would then merge. `orWithAPrefixThatOnlyItsOwnCountryDials` is expected to fail.

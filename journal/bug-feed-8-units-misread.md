@@ -24,7 +24,7 @@ So `UnknownHeaders` holds the rows below such a line back until one reads like t
 `UnknownHeadersTest.stopsAtAHeaderOfUnknownNamesBeforeItMisreadsARow` failed before the fix.
 
 The first fix compared each position with the one row above. A tester, a model, stopped a good file with a row at 0,0 before a line of words. Now a position counts against the header only
-if the whole degrees of the 100 rows above stand in other columns. `oddPositionsOnEitherSideOfALineOfWordsStopNothing` failed before that.
+if the whole degrees of the 100 rows above stand in other columns. `oddPositionsOnEitherSideOfALineOfWordsStopNothing` failed before that. A row that shows nothing either way no longer ends the doubt (`aRowThatShowsNothingDoesNotHideSuchAHeader`).
 
 **Left.** If time and position stay in their columns, nothing tells such a header from a bad row, and a change in the other columns is missed.
 `stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion` is expected to fail.

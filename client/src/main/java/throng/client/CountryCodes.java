@@ -14,7 +14,7 @@ final class CountryCodes {
   private static final int MIN_DIGITS = 10;
 
   /** An IMSI or an IMEI has more. */
-  private static final int MAX_DIGITS = 13;
+  private static final int MAX_DIGITS = 14;
 
   private static final int MAX_CODE_DIGITS = 3;
   private static final PhoneNumberUtil NUMBERS = PhoneNumberUtil.getInstance();

@@ -93,13 +93,19 @@ public final class PhoneNames {
     return text.length() <= LONGEST_NO_VALUE && NO_VALUE.contains(Ascii.toLowerCase(text));
   }
 
+  /** Whether a text stands for no phone at all, rather than being a damaged name. */
+  public static boolean isPlaceholder(String text) {
+    String name = PADDING.trimFrom(text);
+    return isNoValue(name) || (name.length() >= SHORTEST_NIL_ID && ZEROS.matchesAllOf(name));
+  }
+
   /** Why a text names no phone, completing "this text ..."; empty if it names one. */
   public static Optional<String> problem(String text) {
     String name = PADDING.trimFrom(text);
     if (name.isEmpty()) {
       return Optional.of("is missing");
     }
-    if (isNoValue(name) || (name.length() >= SHORTEST_NIL_ID && ZEROS.matchesAllOf(name))) {
+    if (isPlaceholder(name)) {
       return Optional.of("is a placeholder, which many phones may share");
     }
     if (mayBeFlawed(name)) {

@@ -81,7 +81,7 @@ final class RowParser {
       long id = phoneId.applyAsLong(phone);
       if (id == Feed.NO_PHONE) {
         throw new BadRow(
-            Flaw.LACKING,
+            PhoneNames.isPlaceholder(phone) ? Flaw.LACKING : Flaw.UNREADABLE,
             row,
             ReportField.PHONE,
             PhoneNames.problem(phone).orElse("is not usable"));

@@ -20,11 +20,18 @@ import throng.client.input.ReportField;
  * until one reads like the rows above, so that none is sent by the wrong header.
  */
 final class UnknownHeaders {
-  /** So many rows in turn are no longer a few bad ones. */
+  /** So many rows before a good one are no longer a few bad ones. */
   private static final int MAX_UNLIKE = 10;
 
-  /** So many rows above show where the phones are. */
+  /** So many rows above show where the phones are, and so many lines below are looked at. */
   private static final int SAMPLE_ROWS = 100;
+
+  /** What a row shows of its columns. One that lacks a value or is from elsewhere shows nothing. */
+  private enum Columns {
+    SAME,
+    OTHER,
+    UNCLEAR
+  }
 
   /** A position's whole degrees, as they are written. */
   private record Square(String lat, String lon) {
@@ -45,6 +52,7 @@ final class UnknownHeaders {
   private final List<Fields> held = new ArrayList<>();
   private final Queue<Fields> above = EvictingQueue.create(SAMPLE_ROWS);
   private long suspect;
+  private int unlike;
 
   UnknownHeaders(Consumer<Fields> next) {
     this.next = next;
@@ -62,21 +70,24 @@ final class UnknownHeaders {
 
   /** Throws an {@link IllegalArgumentException} once the rows show that a suspect is a header. */
   void add(Fields row) {
-    if (suspect != 0 && hasOtherColumns(row)) {
-      held.add(row);
-      if (held.size() == MAX_UNLIKE) {
-        throw new IllegalArgumentException(
-            ("line %d seems to be a header, since the rows below it don't read like those above."
-                    + " None of its names is known; feed that part apart, with --column")
-                .formatted(suspect));
-      }
-      return;
+    Columns columns = suspect == 0 ? Columns.SAME : columnsOf(row);
+    if (columns == Columns.OTHER && ++unlike == MAX_UNLIKE) {
+      throw new IllegalArgumentException(
+          ("line %d seems to be a header, since the rows below it don't read like those above."
+                  + " None of its names is known; feed that part apart, with --column")
+              .formatted(suspect));
     }
-    release();
-    if (row.hasPosition()) {
+    if (columns != Columns.OTHER && row.hasPosition()) {
       above.add(row);
     }
-    next.accept(row);
+    if (columns == Columns.SAME || row.line() - suspect > SAMPLE_ROWS) {
+      release();
+    }
+    if (unlike > 0) {
+      held.add(row);
+    } else {
+      next.accept(row);
+    }
   }
 
   /** Passes on the rows that wait, at a header or at the end of the input. */
@@ -84,27 +95,29 @@ final class UnknownHeaders {
     held.forEach(next);
     held.clear();
     suspect = 0;
+    unlike = 0;
   }
 
-  /** A row that only lacks a value, or comes from elsewhere, says nothing about its columns. */
-  private boolean hasOtherColumns(Fields row) {
+  private Columns columnsOf(Fields row) {
     if (row.problem() != null
         || !isBlankOr(row, ReportField.TIME, RowParser::isTime)
         || !isBlankOr(row, ReportField.LAT, Header::isNumber)
         || !isBlankOr(row, ReportField.LON, Header::isNumber)) {
-      return true;
+      return Columns.OTHER;
     }
     Set<Square> seen = above.stream().map(Square::of).collect(Collectors.toSet());
     seen.remove(Square.NO_FIX);
     if (seen.contains(Square.of(row))) {
-      return false;
+      return Columns.SAME;
     }
     List<String> numbers = row.record().getFields().stream().filter(Header::isNumber).toList();
-    return IntStream.range(1, numbers.size())
-        .anyMatch(
-            i ->
-                seen.contains(Square.of(numbers.get(i - 1), numbers.get(i)))
-                    || seen.contains(Square.of(numbers.get(i), numbers.get(i - 1))));
+    boolean moved =
+        IntStream.range(1, numbers.size())
+            .anyMatch(
+                i ->
+                    seen.contains(Square.of(numbers.get(i - 1), numbers.get(i)))
+                        || seen.contains(Square.of(numbers.get(i), numbers.get(i - 1))));
+    return moved ? Columns.OTHER : Columns.UNCLEAR;
   }
 
   private static boolean isBlankOr(Fields row, ReportField field, Predicate<String> readable) {

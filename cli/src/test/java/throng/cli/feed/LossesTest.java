@@ -84,7 +84,12 @@ class LossesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"a;1799168403;45;10", "a,05/01/2027 17:00,45,10", "a,1799168403,45.5N,10.2E"})
+      strings = {
+        "3.9347121E+11,1799168403,45,10",
+        "a;1799168403;45;10",
+        "a,05/01/2027 17:00,45,10",
+        "a,1799168403,45.5N,10.2E"
+      })
   void aPartThatIsWrittenAnotherWayIsALossButBadRowsAmongGoodOnesAreNot(String row)
       throws IOException {
     read((GOOD + (row + "\n").repeat(99)).repeat(3));
@@ -100,7 +105,13 @@ class LossesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"NULL,1799168403,45,10", "a,NULL,45,10", "a,1799168403,,"})
+  @ValueSource(
+      strings = {
+        "NULL,1799168403,45,10",
+        "000000000000000,1799168403,45,10",
+        "a,NULL,45,10",
+        "a,1799168403,,"
+      })
   void rowsThatLackAValueAreNoLoss(String row) throws IOException {
     read(GOOD + (row + "\n").repeat(500));
     assertThatNoException().isThrownBy(() -> losses.check(totals));

@@ -43,6 +43,20 @@ class UnknownHeadersTest {
     assertThat(rows).map(ReportCsv.Fields::line).isSubsetOf(2L, 3L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0,0", "-74,40.7", ","})
+  void aRowThatShowsNothingDoesNotHideSuchAHeader(String position) {
+    String swapped = "007,1799168403,10.25,45.5,1.5,90\n";
+    String odd = "x,1799168403," + position + ",0,0\n";
+    for (int at = 0; at < 10; at++) {
+      String below =
+          "numero,ora,est,nord,v,rotta\n" + swapped.repeat(at) + odd + swapped.repeat(10);
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> read(HEADER + ROW + below))
+          .withMessageContaining("line 3");
+    }
+  }
+
   @Test
   void aLineOfWordsAmongOtherBadRowsIsOnlyABadRow() throws IOException {
     String bad = "not,a,valid,row,at,all\n" + "a,never,45.5,10.25,,\n".repeat(5);
