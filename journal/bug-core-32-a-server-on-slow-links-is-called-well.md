@@ -11,6 +11,8 @@ The leader had the same hole: it named only a server whose calls failed, though 
 
 **Fix.** For both, an answer that takes over 500 ms no longer counts as reaching the server. A gateway also asks such a server to answer at once, which keeps it in a majority up to round trips of 1.5 s.
 
+The `core` tester, a model, then stopped a server for 900 ms in every 940. Each late answer was followed by a quick one, so it was never named. A gateway now wants 2.5 s without a late answer.
+
 **Tests.** `CutOffServerTest`, of the gateway from 100 to 1,500 ms each way, and of the proxy.
 
 **Cost.** `status --check` fails for as long as a server is over 250 ms away, each way. Such a server sends each gateway its newest manifest once a round trip.

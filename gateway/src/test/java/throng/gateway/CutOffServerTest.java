@@ -27,6 +27,26 @@ class CutOffServerTest {
     cluster.world.runUntil(() -> gateway.service().status().problems().isEmpty(), 4000);
   }
 
+  @Test
+  void soIsOneThatRunsOnlyForAMomentEachSecond() {
+    GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+    cluster.publisher.publish(GatewayCluster.START - 1);
+    SimMachine<GatewayService> gateway = cluster.gateways.get(0);
+    cluster.world.runUntil(() -> gateway.service().status().ready(), WarmUp.MAX_MILLIS);
+
+    for (int second = 0; second < 30; second++) {
+      cluster.servers.get(2).pause();
+      cluster.world.runFor(900);
+      cluster.servers.get(2).resume();
+      cluster.world.runFor(40);
+      if (second > 12) {
+        assertThat(gateway.service().status().problems()).hasSize(1);
+      }
+    }
+
+    cluster.world.runUntil(() -> gateway.service().status().problems().isEmpty(), 4000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, 240, 300, 450, 600, 700, 900, 1500})
   void aServerOnSlowLinksIsNamedOrMakesAMajority(int millis) {

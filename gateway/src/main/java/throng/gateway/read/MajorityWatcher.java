@@ -61,6 +61,9 @@ public final class MajorityWatcher implements AutoCloseable {
     /** Its last answer was late. It is asked to answer at once, so that its word lasts longer. */
     boolean slow;
 
+    /** One that stutters answers at once after each late answer, which proves nothing. */
+    long lateAt = NEVER;
+
     boolean prompted;
     long retryMillis = RETRY_MILLIS;
 
@@ -272,7 +275,9 @@ public final class MajorityWatcher implements AutoCloseable {
     server.spokeAt = Math.max(server.spokeAt, spokeAt);
     long mayBeHeld = waitedOut || !atOnce ? ReadProtocol.WATCH_MILLIS : 0;
     server.slow = now - askedAt - mayBeHeld > MAX_ROUND_TRIP_MILLIS;
-    if (!server.slow) {
+    if (server.slow) {
+      server.lateAt = now;
+    } else if (now - server.lateAt > CALL_MILLIS) {
       server.heardAt = now;
     }
     server.answeredCall = Math.max(server.answeredCall, call);
