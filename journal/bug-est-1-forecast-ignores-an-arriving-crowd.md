@@ -21,6 +21,7 @@ under half of the walkers keep a vector, and most have yet to set out. Widening 
 
 **A crowd that is about to leave.** In the first minutes after a final whistle nothing stored shows it, and the range still missed. What is stored does show that the crowd was not there some hours ago.
 So `Gathering` compares the newest epoch with the starts of two earlier hours, and the range holds a crowd that has doubled the people there leaving within 15 minutes, unless it is still growing.
+Around the emptying stadium, 15 minutes ahead at 400,000 phones, the range went from holding 73 to 77% to 100%, and from 121 to 142% wide to 171%. As it fills, it went from 70 to 77% wide to 89%.
 `aCrowdThatHasGatheredMayLeave`, in `AreaEstimateTest` and `PlaceForecastAnswerTest`, failed without it.
 
 **What can't be mended.** The value can't know the minute of the whistle: the same objects are stored whether the crowd leaves then or in an hour. Nor can a crowd that was there before the data began, or five hours ago, be told from residents.

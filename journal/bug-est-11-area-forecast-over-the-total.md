@@ -10,3 +10,4 @@
 
 **A crowd that has just stopped.** One that grew for five minutes and stopped within the last was still taken to grow: 19,044 for 6,090. Now growth is dropped from the value once 30 s have brought none where more than chance was due
 (`Course.stopped`), and stays in the range. `AreaEstimateTest.aCrowdThatStoppedGrowingSoManyEpochsAgoStays` failed without it. A stop that is newer, or ends a trickle, can't be told from the holdback's noise; the range holds it.
+It sometimes takes a lull for a stop: as Port Ansel's stadium fills, at 4 million phones, the error went from 0.23 / 0.44 of that of the same as now to 0.28 / 0.49.

@@ -16,4 +16,5 @@ Adding the reach to the other errors widened every range in a small city, until 
 **What is left.** The value is as it was. The area's part goes by its share of the tiles, so a small, crowded area gets too little: `AreaEstimateTest.phonesWithNoPositionMayBeInTheCitysCentre` is expected to fail.
 Going by its share of the people needs the epoch's total, which a manifest does not have.
 
-**Cost.** Wider ranges where many tiles are blank.
+**Cost.** Wider ranges where many tiles are blank. In the study's rows of 100 answers or more, no median width of those present changed. Its rows at 4 million phones were measured with the reach still added to the other errors,
+which moved no such row's share in range by more than 0.3 points.
