@@ -8,6 +8,9 @@
 
 **Fix.** The ledger records its catalog from the start. Settings that would alter epochs that it has published give only their revocations, and the live catalog goes on above their version, so that other nodes with those settings take it.
 
+The `v-ops` tester, a model, then showed it with an empty ledger, which has published nothing. That now passes over its settings if half of the servers hold epochs that they would alter
+(`ClosedPlacesTest.soDoTheSettingsOfEveryProxyOfAnEmptyLedger`).
+
 **Tests.** `ClosedPlacesTest.aProxysSettingsBringBackOnlyRevocations`, and the gateway's `RestoreTest.norFromItsOwnSettings`.
 
 **Cost.** One entry in a new ledger.

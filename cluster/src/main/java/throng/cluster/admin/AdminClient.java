@@ -34,6 +34,7 @@ import throng.protocol.AdminProtocol.Current;
 /** An operator's client of a running cluster. Its methods block, and any thread may call them. */
 public final class AdminClient implements Closeable {
   private static final long TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_REDRAFTS = 10;
 
   /** Enough for the ledger to elect a leader, and for a change to reach every gateway. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -167,9 +168,19 @@ public final class AdminClient implements Closeable {
    */
   public Catalog change(Function<Current, CatalogDraft> edit) throws IOException {
     Current current = current();
+    int redrafts = 0;
     while (true) {
       Catalog proposal = edit.apply(current).build();
-      current = propose(proposal);
+      try {
+        current = propose(proposal);
+      } catch (IllegalArgumentException refused) {
+        // In a replay, the slot that it was drafted for may have begun meanwhile.
+        long slot = current.firstFreeSlot();
+        current = current();
+        if (current.firstFreeSlot() == slot || ++redrafts > MAX_REDRAFTS) {
+          throw refused;
+        }
+      }
       if (current.catalog().equals(proposal)) {
         return proposal;
       }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
@@ -66,9 +67,21 @@ final class CatalogArbiter {
     if (wanted == null || !ledgers.equals(asked)) {
       asked = ledgers;
       revocations = revocations.plus(ledgers);
-      wanted = choose(ledgers, state.sealedByItsCatalog());
+      Optional<Catalog> live = state.catalog() == null ? inPlaceOfSettings() : Optional.empty();
+      wanted = live.orElseGet(() -> choose(ledgers, state.sealedByItsCatalog()));
     }
     return wanted;
+  }
+
+  /** An empty ledger begins with its settings, unless those alone would alter stored epochs. */
+  private Optional<Catalog> inPlaceOfSettings() {
+    if (shown.values().stream().anyMatch(each -> each.version() >= settings.version())
+        || !isRefuted(settings, settings)) {
+      return Optional.empty();
+    }
+    return shown.values().stream()
+        .max(Comparator.comparingLong(this::support).thenComparingLong(Catalog::version))
+        .map(live -> revocations.applyTo(live).withVersion(settings.version() + 1));
   }
 
   /** A version below the ledger's never wins, so a choice that has been made stands. */

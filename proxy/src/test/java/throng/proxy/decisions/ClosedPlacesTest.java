@@ -44,6 +44,19 @@ class ClosedPlacesTest {
   }
 
   @Test
+  void soDoTheSettingsOfEveryProxyOfAnEmptyLedger() {
+    propose(catalog(2, SQUARE));
+    assertCounts(cluster, LATER * 10_000);
+    loseTheLedger(cluster);
+    cluster.world.setCatalog(catalog(3, retired, "edge"));
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(4, SQUARE, "edge"));
+  }
+
+  @Test
   void aLedgerThatIsLostAgainTakesNoChangeOfEpochsThatMostServersHold() {
     propose(catalog(2, SQUARE));
     assertAnOldDiskMisleadsNoEmptyLedger();
