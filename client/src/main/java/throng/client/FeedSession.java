@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.View;
+import throng.client.wire.Rows;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -35,9 +36,6 @@ final class FeedSession {
 
   /** A feed that stands still this long may miss reports. */
   private static final long STALL_MILLIS = 1000;
-
-  /** A report that is older than its carry by more says little of who is on, or where. */
-  private static final long NOTICE_MILLIS = 300_000;
 
   final ReportAccumulator accumulator;
   final ProxyMetadata proxies;
@@ -128,8 +126,8 @@ final class FeedSession {
       return;
     }
     if (refusal == Verdict.LATE
-        && now - timeMillis <= proxies.rules().carryMillis() + NOTICE_MILLIS) {
-      accumulator.addNotice(phone, now, latitude, longitude);
+        && now - timeMillis <= proxies.rules().carryMillis() + Rows.NOTICE_MILLIS) {
+      accumulator.addNotice(phone, timeMillis, now, latitude, longitude);
     } else {
       lateness.noteUnnamed();
     }

@@ -141,15 +141,18 @@ final class ReportAccumulator {
   }
 
   /** Adds a {@linkplain Rows notice} of a report that was just refused: one a phone and epoch. */
-  synchronized void addNotice(long phone, long nowMillis, int latitude, int longitude) {
+  synchronized void addNotice(
+      long phone, long timeMillis, long nowMillis, int latitude, int longitude) {
     long epoch = Math.max(epochs.at(nowMillis), firstOpen());
     if (epoch != noticedIn) {
       noticed = new HashSet<>();
       noticedIn = epoch;
     }
     if (admits(phone, epoch) && noticed.add(phone)) {
-      int time = Rows.NOTICE + (int) Math.max(0, nowMillis - epochs.startMillis(epoch));
-      parcelOf(phone).add(0, phone, latitude, longitude, 0, 0, time);
+      long refused = Math.max(nowMillis, epochs.startMillis(epoch));
+      int time = Rows.NOTICE + (int) (refused - epochs.startMillis(epoch));
+      int age = (int) Math.max(0, refused - timeMillis);
+      parcelOf(phone).add(0, phone, latitude, longitude, age >>> Short.SIZE, (char) age, time);
       added();
     }
   }

@@ -20,7 +20,7 @@ import throng.model.Epochs;
  *
  * <p>A row may also be a <i>notice</i>, that the feed has refused a report of its phone as late. It
  * counts nowhere, and only tells coverage that the phone is on. Its time is {@link #NOTICE} plus
- * that of the refusal.
+ * that of the refusal. Its speed and heading are the high and low half of the report's age then.
  */
 public final class Rows {
   public static final int BYTES = 24;
@@ -39,6 +39,9 @@ public final class Rows {
 
   /** No report is nearly as old, so a proxy that knows no notices refuses one as late. */
   public static final int NOTICE = Integer.MIN_VALUE;
+
+  /** A report that is older than its carry by more says little of who is on, and gets no notice. */
+  public static final int NOTICE_MILLIS = 300_000;
 
   private final byte[] bytes;
 

@@ -27,6 +27,7 @@ import throng.model.Output;
  * @param failing the sources whose silent phones were missing, rising
  * @param denseTiles the tiles with k or more phones, rising
  * @param forgotVisitors whether named places count their visitors afresh from this epoch
+ * @param keptGone whether the tables kept the last times of phones that had switched off
  * @param memory null if an earlier release made the decision
  */
 public record Decision(
@@ -37,6 +38,7 @@ public record Decision(
     ImmutableIntArray failing,
     ImmutableIntArray denseTiles,
     boolean forgotVisitors,
+    boolean keptGone,
     @Nullable CoverageMemory memory) {
   /** The layout that this release writes. Ledger entries and states give it as their version. */
   static final int VERSION = 3;
@@ -46,6 +48,7 @@ public record Decision(
 
   private static final int HAS_MEMORY = 1;
   private static final int FORGOT_VISITORS = 2;
+  private static final int KEPT_GONE = 4;
 
   /**
    * One shard's part.
@@ -69,7 +72,7 @@ public record Decision(
             .toList();
     ImmutableIntArray failing = before.failing();
     return new Decision(
-        manifest, shards, 0, failing, failing, ImmutableIntArray.of(), false, memory);
+        manifest, shards, 0, failing, failing, ImmutableIntArray.of(), false, false, memory);
   }
 
   /** Without the bulk of its memory, which only the next epoch's sealer needs. */
@@ -89,7 +92,15 @@ public record Decision(
   private Decision withMemory(UnaryOperator<CoverageMemory> change) {
     CoverageMemory changed = memory == null ? null : change.apply(memory);
     return new Decision(
-        manifest, shards, catalog, failedBefore, failing, denseTiles, forgotVisitors, changed);
+        manifest,
+        shards,
+        catalog,
+        failedBefore,
+        failing,
+        denseTiles,
+        forgotVisitors,
+        keptGone,
+        changed);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */
@@ -130,7 +141,10 @@ public record Decision(
       out.unsigned(shard.holders.size());
       shard.holders.forEach(name -> out.unsigned(names.indexOf(name)));
     }
-    out.unsigned((memory == null ? 0 : HAS_MEMORY) | (forgotVisitors ? FORGOT_VISITORS : 0));
+    out.unsigned(
+        (memory == null ? 0 : HAS_MEMORY)
+            | (forgotVisitors ? FORGOT_VISITORS : 0)
+            | (keptGone ? KEPT_GONE : 0));
     if (memory != null) {
       memory.write(out);
     }
@@ -168,11 +182,19 @@ public record Decision(
       }
       shards.add(new Shard(parcels, base, table, phones, List.copyOf(holders)));
     }
-    int flags = version > 2 ? in.upTo(HAS_MEMORY | FORGOT_VISITORS) : 0;
+    int flags = version > 2 ? in.upTo(HAS_MEMORY | FORGOT_VISITORS | KEPT_GONE) : 0;
     boolean forgot = (flags & FORGOT_VISITORS) != 0;
     CoverageMemory memory = (flags & HAS_MEMORY) != 0 ? CoverageMemory.read(in) : null;
     return new Decision(
-        manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles, forgot, memory);
+        manifest,
+        List.copyOf(shards),
+        catalog,
+        failedBefore,
+        failing,
+        denseTiles,
+        forgot,
+        (flags & KEPT_GONE) != 0,
+        memory);
   }
 
   /** Version 1 has the attempt's name, a bit for each tile, and each shard's digest. */
@@ -184,7 +206,7 @@ public record Decision(
       shards.add(new Shard(in.signed(), NONE, NONE, 0, List.of()));
     }
     ImmutableIntArray none = ImmutableIntArray.of();
-    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, null);
+    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null);
   }
 
   private static void writeRising(ImmutableIntArray values, Output out) {

@@ -300,6 +300,7 @@ public final class ReportHolder {
         now - startedAt,
         reports != null && reports.missed(),
         !shedder.hasRoomForVisitors(tables.visitorBytes()),
+        shedder.hasRoomForGonePhones(),
         shedder.shares(),
         sources.progress(),
         sources.turnedAway(),

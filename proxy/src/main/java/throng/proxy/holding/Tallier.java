@@ -93,7 +93,8 @@ final class Tallier {
             decision.catalog(),
             decision.admitted(),
             decision.failedBefore().toArray(),
-            decision.forgotVisitors());
+            decision.forgotVisitors(),
+            decision.keptGone());
     int largest =
         jobs.stream()
             .mapToInt(job -> decision.shards().get(job.shard()).phones())

@@ -1,5 +1,6 @@
 package throng.proxy.phones;
 
+import com.google.common.primitives.Longs;
 import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
 import throng.proxy.wire.ProxyProtocol.Terms;
@@ -37,11 +38,35 @@ record ScanWindow(long epoch, int start, int oldest, int end, int admitted) {
     return 1 + (int) (fromMiddle(rowTime - Rows.NOTICE) - oldest) / length();
   }
 
+  /** When the report was made that a notice stands for. It can't be one that still stands. */
+  int timeOfNoticed(int rowTime, int ageMillis) {
+    long time = fromMiddle(rowTime - Rows.NOTICE) - Integer.toUnsignedLong(ageMillis);
+    return (int) Longs.constrainToRange(time, oldestNoticed(), oldest - 1);
+  }
+
+  /** The earliest report of which a feed gives notice. */
+  int oldestNoticed() {
+    return oldest + start - Rows.NOTICE_MILLIS;
+  }
+
   /**
-   * Whether a report is so late that it counts in this epoch alone, and may not last to the next.
+   * In how many epochs, from this one on, a report shows its phone to be on. A late one may run out
+   * before the next comes: if it counts in this epoch alone, or the phone reports seldom.
+   *
+   * @param before the time of the phone's report before it
    */
-  boolean nearlyTooLate(int time) {
-    return time < start && time - length() < oldest;
+  int epochsOfReport(int time, int before) {
+    long interval = (long) time - before;
+    if (time >= start) {
+      return 0;
+    }
+    if (time - length() < oldest) {
+      return epochsOfNotice(Rows.NOTICE);
+    }
+    // A phone that reports less often than once a carry comes and goes without any lag.
+    return interval > end - oldest
+        ? 0
+        : Math.min(epochsOfNotice(Rows.NOTICE), (int) (interval + length() - 1) / length());
   }
 
   int length() {

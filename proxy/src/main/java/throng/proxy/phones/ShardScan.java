@@ -23,8 +23,9 @@ import throng.proxy.places.Visits;
 /**
  * One pass over a shard's last table and its new reports, both in the order of their phones. For
  * each phone the newest report wins. The phone is then in a cell, or nowhere, or has fallen silent,
- * or is on but kept out: its reports come nearly too late, or its feed has given {@linkplain Rows
- * notice} that they are.
+ * or is on but kept out: its reports run out before the next come, or its feed has given
+ * {@linkplain Rows notice} that they are too late. A copy of a report that was heard before keeps
+ * nobody out.
  */
 final class ShardScan {
   /** The position of a phone that has left. No service area holds it, however it is widened. */
@@ -33,8 +34,11 @@ final class ShardScan {
   /** In place of a position's time: it has had no position for an hour. */
   private static final int NO_FIX = Integer.MIN_VALUE;
 
+  /** In place of a position's time: it has switched off, and only its last time is kept. */
+  private static final int GONE = Integer.MIN_VALUE + 1;
+
   /** In place of a position's time: it was already silent in the epoch before. */
-  private static final int SILENT = Integer.MIN_VALUE + 1;
+  private static final int SILENT = Integer.MIN_VALUE + 2;
 
   private static final int NO_ROW = -1;
 
@@ -124,7 +128,14 @@ final class ShardScan {
         noticed = Math.max(0, ((int) table[old.at + TIMES] & ((1 << NOTICE_BITS) - 1)) - ageEpochs);
         old.advance();
       }
+      int heardBefore = heardTime;
+      if (fixTime == GONE) {
+        known = false;
+        fixTime = NO_FIX;
+        heardTime = Integer.MIN_VALUE;
+      }
       boolean reported = false;
+      boolean repeated = false;
       int notice = NO_ROW;
       int winner = NO_ROW;
       for (; reports[at + RANK] == rank; at += WORDS) {
@@ -141,12 +152,11 @@ final class ShardScan {
           known = true;
         }
         reported = true;
+        repeated |= time == heardBefore;
+        noticed = Math.max(noticed, window.epochsOfReport(time, heardTime));
         if (time > heardTime) {
           heardTime = time;
           source = high(reports[at + MOTION]);
-        }
-        if (window.nearlyTooLate(time) && high(reports[at + MOTION]) == source) {
-          noticed = Math.max(noticed, window.epochsOfNotice(Rows.NOTICE));
         }
         if (high(reports[at + POSITION]) == Rows.NO_POSITION) {
           outcomes.refuse(row, Verdict.INACCURATE);
@@ -163,8 +173,18 @@ final class ShardScan {
         }
       }
       motion = pack(source, (int) motion);
-      if (notice != NO_ROW) {
-        noticed = Math.max(noticed, window.epochsOfNotice(high(reports[notice + TIMES])));
+      int newest = Math.max(heardTime, heardBefore);
+      if (repeated && heardTime == heardBefore) {
+        // A copy has come as far as its last report, so its notices were of no lag.
+        noticed = 0;
+      } else if (notice != NO_ROW) {
+        int rowTime = high(reports[notice + TIMES]);
+        int time = window.timeOfNoticed(rowTime, (int) reports[notice + MOTION]);
+        // An older report may be a copy's, but also the first of a phone that has fallen behind.
+        if (time > newest || noticed > 0 || heardTime >= window.oldest()) {
+          noticed = Math.max(noticed, window.epochsOfNotice(rowTime));
+          newest = Math.max(newest, time);
+        }
       }
       if (fixTime >= window.oldest()) {
         sources.addPhone(source);
@@ -172,14 +192,18 @@ final class ShardScan {
         next.add(rank, inside ? position : LEFT, motion, times(fixTime, heardTime, noticed));
       } else if (heardTime >= window.oldest() && (fixTime != SILENT || reported)) {
         countNowhere(rank, position, motion, fixTime, heardTime, noticed);
-      } else if (notice != NO_ROW && high(reports[notice + POSITION]) != Rows.NO_POSITION) {
+      } else if (noticed > 0
+          && notice != NO_ROW
+          && high(reports[notice + POSITION]) != Rows.NO_POSITION) {
         // The notice may be a late copy's, which must not take a failing source's phones over.
         int owner = known && isFailing(source) ? source : high(reports[notice + MOTION]);
-        keepOut(rank, reports[notice + POSITION], owner, noticed);
+        keepOut(rank, reports[notice + POSITION], owner, newest, noticed);
       } else if (fixTime != NO_FIX && noticed > 0) {
-        keepOut(rank, position, source, noticed);
-      } else if (fixTime != NO_FIX) {
-        miss(rank, position, source, fixTime == SILENT, heardTime);
+        keepOut(rank, position, source, newest, noticed);
+      } else if (fixTime != NO_FIX && (fixTime != SILENT || isFailing(source))) {
+        miss(rank, position, source, heardTime);
+      } else {
+        keepTime(rank, newest);
       }
     }
   }
@@ -240,11 +264,13 @@ final class ShardScan {
   }
 
   /** Misses a phone that is known to be on, however its source fares. */
-  private void keepOut(long rank, long position, int source, int noticed) {
+  private void keepOut(long rank, long position, int source, int heardTime, int noticed) {
     long cell = grid.cellAt((int) position, high(position));
-    if (cell >= 0) {
+    if (cell < 0) {
+      keepTime(rank, heardTime);
+    } else {
       sources.addRefusedPhone(source, grid.tileOfCell(cell));
-      next.add(rank, position, pack(source, 0), times(SILENT, window.oldest() - 1, noticed));
+      next.add(rank, position, pack(source, 0), times(SILENT, heardTime, noticed));
     }
   }
 
@@ -252,18 +278,24 @@ final class ShardScan {
    * Remembers a silent phone for one epoch, and then for as long as its source is failing. Only the
    * sealer knows whether it is, and only after the scan.
    */
-  private void miss(long rank, long position, int source, boolean silentBefore, int heardTime) {
-    if (silentBefore && !isFailing(source)) {
+  private void miss(long rank, long position, int source, int heardTime) {
+    long cell = grid.cellAt((int) position, high(position));
+    if (cell < 0) {
+      keepTime(rank, heardTime);
       return;
     }
-    long cell = grid.cellAt((int) position, high(position));
-    if (cell >= 0) {
-      sources.addAbsentPhone(source, grid.tileOfCell(cell));
-      if (heardTime < -MISSING_MILLIS) {
-        sources.addExpiredPhone(source);
-      } else {
-        next.add(rank, position, pack(source, 0), times(SILENT, heardTime, 0));
-      }
+    sources.addAbsentPhone(source, grid.tileOfCell(cell));
+    if (heardTime < -MISSING_MILLIS) {
+      sources.addExpiredPhone(source);
+    } else {
+      next.add(rank, position, pack(source, 0), times(SILENT, heardTime, 0));
+    }
+  }
+
+  /** Keeps of a phone only what tells a late copy of its reports from a new one. */
+  private void keepTime(long rank, int heardTime) {
+    if (context.terms().keepsGone() && heardTime >= window.oldestNoticed()) {
+      next.add(rank, 0, 0, times(GONE, heardTime, 0));
     }
   }
 }

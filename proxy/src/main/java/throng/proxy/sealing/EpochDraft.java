@@ -33,11 +33,12 @@ record EpochDraft(
     Parameters parameters,
     Catalog catalog,
     LedgerState before,
-    boolean forgetsVisitors) {
+    boolean forgetsVisitors,
+    boolean keepsGone) {
   private static final double NEARLY_ALL = 0.99;
 
   EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
-    this(epoch, admitted, parameters, catalog, before, false);
+    this(epoch, admitted, parameters, catalog, before, false, false);
   }
 
   /**
@@ -48,7 +49,8 @@ record EpochDraft(
     boolean forgets =
         inventories.stream().anyMatch(Inventory::visitorsFull)
             && !before.lastDecision().map(Decision::forgotVisitors).orElse(false);
-    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets);
+    boolean roomy = inventories.stream().allMatch(Inventory::tablesRoomy);
+    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets, roomy);
   }
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
@@ -64,7 +66,13 @@ record EpochDraft(
 
   Terms terms() {
     return new Terms(
-        epoch, rules(), catalog.version(), admitted, before.failing().toArray(), forgetsVisitors);
+        epoch,
+        rules(),
+        catalog.version(),
+        admitted,
+        before.failing().toArray(),
+        forgetsVisitors,
+        keepsGone);
   }
 
   Headcount lastHeadcount() {

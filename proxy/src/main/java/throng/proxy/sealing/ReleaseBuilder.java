@@ -140,6 +140,7 @@ final class ReleaseBuilder {
             missing.failing(),
             dense,
             draft.forgetsVisitors(),
+            draft.keepsGone(),
             dark.memory());
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }

@@ -79,6 +79,7 @@ public final class ProxyProtocol {
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
    * @param visitorsFull the named places' visitors take more of its memory than they may
+   * @param tablesRoomy its tables can spare memory for phones that have switched off
    * @param admitted as in its {@link Heartbeat}
    * @param feeds what each feed last told it
    * @param turnedAway the sources some of whose reports it refused unread
@@ -95,6 +96,7 @@ public final class ProxyProtocol {
       long uptimeMillis,
       boolean missed,
       boolean visitorsFull,
+      boolean tablesRoomy,
       Map<Long, Integer> admitted,
       List<Progress> feeds,
       List<Integer> turnedAway,
@@ -113,12 +115,19 @@ public final class ProxyProtocol {
    * @param admitted the share of phones that is not shed
    * @param failing the sources whose silent phones were missing in the epoch before, rising
    * @param forgetsVisitors named places count their visitors afresh from this epoch, to free memory
+   * @param keepsGone the tables keep the last time of a phone that has switched off
    */
   public record Terms(
-      long epoch, Rules rules, long catalog, int admitted, int[] failing, boolean forgetsVisitors) {
+      long epoch,
+      Rules rules,
+      long catalog,
+      int admitted,
+      int[] failing,
+      boolean forgetsVisitors,
+      boolean keepsGone) {
     /** Terms that forget nobody. */
     public Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing) {
-      this(epoch, rules, catalog, admitted, failing, false);
+      this(epoch, rules, catalog, admitted, failing, false, true);
     }
   }
 

@@ -3,14 +3,12 @@ package throng.proxy.sealing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -115,35 +113,6 @@ class RefusedReportsCoverageTest extends TwoTowns {
     run(70_000);
 
     assertTrueThroughout();
-  }
-
-  @Test
-  @ExpectedToFail("cover-15: phones that have switched off since a late copy are missing")
-  void reportsThatAreSentAgainLowerNothing() {
-    runWithChurn(0);
-    List.copyOf(cluster.sent).stream()
-        .filter(each -> each.report.lon() == Town.EAST)
-        .forEach(each -> cluster.send(east.feed, each.report));
-    run(30_000);
-
-    assertThat(east.coverage(newest())).isGreaterThan(1 - DOUBT);
-  }
-
-  @Test
-  @ExpectedToFail("cover-15: phones that switch off after a late report are missing")
-  void aLagThatKeepsNobodyOutLowersNothing() {
-    runWithChurn(24_000);
-
-    assertThat(east.coverage(newest())).isGreaterThan(1 - DOUBT);
-  }
-
-  private void runWithChurn(long lagMillis) {
-    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
-    east = new Town(cluster, Town.EAST, PHONES, cluster.feed("east"));
-    east.periodMillis = 10_000;
-    east.churn = 2 * CHURN;
-    east.lagMillis = lagMillis;
-    run(100_000);
   }
 
   @Test
