@@ -1,5 +1,6 @@
 package throng.client;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -143,13 +144,15 @@ final class ReportAccumulator {
   /** Adds a {@linkplain Rows notice} of a report that was just refused: one a phone and epoch. */
   synchronized void addNotice(
       long phone, long timeMillis, long nowMillis, int latitude, int longitude) {
-    long epoch = Math.max(epochs.at(nowMillis), firstOpen());
+    // It goes with the late reports that are taken, which may show that it was of a copy.
+    long epoch = firstOpen() == Epochs.NONE ? epochs.at(nowMillis) : firstOpen();
     if (epoch != noticedIn) {
       noticed = new HashSet<>();
       noticedIn = epoch;
     }
     if (admits(phone, epoch) && noticed.add(phone)) {
-      long refused = Math.max(nowMillis, epochs.startMillis(epoch));
+      long refused =
+          Longs.constrainToRange(nowMillis, epochs.startMillis(epoch), epochs.endMillis(epoch) - 1);
       int time = Rows.NOTICE + (int) (refused - epochs.startMillis(epoch));
       int age = (int) Math.max(0, refused - timeMillis);
       parcelOf(phone).add(0, phone, latitude, longitude, age >>> Short.SIZE, (char) age, time);

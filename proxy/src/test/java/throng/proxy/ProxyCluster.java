@@ -113,9 +113,18 @@ public final class ProxyCluster {
 
   /** As {@link #withDefaults}, with three proxies, 10 s epochs and another grace. */
   public static ProxyCluster withGrace(long seed, long graceMillis) {
+    return ofThree(seed, BOUNDS, graceMillis);
+  }
+
+  /** As {@link #withDefaults}, with three proxies, 10 s epochs and another service area. */
+  public static ProxyCluster within(long seed, Bounds bounds) {
+    return ofThree(seed, bounds, 1000);
+  }
+
+  private static ProxyCluster ofThree(long seed, Bounds bounds, long graceMillis) {
     Parameters parameters =
         new Parameters(
-            BOUNDS, K, 100, 400, List.of(1.4), 10_000, graceMillis, 3_600_000, ClockSource.WALL);
+            bounds, K, 100, 400, List.of(1.4), 10_000, graceMillis, 3_600_000, ClockSource.WALL);
     return new ProxyCluster(seed, "   ", parameters.withHoldback(0.05), 1 << 24, Long.MAX_VALUE);
   }
 

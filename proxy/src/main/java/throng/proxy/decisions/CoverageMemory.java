@@ -6,9 +6,12 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import throng.model.Epochs;
@@ -23,16 +26,16 @@ import throng.model.Output;
  * @param sources those whose phones the tables have, or should have, by rising id
  * @param unknownThrough no epoch up to this one has a coverage
  * @param catalog as it was in the {@code released} epoch
- * @param crowds the phones, counted or missing, of each crowded tile when coverage was last known
- * @param dark the tiles whose crowd is missing, though no table remembers it any more
+ * @param crowds the phones, counted or missing, of each crowded ground when coverage was last known
+ * @param dark the ground whose crowd is missing, though no table remembers it any more
  */
 public record CoverageMemory(
     long released,
     List<Source> sources,
     long unknownThrough,
     Certificates.Mark catalog,
-    SortedMap<Integer, Integer> crowds,
-    SortedMap<Integer, DarkTile> dark) {
+    SortedMap<Ground, Integer> crowds,
+    SortedMap<Ground, DarkTile> dark) {
   public static final CoverageMemory NONE =
       new CoverageMemory(
           Epochs.NONE,
@@ -148,7 +151,7 @@ public record CoverageMemory(
   }
 
   /**
-   * A tile whose crowd is missing.
+   * A crowd that is missing.
    *
    * @param back the epoch in which it reported again, or {@link Epochs#NONE}
    * @param certificates those of the sources that may have had the crowd
@@ -196,7 +199,7 @@ public record CoverageMemory(
   }
 
   public CoverageMemory withTiles(
-      SortedMap<Integer, Integer> otherCrowds, SortedMap<Integer, DarkTile> otherDark) {
+      SortedMap<Ground, Integer> otherCrowds, SortedMap<Ground, DarkTile> otherDark) {
     return new CoverageMemory(released, sources, unknownThrough, catalog, otherCrowds, otherDark);
   }
 
@@ -211,10 +214,29 @@ public record CoverageMemory(
     out.signed(released).signed(unknownThrough).unsigned(sources.size());
     sources.forEach(each -> each.write(out));
     out.unsigned(catalog.revoked()).unsigned(catalog.nodes());
-    out.unsigned(crowds.size());
-    crowds.forEach((tile, phones) -> out.unsigned(tile).unsigned(phones));
-    out.unsigned(dark.size());
-    dark.forEach((tile, each) -> each.write(out.unsigned(tile)));
+    writeByGround(crowds, out, phones -> out.unsigned(phones));
+    writeByGround(dark, out, each -> each.write(out));
+  }
+
+  private static <T> void writeByGround(
+      SortedMap<Ground, T> values, Output out, Consumer<T> write) {
+    out.unsigned(values.size());
+    Ground last = Ground.NONE;
+    for (Map.Entry<Ground, T> each : values.entrySet()) {
+      each.getKey().write(out, last);
+      write.accept(each.getValue());
+      last = each.getKey();
+    }
+  }
+
+  private static <T> SortedMap<Ground, T> readByGround(Input in, Function<Input, T> read) {
+    SortedMap<Ground, T> values = new TreeMap<>();
+    Ground last = Ground.NONE;
+    for (int left = in.length(); left > 0; left--) {
+      last = Ground.read(in, last);
+      values.put(last, read.apply(in));
+    }
+    return values;
   }
 
   static CoverageMemory read(Input in) {
@@ -225,14 +247,8 @@ public record CoverageMemory(
       sources.add(Source.read(in));
     }
     Certificates.Mark catalog = new Certificates.Mark(number(in), number(in));
-    SortedMap<Integer, Integer> crowds = new TreeMap<>();
-    for (int left = in.length(); left > 0; left--) {
-      crowds.put(number(in), number(in));
-    }
-    SortedMap<Integer, DarkTile> dark = new TreeMap<>();
-    for (int left = in.length(); left > 0; left--) {
-      dark.put(number(in), DarkTile.read(in));
-    }
+    SortedMap<Ground, Integer> crowds = readByGround(in, CoverageMemory::number);
+    SortedMap<Ground, DarkTile> dark = readByGround(in, DarkTile::read);
     return new CoverageMemory(released, sources, unknownThrough, catalog, crowds, dark);
   }
 

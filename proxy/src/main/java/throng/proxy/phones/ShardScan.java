@@ -174,8 +174,8 @@ final class ShardScan {
       }
       motion = pack(source, (int) motion);
       int newest = Math.max(heardTime, heardBefore);
-      if (repeated && heardTime == heardBefore) {
-        // A copy has come as far as its last report, so its notices were of no lag.
+      if (heardTime >= window.start() || (repeated && heardTime == heardBefore)) {
+        // It reports in time, or a copy has come as far as its last report. So it does not lag.
         noticed = 0;
       } else if (notice != NO_ROW) {
         int rowTime = high(reports[notice + TIMES]);

@@ -1,28 +1,32 @@
 package throng.proxy.sealing;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import throng.client.wire.Shedding;
 import throng.model.Epochs;
 import throng.model.Grid;
-import throng.model.Rules;
 import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.CoverageMemory.DarkTile;
+import throng.proxy.decisions.Ground;
 
 /**
- * Keeps a dead feed's town missing once the tables no longer remember its phones. A crowded tile
- * that has next to no phones left is then <i>dark</i>: its crowd stays missing, as a number, until
- * a carry after the tile reports again, or until its feeds' certificates are revoked. Each choice
- * is made on a noisy number.
+ * Keeps a dead feed's town missing once the tables no longer remember its phones. A crowd's {@link
+ * Ground} that has next to no phones left is then <i>dark</i>: its crowd stays missing, as a
+ * number, until a carry after the ground reports again, or until its feeds' certificates are
+ * revoked. Each choice is made on a noisy number.
  */
 final class DarkTiles {
-  /** A crowd is so many times k, and its tile is dark with under one phone in so many of it. */
-  private static final int CROWD = 20;
+  /** Ground is dark with under one phone in so many of its crowd. */
+  private static final int FEW = 20;
 
   /** Noise of this many deviations does not light up a tile that has nobody. */
   private static final int DEVIATIONS = 3;
@@ -35,7 +39,7 @@ final class DarkTiles {
   private final TileNoise noise;
   private final Map<Integer, Integer> present;
   private final SortedMap<Integer, Double> missingByTile;
-  private final SortedMap<Integer, DarkTile> dark = new TreeMap<>();
+  private final SortedMap<Ground, DarkTile> dark = new TreeMap<>();
   private final CoverageMemory memory;
 
   DarkTiles(
@@ -50,27 +54,14 @@ final class DarkTiles {
     this.present = present;
     missingByTile = new TreeMap<>(missing.byTile());
     CoverageMemory before = missing.before();
-    before.dark().forEach((tile, was) -> follow(tile, was, missing.revoked()));
+    before.dark().forEach((ground, was) -> follow(ground, was, missing.revoked()));
     if (!missing.givenUp().isEmpty()) {
-      before.crowds().forEach((tile, phones) -> darken(tile, phones, missing.givenUp()));
+      before.crowds().forEach((ground, phones) -> darken(ground, phones, missing.givenUp()));
     }
-    missing
-        .expiring()
-        .forEach(
-            (tile, each) ->
-                darken(tile, unshed(noise.shownTile(tile, each.phones())), each.certificates()));
-    dark.forEach(
-        (tile, each) ->
-            missingByTile.merge(
-                tile, Math.max(0, admitted(each.phones()) - counted(tile)), Math::max));
-    memory =
-        missing
-            .memory(this::leavesAHole)
-            .withTiles(missing.known() ? crowds() : before.crowds(), dark);
-  }
-
-  static boolean isCrowd(long phones, Rules rules) {
-    return phones >= (long) CROWD * rules.k();
+    darkenExpiring(missing.expiring());
+    SortedMap<Ground, Integer> crowds = missing.known() ? crowds() : before.crowds();
+    dark.forEach(this::miss);
+    memory = missing.memory(this::leavesAHole).withTiles(crowds, dark);
   }
 
   /** The missing phones that the tables remember, and those of the dark tiles. */
@@ -82,46 +73,76 @@ final class DarkTiles {
     return memory;
   }
 
-  private void darken(int tile, int phones, Set<Integer> certificates) {
-    DarkTile was = dark.getOrDefault(tile, new DarkTile(0, Epochs.NONE, Set.of()));
-    if (phones > 0 && !reports(tile, phones)) {
+  /** Phones that are too few to show in their tiles may still show in their quarter. */
+  private void darkenExpiring(Map<Integer, DarkTile> expiring) {
+    Map<Integer, Integer> shown = new HashMap<>();
+    Map<Integer, Integer> thin = new HashMap<>();
+    expiring.forEach(
+        (tile, each) -> {
+          int phones = noise.shownTile(tile, each.phones());
+          shown.put(Grid.tilePatch(tile), unshed(phones));
+          thin.put(tile, phones > 0 ? 0 : each.phones());
+        });
+    byPatch(thin, grid::quarterPatch)
+        .forEach((patch, phones) -> shown.put(patch, unshed(noise.shownPatch(patch, phones))));
+    Crowds.byGround(grid, Maps.filterValues(shown, phones -> phones > 0))
+        .forEach(
+            (ground, phones) ->
+                darken(
+                    ground,
+                    phones,
+                    ground.tiles(grid).stream()
+                        .flatMap(tile -> Stream.ofNullable(expiring.get(tile)))
+                        .flatMap(each -> each.certificates().stream())
+                        .collect(Collectors.toSet())));
+  }
+
+  private void darken(Ground ground, int phones, Set<Integer> certificates) {
+    DarkTile was = dark.getOrDefault(ground, new DarkTile(0, Epochs.NONE, Set.of()));
+    List<Integer> tiles = ground.tiles(grid);
+    if (!tiles.isEmpty() && !reports(tiles, phones)) {
       Set<Integer> all = Sets.union(was.certificates(), certificates);
-      dark.put(tile, new DarkTile(Math.max(phones, was.phones()), Epochs.NONE, all));
+      dark.put(ground, new DarkTile(Math.max(phones, was.phones()), Epochs.NONE, all));
     }
   }
 
-  private void follow(int tile, DarkTile last, Set<Integer> revoked) {
+  private void follow(Ground ground, DarkTile last, Set<Integer> revoked) {
     DarkTile was =
         new DarkTile(last.phones(), last.back(), Sets.difference(last.certificates(), revoked));
-    if (was.certificates().isEmpty()) {
+    List<Integer> tiles = ground.tiles(grid);
+    if (was.certificates().isEmpty() || tiles.isEmpty()) {
       return;
     }
-    if (!reports(tile, was.phones())) {
-      dark.put(tile, was.backIn(Epochs.NONE));
+    if (!reports(tiles, was.phones())) {
+      dark.put(ground, was.backIn(Epochs.NONE));
     } else if (was.back() == Epochs.NONE) {
-      dark.put(tile, was.backIn(draft.epoch()));
+      dark.put(ground, was.backIn(draft.epoch()));
     } else if (draft.carriesFrom(was.back())) {
-      dark.put(tile, was);
+      dark.put(ground, was);
     }
   }
 
-  private boolean reports(int tile, int crowd) {
-    return noise.counted(Grid.tilePatch(tile), counted(tile))
-        > admitted(crowd) / CROWD + DEVIATIONS * noise.sd();
+  /** Spreads those of a crowd over its ground that are neither counted nor missing there yet. */
+  private void miss(Ground ground, DarkTile crowd) {
+    List<Integer> tiles = ground.tiles(grid);
+    double missed = tiles.stream().mapToDouble(tile -> missingByTile.getOrDefault(tile, 0.0)).sum();
+    double rest = Math.max(0, admitted(crowd.phones()) - counted(tiles) - missed);
+    tiles.forEach(tile -> missingByTile.merge(tile, rest / tiles.size(), Double::sum));
   }
 
-  private SortedMap<Integer, Integer> crowds() {
-    SortedMap<Integer, Double> all = new TreeMap<>(missingByTile);
+  private boolean reports(List<Integer> tiles, int crowd) {
+    int first = tiles.get(0);
+    int patch = tiles.size() == 1 ? Grid.tilePatch(first) : grid.quarterPatch(first);
+    return noise.counted(patch, counted(tiles)) > admitted(crowd) / FEW + DEVIATIONS * noise.sd();
+  }
+
+  private SortedMap<Ground, Integer> crowds() {
+    Map<Integer, Double> all = new HashMap<>(missingByTile);
     present.forEach((tile, phones) -> all.merge(tile, (double) phones, Double::sum));
-    SortedMap<Integer, Integer> crowds = new TreeMap<>();
-    all.forEach(
-        (tile, phones) -> {
-          int unshed = unshed(noise.shownTile(tile, phones));
-          if (isCrowd(unshed, draft.rules())) {
-            crowds.put(tile, unshed);
-          }
-        });
-    return crowds;
+    return Crowds.ofTiles(
+        grid,
+        draft.rules(),
+        Maps.transformEntries(all, (tile, phones) -> unshed(noise.shownTile(tile, phones))));
   }
 
   /** Whether these missing phones outnumber the counted ones in some tile or quarter. */
@@ -154,8 +175,8 @@ final class DarkTiles {
     return (int) ((long) phones * Shedding.ALL / draft.admitted());
   }
 
-  private int counted(int tile) {
-    return present.getOrDefault(tile, 0);
+  private int counted(List<Integer> tiles) {
+    return tiles.stream().mapToInt(tile -> present.getOrDefault(tile, 0)).sum();
   }
 
   private double admitted(int phones) {

@@ -1,13 +1,14 @@
 package throng.proxy.sealing;
 
+import com.google.common.collect.Maps;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import throng.model.Box;
 import throng.model.ClockSource;
 import throng.model.EpochCoverage.District;
-import throng.model.EpochCoverage.Patch;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
@@ -18,8 +19,9 @@ import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.CoverageMemory.DarkTile;
 import throng.proxy.decisions.CoverageMemory.Source;
 import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.Ground;
 
-/** The memory that an epoch's coverage starts from, in that epoch's own tiles. */
+/** The memory that an epoch's coverage starts from. */
 final class LastMemory {
   private LastMemory() {}
 
@@ -28,35 +30,27 @@ final class LastMemory {
     if (last == null || !(last.totals() instanceof EpochTotals.V2 totals)) {
       return CoverageMemory.NONE;
     }
-    CoverageMemory memory =
-        draft
-            .before()
-            .lastDecision()
-            .map(Decision::memory)
-            .orElseGet(() -> fromManifest(draft, totals, last.headcount()));
-    if (totals.rules().bounds().equals(draft.rules().bounds())
-        && totals.rules().version() == draft.rules().version()) {
-      return memory;
-    }
-    Grid from = draft.parameters().grid(totals.rules());
-    Grid to = draft.parameters().grid(draft.rules());
-    return memory.withTiles(moved(memory.crowds(), from, to), moved(memory.dark(), from, to));
+    return draft
+        .before()
+        .lastDecision()
+        .map(Decision::memory)
+        .orElseGet(() -> fromManifest(draft, totals, last.headcount()));
   }
 
   /** All that storage knows: how many phones there were, and where most of them were missing. */
   private static CoverageMemory fromManifest(
       EpochDraft draft, EpochTotals.V2 totals, Headcount headcount) {
-    SortedMap<Integer, DarkTile> dark = new TreeMap<>();
+    Grid grid = draft.parameters().grid(totals.rules());
+    Map<Integer, Integer> missing = new HashMap<>();
     for (District part : totals.coverage().districts()) {
-      for (Patch patch : part.patches()) {
-        int tile = Grid.tileOfPatch(patch.patch());
-        if (part.missing() > part.present()
-            && patch.patch() == Grid.tilePatch(tile)
-            && DarkTiles.isCrowd(patch.phones(), draft.rules())) {
-          dark.put(tile, new DarkTile(patch.phones(), Epochs.NONE, Set.of(Certificates.LOST)));
-        }
+      if (part.missing() > part.present()) {
+        part.patches().forEach(patch -> missing.put(patch.patch(), patch.phones()));
       }
     }
+    SortedMap<Ground, DarkTile> dark =
+        Maps.transformValues(
+            Crowds.ofPatches(grid, draft.rules(), missing),
+            phones -> new DarkTile(phones, Epochs.NONE, Set.of(Certificates.LOST)));
     // A replay's feeds are run again by hand, so none is waited for.
     boolean closed = draft.parameters().clock() == ClockSource.FEED;
     // Nor is any after an upgrade: that ledger is sound, and only had no list of sources.
@@ -70,24 +64,5 @@ final class LastMemory {
         Certificates.Mark.of(draft.catalog()),
         new TreeMap<>(),
         dark);
-  }
-
-  /** Drops the tiles that are no longer served. */
-  static <T> SortedMap<Integer, T> moved(SortedMap<Integer, T> tiles, Grid from, Grid to) {
-    SortedMap<Integer, T> moved = new TreeMap<>();
-    tiles.forEach(
-        (tile, value) -> {
-          Box box = from.servedTileBox(tile);
-          double longitude = from.longitude(((double) box.west() + box.east()) / 2);
-          double latitude = from.latitude(((double) box.south() + box.north()) / 2);
-          long cell =
-              to.cellAt(
-                  (int) (longitude * Grid.UNITS_PER_DEGREE),
-                  (int) (latitude * Grid.UNITS_PER_DEGREE));
-          if (cell >= 0) {
-            moved.put(to.tileOfCell(cell), value);
-          }
-        });
-    return moved;
   }
 }

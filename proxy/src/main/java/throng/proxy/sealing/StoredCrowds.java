@@ -1,18 +1,18 @@
 package throng.proxy.sealing;
 
-import com.google.common.collect.Maps;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.model.Epochs;
+import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.Rules;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.Certificates;
 import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.CoverageMemory.Source;
+import throng.proxy.decisions.Ground;
 import throng.proxy.storage.TileWeightReader;
 
 /**
@@ -27,7 +27,7 @@ final class StoredCrowds {
   private boolean reading;
   private @Nullable Read read;
 
-  private record Read(long epoch, Rules rules, SortedMap<Integer, Integer> crowds) {}
+  private record Read(long epoch, Rules rules, SortedMap<Ground, Integer> crowds) {}
 
   StoredCrowds(NodeContext context) {
     this.context = context;
@@ -64,9 +64,8 @@ final class StoredCrowds {
                 .read(lost.heard(), lost.phones()),
             tiles -> {
               reading = false;
-              SortedMap<Integer, Integer> crowds =
-                  new TreeMap<>(Maps.filterValues(tiles, users -> DarkTiles.isCrowd(users, rules)));
-              read = new Read(lost.heard(), rules, crowds);
+              Grid grid = draft.parameters().grid(rules);
+              read = new Read(lost.heard(), rules, Crowds.ofTiles(grid, rules, tiles));
             },
             failure -> {
               reading = false;

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.model.Box;
+import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.proxy.ProxyCluster;
@@ -42,16 +43,12 @@ final class Town {
 
   private final ProxyCluster cluster;
   private final double longitude;
-  private final Grid grid;
-  private final Box tile;
 
   Town(ProxyCluster cluster, double longitude, int phones, @Nullable Feed feed) {
     this.cluster = cluster;
     this.longitude = longitude;
     this.phones = phones;
     this.feed = feed;
-    grid = cluster.parameters.grid(cluster.parameters.initialRules());
-    tile = grid.servedTileBox(grid.nearestTile(grid.x(longitude), grid.y(LATITUDE)));
   }
 
   static void run(long millis, Town... towns) {
@@ -63,8 +60,12 @@ final class Town {
 
   /** The coverage of its tile. */
   double coverage(Manifest manifest) {
+    Grid grid = cluster.parameters.grid(((EpochTotals.V2) manifest.totals()).rules());
+    Box tile = grid.servedTileBox(grid.nearestTile(grid.x(longitude), grid.y(LATITUDE)));
     return ProxyCluster.coverage(manifest)
-        .of(district -> share(grid.districtBox(district)), patch -> share(grid.patchBox(patch)));
+        .of(
+            district -> share(tile, grid.districtBox(district)),
+            patch -> share(tile, grid.patchBox(patch)));
   }
 
   private void report() {
@@ -81,7 +82,7 @@ final class Town {
     }
   }
 
-  private double share(Box box) {
+  private static double share(Box tile, Box box) {
     double width = Math.min(box.east(), tile.east()) - Math.max(box.west(), tile.west());
     double height = Math.min(box.north(), tile.north()) - Math.max(box.south(), tile.south());
     return Math.max(0, width)
