@@ -23,7 +23,7 @@ The decision records that, so a standby makes the same table.
 
 | Case | Why the proxies can't know | Test, expected to fail |
 |---|---|---|
-| A copy that takes some epochs, or never ends. A phone that is counted when the copy reaches it, and switches off before the copy has its last report, is missing for a carry. | Until then its input is that of a feed that [started again with a lag](bug-cover-14-restarted-feed-that-lags.md), or of a phone whose clock fell behind. Ignoring such notices was built, and read 1 for a true 0.8 as a lag began. | `norDoThoseThatAreSentAgainSlowly` |
+| A copy that takes some epochs, or never ends. A phone that is counted when the copy reaches it, and switches off before the copy has its last report, is missing for a carry. | Until then its input is that of a feed that [started again with a lag](bug-cover-14-restarted-feed-that-lags.md), or of a phone whose clock fell behind. A build that ignored late reports older than the phone's newest read 1 for a true 0.8 as a lag began. | `norDoThoseThatAreSentAgainSlowly` |
 | Under a lag, phones switch off and none on. | Take two towns with the same reports up to 24 s ago. In one, 7% more phones have switched on since. The proxies have the same input, and the truths are 1 and 0.93. | `aLagThatKeepsNobodyOutLowersNothing` |
 
 The second test first had as many phones switching on as off, and expected 1. That was wrong: the lag keeps the new ones out.
