@@ -19,3 +19,6 @@ Marking each phone as missing for an hour keeps those that switched off during a
 
 **Cost.** Phones that switch off during a source's fault, or in the carry after it, are missing until that carry ends. Where the feed has said how many reports it lost, no more phones than that are
 (`aFeedThatLosesAFewReportsIsNotShortOfAllWhoSwitchOff`).
+
+**What stays.** A feed is back for 10 s, and half of its phones are still silent. They may report in the next 20 s, or never: the input is the same, and the truths are 0.5 and 1.
+Only null is right for both, and null is for every area at once, so each hiccup of one feed would take all estimates. It errs low. `CoverageLimitsTest.aFeedThatIsBackLacksNoPhonesThatHaveSwitchedOff` is expected to fail.

@@ -7,10 +7,13 @@
 | A successor brought back the larger of a dead feed's two towns. The other read 0 at coverage 1. | Over half made the source replaced, and dark tiles needed 400 phones. | A source is not replaced while its missing outnumber the counted in any tile or quarter. | `aSuccessorThatLacksAThinTownDoesNotEmptyIt` |
 | Replacing one feed made a passing train's tile dark for good, on another feed. | Any write-off darkened every tile that had just emptied. | A replacement darkens nothing. After the hour, only tiles of that source's own missing phones can be dark. The list of crowds is used only if forgotten phones never came back. | `aCrowdThatMovesOnIsNotMissedWhenAnotherFeedIsReplaced` |
 | A feed that sent every 20 s read 0.92, and a 2 s pause gave 0.945, with 1.5% of phones switching off in each epoch. A resent 503 gave 0.955. | Any trouble made a source fail for a carry, and all who switched off meanwhile were missing. | A short trouble lasts only if it silenced 1% more of the source's phones than usual, or 5% until that is known. The ledger keeps the usual number. | `aFeedThatSendsInBatchesIsNotFailingBetweenThem`, `aShortPauseThatKeepsNobodyOutIsOverAtOnce`, `aShortSilenceThatKeepsOutAFewPhonesShowsThem`; none for the 503 |
-| After an upgrade, coverage stayed null for an hour if 1% fewer phones reported. | An older ledger was taken for a lost one. | It waits one carry. | None; the tester's script |
+| After an upgrade, coverage stayed null for an hour if 1% fewer phones reported. | An older ledger was taken for a lost one. | It waited one carry. That is undone; see below. | |
 
 The first tests had no phone that ever switched off or moved, so they could not see the price of erring low.
 
 **What it costs.** A trouble shorter than the carry that keeps out under 1% of a source's phones shows only while it lasts. That is 5% for a source that sends in batches, or has not been well for a carry:
 it has no epoch that shows how many phones usually switch off, and a silence looks the same from outside.
-A feed that dies during the upgrade itself is not missed, since the older ledger lists no sources.
+A batch that drops 4% of the phones is the same input as 4% switching off. `CoverageLimitsTest.aFeedThatSendsInBatchesLacksAFewPhonesThatItDropped` is expected to fail.
+
+**The upgrade.** With a wait of one carry, a feed that did not come back from the upgrade left its town at 0 and coverage 1, since the older ledger lists no sources. An upgrade stops every feed, so that is likely enough.
+An older ledger is again taken for a lost one (`LastMemoryTest`). Coverage is then null for up to an hour, once, if 1% fewer phones report; `cert revoke` ends it sooner.

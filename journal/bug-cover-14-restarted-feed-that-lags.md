@@ -6,7 +6,7 @@
 
 **Cause.** While a table had a phone, it ignored notices from any other source, lest a late copy of a feed take its phones over. The closed source was not failing, so nobody missed them.
 
-**Fix.** Any source's notice holds. The phone passes to that source unless its own is failing.
+**Fix.** Any source's notice holds. The phone passes to that source unless its own is failing, and [not in the epoch in which it runs out](bug-cover-19-a-late-copy-takes-a-silent-feeds-phones.md).
 
 **Test.** `RefusedReportsCoverageTest.aFeedThatIsClosedAndStartsAgainWithALagLacksItsTown` failed before the fix.
 

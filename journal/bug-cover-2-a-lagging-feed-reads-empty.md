@@ -24,5 +24,9 @@ missing unless it is counted. So is one whose report comes in the last epoch tha
 **Cost.** An open feed whose every phone really switches off at once is taken to have failed. Close it instead. A late report costs the proxies a row, once a phone and epoch, and
 a feed or JSON request with such rows ends only when their epoch is published. If 1% of an area's phones are always too late, CAMARA has no answer there.
 
-**Limits.** Late reports can make [phones that have switched off missing](bug-cover-15-late-reports-lower-coverage.md). A report that counts in two epochs is taken to be in time,
-so a lag of 15 to 20 s can cost phones that report every 30 s without showing. As such a lag ends, one epoch's coverage can be 0.04 too high.
+**A small lag.** A report that counted in two epochs was taken to be in time. With phones that report every 30 s, a lag of 12 s then read 1 for a true 0.8.
+A report that misses its own epoch now shows its phone to be on for as long as the phone's last interval. Holding every such phone for a carry would lower coverage after each second try, within the budget.
+`LateCopiesAndLagsTest.aSmallLagLacksThePhonesThatSeldomReport` failed before.
+
+**What stays.** If only some of a feed's phones start to lag, nothing tells them from phones that have switched off until their first late report comes. The same holds if a lag ends by skipping reports.
+`CoverageLimitsTest.phonesThatStartToLagAreMissingAtOnce` is expected to fail. Late reports can also make [phones that have switched off missing](bug-cover-15-late-reports-lower-coverage.md).

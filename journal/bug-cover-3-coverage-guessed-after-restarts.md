@@ -26,12 +26,17 @@ The checker's new `UnknownCoverageCheck` fails an unknown within the budget or p
 **Cost.** After two proxies restart, no area has a coverage, an estimate or a CAMARA answer for 40 s at the defaults. If a feed died with them, or the ledger was lost and the city has shrunk by 1%, that can be an hour.
 A window that holds one such epoch has none either. Ledger entries and states are version 3, so proxies of versions 2 and 3 can't run together.
 
-**What it still can't tell.**
+**A thin town.** After the hour, a town with under about 100 phones in each tile read 0 at coverage 1. Such tiles are now [remembered together](bug-leak-13-widening-splits-a-dark-tile.md), by squares of 4 × 4.
+`DarkGroundTest.aTownThatIsThinInEachTileStaysMissingUntilItReports` shows it. Crowds are read back from storage in their own epoch's tiles, so a change of the service area no longer loses them.
 
-- If the whole ledger is lost, it knows only what storage has. A feed that dies in that same outage, with under 1% of all phones, is not missed: that looks like a crowd that has moved on.
-  Nor is a larger one after the hour, if the service area changed meanwhile or that epoch's blocks are lost.
-- After the hour, phones in tiles of under about 100 are not kept, or 20 k if the tables were lost, nor those in tiles where other feeds go on reporting.
-- A successor that takes only some of a town's phones, but over half of the dead feed's, looks like the rest switching off.
-- If the tables are lost and a feed never returns, a crowded tile that has really emptied meanwhile reads as missing, until it has phones again.
+**What it still can't tell.** Each case has a twin that gives the proxies the same input. The tests are in `CoverageLimitsTest`, and expected to fail.
+
+| Case | Its twin | Test |
+|---|---|---|
+| A feed with under 1% of all phones dies as the whole ledger is lost. | Its crowd has moved on, and the city's total has drifted. Storage knows no sources. | `aSmallFeedThatDiesWithTheLedgerIsMissed` |
+| After the hour, a dead feed's phones are not kept where other feeds report, or under about 100 in a square of 4 × 4 tiles. If the tables were lost, it takes 20 k, in tiles of about 100. | A trial feed was ended with Ctrl-C, or its phones come through another under other names. Fewer than the holdback can't be kept at all. | `aTownWithTwoFeedsGoesOnLackingTheDeadOnes` |
+| A successor takes only some of a town's phones, but over half of the dead feed's. | The rest have switched off, and must not keep coverage low. | `aSuccessorThatLacksAThirdOfTheTownShowsIt` |
+
+If the tables are lost and a feed never returns, a crowded tile that has really emptied meanwhile reads as missing, until it has phones again.
 
 [cover-12](bug-cover-12-regressions-of-the-new-coverage.md) has what a tester found in this design.

@@ -16,3 +16,6 @@ cut a uniform loss in two wherever it lay near a band's edge, and each part hide
 **Test.** `TownCoverageTest.aDeadFeedShowsInItsOwnTownAndNotInTheOther`. The class's other cases hold each town to its own truth.
 
 **Cost.** During a partial outage storage learns which part a patch is in, which is one more noisy view of it. A loss is still spread over a tile, and over a district's unlisted phones.
+
+**What stays.** The proxies know each missing phone's cell, so this is a limit of the format, and no finer one was built. Each finer patch would hide up to 100 phones of its own, and be one more noisy view of a place.
+`CoverageLimitsTest.aLossShowsInItsOwnPartOfATile` is expected to fail.

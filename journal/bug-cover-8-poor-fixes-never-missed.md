@@ -11,3 +11,6 @@
 **Test.** `SilentPhonesTest.aPhoneWhoseLastFixesWerePoorIsMissedWhereItLastWas`.
 
 **Cost.** Such a position stays in two proxies' memory for as long as a missing phone's does. A phone that has had no good fix for an hour is still in no area's coverage.
+
+**What stays.** Nobody knows where that phone is, and it is in no region's count either: only the total lacks it. Keeping an exact position for longer would make it a guess.
+`SilentPhonesTest.aPhoneWithNoGoodFixForAnHourIsMissed` is expected to fail.

@@ -17,4 +17,5 @@ and lasts while it silences phones. No more than that share of the source's phon
 
 **Tests.** `TownCoverageTest.aFeedThatRunsBehindOrAheadLacksThePhonesThatItRefuses`, an hour ahead. `RefusedReportsCoverageTest`, and `LossesTest.anInputWhoseWantedRowsAreAllInvalidFails`.
 
-**Limits.** Phones that were refused from the start are never missed. Nor is a share that creeps up by under 1% an epoch. In a long trouble the missing are placed among all of the source's silent phones.
+**Limits.** A feed that refuses everything from its start makes coverage [unknown](bug-cover-18-a-next-run-that-refuses-everything.md). In one that delivers others, phones that were refused from the start are never missed:
+the proxies get only a number of rows, as they do for stray copies that keep nobody out. `CoverageLimitsTest.phonesWhoseClocksAreAheadFromTheStartAreMissing` is expected to fail. Nor is a share that creeps up by under 1% an epoch. In a long trouble the missing are placed among all of the source's silent phones.

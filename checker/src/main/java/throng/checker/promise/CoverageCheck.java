@@ -95,6 +95,10 @@ public final class CoverageCheck {
 
   /** A cold cluster may lose reports, and their phones are then all new to it. */
   private Set<Long> lostWhileWarmingUp() {
+    phones.values().stream()
+        .limit(WARM_UP_EPOCHS)
+        .forEach(
+            each -> findings.count("kept_out_while_warming_up", each.count(Presence.KEPT_OUT)));
     return phones.entrySet().stream()
         .limit(WARM_UP_EPOCHS)
         .filter(epoch -> epoch.getValue().count(Presence.KEPT_OUT) > 0)

@@ -41,6 +41,7 @@ import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.EpochSummary;
 import throng.protocol.Notice;
 import throng.protocol.PublishProtocol;
+import throng.protocol.ReadProtocol;
 
 /**
  * Checks all that the trusted side sent to storage: P5, P6, and when P1 began to hold. A message
@@ -64,6 +65,7 @@ public final class TrafficCheck implements Consumer<Message> {
   private final Grid grid;
   private final Findings findings;
   private final NoticeCheck notices;
+  private final ReadBackCheck readsBack;
 
   private final Map<Part, Long> blockMillis = new HashMap<>();
   private final Map<Part, Digest> digests = new HashMap<>();
@@ -82,6 +84,7 @@ public final class TrafficCheck implements Consumer<Message> {
     grid = parameters.grid(parameters.initialRules());
     this.findings = findings;
     notices = new NoticeCheck(servers, findings);
+    readsBack = new ReadBackCheck(epochMillis, findings);
   }
 
   /** Takes the messages in the order in which they were passed on. */
@@ -116,6 +119,7 @@ public final class TrafficCheck implements Consumer<Message> {
       List<TimeInterval> ledgerLost) {
     acknowledgedMillis.forEach(this::checkDurableBy);
     manifests.values().forEach(this::checkChain);
+    readsBack.finish(manifests);
     digests.forEach(
         (part, digest) -> {
           StoredEpoch epoch = stored.get(part.epoch());
@@ -203,6 +207,10 @@ public final class TrafficCheck implements Consumer<Message> {
       request(PublishProtocol.TIP, message);
     } else if (method == PublishProtocol.CLOCK.id()) {
       request(PublishProtocol.CLOCK, message);
+    } else if (method == ReadProtocol.SUMMARIES.id()) {
+      readsBack.onSummaries(request(ReadProtocol.SUMMARIES, message), message.millis());
+    } else if (method == ReadProtocol.BLOCKS.id()) {
+      readsBack.onBlocks(request(ReadProtocol.BLOCKS, message), message.millis());
     } else {
       throw new IllegalArgumentException("a call of method " + method);
     }

@@ -67,6 +67,9 @@ public record CoverageMemory(
       long peak,
       boolean closed,
       long forgottenIn) {
+    private static final int HURT = 1;
+    private static final int EVEN = 2;
+
     /** A source that is well. Until it names a certificate, it is taken for that one's JSON. */
     public static Source of(int id, long first, long heard, long phones, boolean closed) {
       return new Source(
@@ -104,19 +107,28 @@ public record CoverageMemory(
     private void write(Output out) {
       out.signed(id).signed(certificate).signed(first).signed(heard);
       out.unsigned(trouble.owed).unsigned(trouble.lost).unsigned(trouble.unnamed);
-      out.unsigned(trouble.hurt ? 1 : 0);
+      out.unsigned((trouble.hurt ? HURT : 0) | (usual.even ? EVEN : 0));
       out.unsigned(usual.absent).signed(usual.from).signed(usual.through).signed(usual.unnamed);
       out.unsigned(phones).unsigned(peak).unsigned(closed ? 1 : 0).signed(forgottenIn);
     }
 
     private static Source read(Input in) {
+      int id = (int) in.signed();
+      int certificate = (int) in.signed();
+      long first = in.signed();
+      long heard = in.signed();
+      int owed = number(in);
+      int lost = number(in);
+      int unnamed = number(in);
+      int flags = in.upTo(HURT | EVEN);
       return new Source(
-          (int) in.signed(),
-          (int) in.signed(),
-          in.signed(),
-          in.signed(),
-          new Trouble(number(in), number(in), number(in), in.upTo(1) == 1),
-          new Usual(in.unsigned(), in.signed(), in.signed(), (int) in.signed()),
+          id,
+          certificate,
+          first,
+          heard,
+          new Trouble(owed, lost, unnamed, (flags & HURT) != 0),
+          new Usual(
+              in.unsigned(), in.signed(), in.signed(), (int) in.signed(), (flags & EVEN) != 0),
           in.unsigned(),
           in.unsigned(),
           in.upTo(1) == 1,
@@ -145,9 +157,10 @@ public record CoverageMemory(
    * @param through the last of that run
    * @param unnamed the reports that it refuses without a notice, for 10,000 that it delivers;
    *     negative until it has delivered any
+   * @param even whether its last epoch had reports from each tenth of an epoch
    */
-  public record Usual(long absent, long from, long through, int unnamed) {
-    private static final Usual UNKNOWN = new Usual(0, Epochs.NONE, Epochs.NONE, -1);
+  public record Usual(long absent, long from, long through, int unnamed, boolean even) {
+    private static final Usual UNKNOWN = new Usual(0, Epochs.NONE, Epochs.NONE, -1, false);
   }
 
   /**

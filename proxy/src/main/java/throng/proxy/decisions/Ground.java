@@ -36,12 +36,13 @@ public record Ground(long west, long south, long width, long height) implements 
     if (!grid.holds((int) (west + width / 2), (int) (south + height / 2))) {
       return List.of();
     }
-    long x = west - units(grid.longitude(0));
-    long y = south - units(grid.latitude(0));
-    return IntStream.rangeClosed(grid.tileRowAt(y), grid.tileRowAt(y + height - 1))
+    double x = (double) (west - units(grid.longitude(0)));
+    double y = (double) (south - units(grid.latitude(0)));
+    return IntStream.rangeClosed(grid.tileRowAt(y), grid.tileRowAt(y + (double) (height - 1)))
         .flatMap(
             row ->
-                IntStream.rangeClosed(grid.tileInRow(row, x), grid.tileInRow(row, x + width - 1)))
+                IntStream.rangeClosed(
+                    grid.tileInRow(row, x), grid.tileInRow(row, x + (double) (width - 1))))
         .boxed()
         .toList();
   }

@@ -58,6 +58,54 @@ final class ShardScan {
   private final PhoneTable.Builder next;
   private int phones;
 
+  /** The phone that the scan has come to. */
+  private static final class Phone {
+    long position;
+    int velocity;
+    int source;
+    int fixTime;
+    int heardTime;
+
+    /** Its last time in the table, even if it has gone; and then also that of a new notice. */
+    int newest;
+
+    int noticed;
+    boolean known;
+    boolean reported;
+    boolean repeated;
+    int notice;
+    int winner;
+
+    void clear() {
+      position = 0;
+      velocity = 0;
+      source = 0;
+      fixTime = NO_FIX;
+      heardTime = Integer.MIN_VALUE;
+      newest = Integer.MIN_VALUE;
+      noticed = 0;
+      known = false;
+      reported = false;
+      repeated = false;
+      notice = NO_ROW;
+      winner = NO_ROW;
+    }
+
+    void load(long[] table, int at, int ageMillis, int ageEpochs) {
+      long times = table[at + TIMES];
+      newest = ((int) times >> NOTICE_BITS) - ageMillis;
+      known = high(times) != GONE;
+      if (known) {
+        position = table[at + POSITION];
+        velocity = (int) table[at + MOTION];
+        source = high(table[at + MOTION]);
+        fixTime = high(times) - (high(times) > SILENT ? ageMillis : 0);
+        heardTime = newest;
+        noticed = Math.max(0, ((int) times & ((1 << NOTICE_BITS) - 1)) - ageEpochs);
+      }
+    }
+  }
+
   /**
    * Adds to {@code sources}, and to {@code keys} if given: one for each phone that is in a cell.
    */
@@ -86,7 +134,7 @@ final class ShardScan {
 
   EpochScanner.Scanned run(List<HeldParcel> parcels, SortedReports reports) {
     PhoneTable base = input.base();
-    parcels.forEach(parcel -> sources.addRows(parcel.source(), parcel.size()));
+    parcels.forEach(parcel -> sources.addRows(parcel, window.length()));
     reports.sort(input.shard(), parcels, window, outcomes);
     long age =
         base == null
@@ -103,6 +151,7 @@ final class ShardScan {
   private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
     long[] table = old.words;
     int ageEpochs = ageMillis / window.length();
+    Phone phone = new Phone();
     int at = 0;
     for (long rank;
         (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
@@ -111,100 +160,97 @@ final class ShardScan {
         old.advance();
         continue;
       }
-      long position = 0;
-      long motion = 0;
-      int source = 0;
-      int fixTime = NO_FIX;
-      int heardTime = Integer.MIN_VALUE;
-      int noticed = 0;
-      boolean known = table[old.at + RANK] == rank;
-      if (known) {
-        position = table[old.at + POSITION];
-        motion = table[old.at + MOTION];
-        source = high(motion);
-        fixTime = high(table[old.at + TIMES]);
-        fixTime -= fixTime > SILENT ? ageMillis : 0;
-        heardTime = ((int) table[old.at + TIMES] >> NOTICE_BITS) - ageMillis;
-        noticed = Math.max(0, ((int) table[old.at + TIMES] & ((1 << NOTICE_BITS) - 1)) - ageEpochs);
+      phone.clear();
+      if (table[old.at + RANK] == rank) {
+        phone.load(table, old.at, ageMillis, ageEpochs);
         old.advance();
       }
-      int heardBefore = heardTime;
-      if (fixTime == GONE) {
-        known = false;
-        fixTime = NO_FIX;
-        heardTime = Integer.MIN_VALUE;
-      }
-      boolean reported = false;
-      boolean repeated = false;
-      int notice = NO_ROW;
-      int winner = NO_ROW;
       for (; reports[at + RANK] == rank; at += WORDS) {
-        int time = high(reports[at + TIMES]);
-        int row = (int) reports[at + TIMES];
-        if (Rows.isNotice(time)) {
-          outcomes.refuse(row, Verdict.LATE);
-          sources.addNotice(high(reports[at + MOTION]));
-          notice = at;
-          continue;
-        }
-        if (!known) {
-          sources.addNewPhone(high(reports[at + MOTION]));
-          known = true;
-        }
-        reported = true;
-        repeated |= time == heardBefore;
-        noticed = Math.max(noticed, window.epochsOfReport(time, heardTime));
-        if (time > heardTime) {
-          heardTime = time;
-          source = high(reports[at + MOTION]);
-        }
-        if (high(reports[at + POSITION]) == Rows.NO_POSITION) {
-          outcomes.refuse(row, Verdict.INACCURATE);
-        } else if (time <= fixTime) {
-          outcomes.refuse(row, Verdict.DUPLICATE);
-        } else {
-          if (winner != NO_ROW) {
-            outcomes.refuse(winner, Verdict.DUPLICATE);
-          }
-          winner = row;
-          fixTime = time;
-          position = reports[at + POSITION];
-          motion = reports[at + MOTION];
-        }
+        take(phone, reports, at);
       }
-      motion = pack(source, (int) motion);
-      int newest = Math.max(heardTime, heardBefore);
-      if (heardTime >= window.start() || (repeated && heardTime == heardBefore)) {
-        // It reports in time, or a copy has come as far as its last report. So it does not lag.
-        noticed = 0;
-      } else if (notice != NO_ROW) {
-        int rowTime = high(reports[notice + TIMES]);
-        int time = window.timeOfNoticed(rowTime, (int) reports[notice + MOTION]);
-        // An older report may be a copy's, but also the first of a phone that has fallen behind.
-        if (time > newest || noticed > 0 || heardTime >= window.oldest()) {
-          noticed = Math.max(noticed, window.epochsOfNotice(rowTime));
-          newest = Math.max(newest, time);
-        }
+      weighLateness(phone, reports);
+      settle(rank, phone, reports);
+    }
+  }
+
+  private void take(Phone phone, long[] reports, int at) {
+    int time = high(reports[at + TIMES]);
+    int row = (int) reports[at + TIMES];
+    int source = high(reports[at + MOTION]);
+    if (Rows.isNotice(time)) {
+      outcomes.refuse(row, Verdict.LATE);
+      sources.addNotice(source);
+      phone.notice = at;
+      return;
+    }
+    if (!phone.known) {
+      sources.addNewPhone(source);
+      phone.known = true;
+    }
+    phone.reported = true;
+    phone.repeated |= time == phone.newest;
+    phone.noticed = Math.max(phone.noticed, window.epochsOfReport(time, phone.heardTime));
+    if (time > phone.heardTime) {
+      phone.heardTime = time;
+      phone.source = source;
+    }
+    if (high(reports[at + POSITION]) == Rows.NO_POSITION) {
+      outcomes.refuse(row, Verdict.INACCURATE);
+    } else if (time <= phone.fixTime) {
+      outcomes.refuse(row, Verdict.DUPLICATE);
+    } else {
+      if (phone.winner != NO_ROW) {
+        outcomes.refuse(phone.winner, Verdict.DUPLICATE);
       }
-      if (fixTime >= window.oldest()) {
-        sources.addPhone(source);
-        boolean inside = locate(rank, position, (int) motion, fixTime, winner);
-        next.add(rank, inside ? position : LEFT, motion, times(fixTime, heardTime, noticed));
-      } else if (heardTime >= window.oldest() && (fixTime != SILENT || reported)) {
-        countNowhere(rank, position, motion, fixTime, heardTime, noticed);
-      } else if (noticed > 0
-          && notice != NO_ROW
-          && high(reports[notice + POSITION]) != Rows.NO_POSITION) {
-        // The notice may be a late copy's, which must not take a failing source's phones over.
-        int owner = known && isFailing(source) ? source : high(reports[notice + MOTION]);
-        keepOut(rank, reports[notice + POSITION], owner, newest, noticed);
-      } else if (fixTime != NO_FIX && noticed > 0) {
-        keepOut(rank, position, source, newest, noticed);
-      } else if (fixTime != NO_FIX && (fixTime != SILENT || isFailing(source))) {
-        miss(rank, position, source, heardTime);
-      } else {
-        keepTime(rank, newest);
+      phone.winner = row;
+      phone.fixTime = time;
+      phone.position = reports[at + POSITION];
+      phone.velocity = (int) reports[at + MOTION];
+    }
+  }
+
+  /** Works out for how long a phone's late reports show it to be on. */
+  private void weighLateness(Phone phone, long[] reports) {
+    boolean onlyRepeated = phone.repeated && phone.heardTime == phone.newest;
+    phone.newest = Math.max(phone.newest, phone.heardTime);
+    if (phone.heardTime >= window.start() || onlyRepeated) {
+      // It reports in time, or a copy has come as far as its last report. So it does not lag.
+      phone.noticed = 0;
+    } else if (phone.notice != NO_ROW) {
+      int rowTime = high(reports[phone.notice + TIMES]);
+      int time = window.timeOfNoticed(rowTime, (int) reports[phone.notice + MOTION]);
+      // An older report may be a copy's, but also the first of a phone that has fallen behind.
+      if (time > phone.newest || phone.noticed > 0 || phone.heardTime >= window.oldest()) {
+        phone.noticed = Math.max(phone.noticed, window.epochsOfNotice(rowTime));
+        phone.newest = Math.max(phone.newest, time);
       }
+    }
+  }
+
+  private void settle(long rank, Phone phone, long[] reports) {
+    long motion = pack(phone.source, phone.velocity);
+    int fixTime = phone.fixTime;
+    if (fixTime >= window.oldest()) {
+      sources.addPhone(phone.source);
+      boolean inside = locate(rank, phone.position, phone.velocity, fixTime, phone.winner);
+      long times = times(fixTime, phone.heardTime, phone.noticed);
+      next.add(rank, inside ? phone.position : LEFT, motion, times);
+    } else if (phone.heardTime >= window.oldest() && (fixTime != SILENT || phone.reported)) {
+      countNowhere(rank, phone.position, motion, fixTime, phone.heardTime, phone.noticed);
+    } else if (phone.noticed > 0
+        && phone.notice != NO_ROW
+        && high(reports[phone.notice + POSITION]) != Rows.NO_POSITION) {
+      // A late copy must not take a failing source's phones over. Whether it fails shows only
+      // after the scan in which they run out.
+      boolean stays = phone.known && (fixTime != SILENT || isFailing(phone.source));
+      int owner = stays ? phone.source : high(reports[phone.notice + MOTION]);
+      keepOut(rank, reports[phone.notice + POSITION], owner, phone.newest, phone.noticed);
+    } else if (fixTime != NO_FIX && phone.noticed > 0) {
+      keepOut(rank, phone.position, phone.source, phone.newest, phone.noticed);
+    } else if (fixTime != NO_FIX && (fixTime != SILENT || isFailing(phone.source))) {
+      miss(rank, phone.position, phone.source, phone.heardTime);
+    } else {
+      keepTime(rank, phone.newest);
     }
   }
 

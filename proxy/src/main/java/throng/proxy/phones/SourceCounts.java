@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import throng.client.wire.Rows;
 import throng.proxy.wire.ProxyProtocol.SourceCount;
 
 /** What a scan finds of each source, from which the sealer tells whose phones are missing. */
@@ -12,6 +13,7 @@ final class SourceCounts {
 
   private static final class Counts {
     long rows;
+    int tenths;
     long notices;
     long phones;
     long newPhones;
@@ -20,8 +22,14 @@ final class SourceCounts {
     final Int2IntOpenHashMap refused = new Int2IntOpenHashMap(0);
   }
 
-  void addRows(int source, int rows) {
-    of(source).rows += rows;
+  void addRows(HeldParcel parcel, int epochMillis) {
+    Counts counts = of(parcel.source());
+    counts.rows += parcel.size();
+    for (int row = 0; row < parcel.size() && counts.tenths != SourceCount.ALL_TENTHS; row++) {
+      int time = parcel.time(row);
+      counts.tenths |=
+          Rows.isNotice(time) ? 0 : 1 << (Math.floorMod(time, epochMillis) * 10 / epochMillis);
+    }
   }
 
   /** Says that one of its rows was no report. */
@@ -57,6 +65,7 @@ final class SourceCounts {
               return new SourceCount(
                   each.getIntKey(),
                   counts.rows - counts.notices,
+                  counts.tenths,
                   counts.notices,
                   counts.phones,
                   counts.newPhones,

@@ -53,10 +53,9 @@ final class LastMemory {
             phones -> new DarkTile(phones, Epochs.NONE, Set.of(Certificates.LOST)));
     // A replay's feeds are run again by hand, so none is waited for.
     boolean closed = draft.parameters().clock() == ClockSource.FEED;
-    // Nor is any after an upgrade: that ledger is sound, and only had no list of sources.
-    long heard = closed || draft.before().resumed() ? headcount.epoch() : Epochs.NONE;
     // One source stands for all, and has their certificates' number for its own.
-    Source all = Source.of(Certificates.LOST, Epochs.NONE, heard, headcount.phones(), closed);
+    Source all =
+        Source.of(Certificates.LOST, Epochs.NONE, headcount.epoch(), headcount.phones(), closed);
     return new CoverageMemory(
         headcount.epoch(),
         all.phones() > 0 ? List.of(all) : List.of(),

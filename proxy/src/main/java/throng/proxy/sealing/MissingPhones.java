@@ -69,9 +69,11 @@ final class MissingPhones {
     revoked = Certificates.revoked(draft.catalog(), before.catalog());
     SourceEvidence evidence = new SourceEvidence(draft.epoch(), inventories);
     judge(before.sources(), tallied, evidence, reach);
-    if (noteForgetting(tallied) && before.sources().stream().noneMatch(Source::forgotten)) {
+    if (noteForgetting(tallied)) {
       judge(
-          before.sources().stream().map(each -> each.asForgottenIn(draft.epoch())).toList(),
+          before.sources().stream()
+              .map(each -> each.forgotten() ? each : each.asForgottenIn(draft.epoch()))
+              .toList(),
           tallied,
           evidence,
           reach);
@@ -167,11 +169,12 @@ final class MissingPhones {
     Set<Integer> ids = new TreeSet<>(byId.keySet());
     ids.addAll(counts.keySet());
     ids.addAll(evidence.sources());
+    ids.addAll(evidence.refusing());
     sources.clear();
     for (int id : ids) {
       SourceCount count = SourceCount.sum(id, counts.get(id));
       // Any other has closed or been replaced, so its silent phones have switched off.
-      if (byId.containsKey(id) || count.rows() > 0 || evidence.sent(id) > 0) {
+      if (byId.containsKey(id) || count.rows() + evidence.sent(id) + evidence.unnamed(id) > 0) {
         Source source =
             byId.getOrDefault(id, Source.of(id, draft.epoch(), draft.epoch(), 0, false));
         sources.add(new SourceHealth(draft, source, count, evidence, revoked, reach));
@@ -203,16 +206,31 @@ final class MissingPhones {
 
   /** Whether some sources lack phones that were forgotten, and no new source has as many. */
   private boolean lacksForgottenPhones(Predicate<SourceHealth> which, double slack) {
+    return sources.stream()
+        .map(SourceHealth::before)
+        .filter(Source::forgotten)
+        .mapToLong(Source::forgottenIn)
+        .distinct()
+        .anyMatch(loss -> lacksPhonesSince(loss, which, slack));
+  }
+
+  /** A source is new to a loss of tables if it began later, even if a further loss has hit it. */
+  private boolean lacksPhonesSince(long loss, Predicate<SourceHealth> which, double slack) {
     long had = 0;
     long lacking = 0;
     long ofNewSources = 0;
     for (SourceHealth each : sources) {
       Source source = each.before();
-      if (!source.forgotten()) {
+      if (!source.forgotten() || source.forgottenIn() > loss) {
         ofNewSources += each.phones();
-      } else if (which.test(each)) {
+      }
+      long fewer = Math.max(0, source.phones() - atLeastK(each.phones()));
+      if (source.forgottenIn() >= loss && which.test(each)) {
         had += source.phones();
-        lacking += Math.max(0, source.phones() - atLeastK(each.phones()));
+        lacking += fewer;
+      } else if (source.forgottenIn() == loss && each.closed()) {
+        // A feed that is run again brings its own phones back, and nobody else's.
+        ofNewSources -= fewer;
       }
     }
     return lacking - atLeastK(ofNewSources) >= Math.max(draft.rules().k(), slack * had);
@@ -222,7 +240,7 @@ final class MissingPhones {
   private boolean awaited(SourceHealth health) {
     long since = Math.min(health.before().heard(), health.before().forgottenIn());
     return health.losesReports()
-        || (health.troubled() && since > draft.epoch() - draft.missingEpochs());
+        || (health.troubledSinceForgotten() && since > draft.epoch() - draft.missingEpochs());
   }
 
   /** Storage sees whether coverage is known, so that must not depend on a smaller number. */
@@ -252,7 +270,9 @@ final class MissingPhones {
     if (source.forgotten() && known()) {
       // Over a longer silence, the number of phones that are on may well have changed.
       boolean recent = source.heard() > source.forgottenIn() - draft.missingEpochs();
-      if (health.dead() && lacksForgottenPhones(SourceHealth::dead, recent ? SLACK : 0.5)) {
+      if (health.dead()
+          && health.troubledSinceForgotten()
+          && lacksForgottenPhones(SourceHealth::dead, recent ? SLACK : 0.5)) {
         givenUp.add(source.certificate());
       }
       source = source.asRememberedWith(health.phones());

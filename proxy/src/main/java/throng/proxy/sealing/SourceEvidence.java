@@ -42,6 +42,11 @@ final class SourceEvidence {
     return told.keySet();
   }
 
+  /** The sources that refused reports without a notice. */
+  Set<Integer> refusing() {
+    return unnamed.elementSet();
+  }
+
   /** Whether each of a source's feeds has told some proxy that it has closed. */
   boolean closed(int source) {
     return told.containsKey(source)

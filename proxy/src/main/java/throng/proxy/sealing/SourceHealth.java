@@ -50,6 +50,11 @@ final class SourceHealth {
   private final long phones;
 
   /**
+   * The reports that it refused without a notice, if the tables have next to none of its phones.
+   */
+  private final int unheardRows;
+
+  /**
    * {@code reach} is the share that can be relied on, of a source that does not say what it sent.
    */
   SourceHealth(
@@ -84,8 +89,13 @@ final class SourceHealth {
             && unnamed > before.usual().unnamed() + MANY_ABSENT * PER_ROWS;
     lostUntold = !closed && !says && unaccounted;
     lossy = lost > 0 || lostUntold;
-    interrupted = wall && !closed && (count.rows() == 0 || before.heard() < draft.epoch() - 1);
+    // Reports that are known to be lost explain a hole in its times, and bound what that costs.
+    boolean hole = before.usual().even() && !even() && lost == 0;
+    interrupted =
+        wall && !closed && (count.rows() == 0 || before.heard() < draft.epoch() - 1 || hole);
     phones = unshed(count.phones() + count.absentPhones() + count.refusedPhones());
+    boolean unheard = !closed && phones < MANY_ABSENT * evidence.unnamed(id);
+    unheardRows = unheard ? evidence.unnamed(id) : 0;
   }
 
   /** The epoch of a trouble, the one in which it ends, and a carry. */
@@ -109,6 +119,16 @@ final class SourceHealth {
   /** Whether this very epoch may lack some of its reports. */
   boolean troubled() {
     return lossy || interrupted || refusesMore;
+  }
+
+  /** Whether it is troubled, and not just between two batches since its phones were forgotten. */
+  boolean troubledSinceForgotten() {
+    boolean batching = !steady() && before.heard() > before.forgottenIn() && !longSilent();
+    return lossy || refusesMore || (interrupted && !batching);
+  }
+
+  boolean closed() {
+    return closed;
   }
 
   /** Whether it says that it sent more than was tallied. */
@@ -159,6 +179,9 @@ final class SourceHealth {
 
   /** About how many phones it lost that no table has, so that nobody knows where they are. */
   double lostStrangers() {
+    if (unheardRows > 0) {
+      return unheardRows + lost;
+    }
     if (lost == 0) {
       return count.newPhones() * (1 - reach) / Math.max(0.5, reach);
     }
@@ -199,10 +222,10 @@ final class SourceHealth {
     boolean learns = count.rows() > 0 && (owed <= 1 || was.unnamed() < 0);
     int refused = learns ? unnamed : was.unnamed();
     if (owed > 0) {
-      return new Usual(was.absent(), was.from(), was.through(), refused);
+      return new Usual(was.absent(), was.from(), was.through(), refused, even());
     }
     long from = was.through() == draft.epoch() - 1 ? was.from() : draft.epoch();
-    return new Usual(unshed(count.absentPhones()), from, draft.epoch(), refused);
+    return new Usual(uncounted(), from, draft.epoch(), refused, even());
   }
 
   /** Whether its silent phones are missing, given what {@link #next} made of it. */
@@ -212,20 +235,34 @@ final class SourceHealth {
         all.stream().allMatch(each -> each.count.rows() == 0) && Batches.between(draft);
     boolean down = dead() && (lossy || !(says || notDue));
     // What was turned away or held up may have come again.
-    boolean moreAbsent = unshed(count.absentPhones()) > USUAL_DOUBT * before.usual().absent();
+    boolean moreAbsent = uncounted() > USUAL_DOUBT * before.usual().absent();
     return next.owed() > 0 && (next.trouble().hurt() || lost > 0 || down || (lossy && moreAbsent));
+  }
+
+  private boolean even() {
+    return count.tenths() == SourceCount.ALL_TENTHS;
   }
 
   private boolean longSilent() {
     return interrupted && draft.epoch() - before.heard() > draft.carryEpochs();
   }
 
+  /** Whether it has been well for a carry, as one that sends in batches never is. */
+  private boolean steady() {
+    return before.usual().through() - before.usual().from() > draft.carryEpochs();
+  }
+
+  /** Its phones that have run out, whether or not a late report shows them to be on. */
+  private long uncounted() {
+    return unshed(count.absentPhones() + count.refusedPhones());
+  }
+
   private boolean manyAbsent() {
     Usual usual = before.usual();
-    boolean steady = usual.through() - usual.from() > draft.carryEpochs();
+    boolean steady = steady();
     // The usual ones of two epochs may have gathered.
     boolean gathered = !steady || draft.before().failing().contains(before.id());
-    return unshed(count.absentPhones())
+    return uncounted()
         > (steady ? MANY_ABSENT : MANY_ABSENT_AT_FIRST) * phones
             + (USUAL_DOUBT + (gathered ? 1 : 0)) * usual.absent();
   }

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.model.Epochs;
-import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.Rules;
 import throng.net.node.NodeContext;
@@ -27,7 +26,7 @@ final class StoredCrowds {
   private boolean reading;
   private @Nullable Read read;
 
-  private record Read(long epoch, Rules rules, SortedMap<Ground, Integer> crowds) {}
+  private record Read(long epoch, SortedMap<Ground, Integer> crowds) {}
 
   StoredCrowds(NodeContext context) {
     this.context = context;
@@ -41,7 +40,7 @@ final class StoredCrowds {
           && memory.crowds().isEmpty()
           && Epochs.isTime(lost.heard())
           && lost.heard() < draft.epoch() - draft.missingEpochs() / 2) {
-        if (read != null && read.epoch == lost.heard() && read.rules.equals(draft.rules())) {
+        if (read != null && read.epoch == lost.heard()) {
           return memory.withTiles(read.crowds, memory.dark());
         }
         startReading(lost, draft);
@@ -60,12 +59,11 @@ final class StoredCrowds {
     context
         .loop()
         .when(
-            new TileWeightReader(context, draft.catalog(), last.id(), rules)
+            new TileWeightReader(context, draft.catalog(), last.id())
                 .read(lost.heard(), lost.phones()),
-            tiles -> {
+            weights -> {
               reading = false;
-              Grid grid = draft.parameters().grid(rules);
-              read = new Read(lost.heard(), rules, Crowds.ofTiles(grid, rules, tiles));
+              read = new Read(lost.heard(), Crowds.ofTiles(weights.grid(), rules, weights.tiles()));
             },
             failure -> {
               reading = false;

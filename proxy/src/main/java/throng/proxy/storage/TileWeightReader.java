@@ -17,7 +17,6 @@ import throng.model.Grid;
 import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Partitions;
-import throng.model.Rules;
 import throng.net.node.NodeContext;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AnchoredRead;
@@ -37,50 +36,44 @@ public final class TileWeightReader {
   private final NodeContext context;
   private final ReplicaReader replicas;
   private final ManifestId anchor;
-  private final Rules rules;
-  private final Grid grid;
 
-  /** Reads the history that ends in {@code anchor}, in the tiles of these rules. */
-  public TileWeightReader(NodeContext context, Catalog catalog, ManifestId anchor, Rules rules) {
+  /** An epoch's users by its own tiles, as if none had been shed. */
+  public record Weights(Grid grid, Map<Integer, Integer> tiles) {}
+
+  /** Reads the history that ends in {@code anchor}. */
+  public TileWeightReader(NodeContext context, Catalog catalog, ManifestId anchor) {
     this.context = context;
     this.anchor = anchor;
-    this.rules = rules;
-    grid = context.settings().parameters().grid(rules);
     replicas = new ReplicaReader(context.loop(), catalog, context.settings().parameters().epochs());
   }
 
-  /**
-   * The users by tile, as if none had been shed; none if the epoch has other tiles. It fails if
-   * storage gives more than {@code most} in all.
-   */
-  public CompletableFuture<Map<Integer, Integer>> read(long epoch, long most) {
+  /** It fails if storage gives more than {@code most} users in all. */
+  public CompletableFuture<Weights> read(long epoch, long most) {
     ReadProtocol.Range range = new ReadProtocol.Range(epoch, epoch + 1);
     return replicas
         .any(TIMEOUTS, server -> call(server, ReadProtocol.SUMMARIES, range))
         .thenCompose(summaries -> read(epoch, summaries, most));
   }
 
-  private CompletableFuture<Map<Integer, Integer>> read(
-      long epoch, List<EpochSummary> summaries, long most) {
-    Map<Integer, Integer> tiles = new HashMap<>();
-    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-    if (summaries.size() == 1
-        && summaries.get(0).totals() instanceof EpochTotals.V2 totals
-        && totals.rules().bounds().equals(rules.bounds())
-        && totals.rules().version() == rules.version()) {
-      int admitted = totals.coverage().admitted();
-      for (Slice slice :
-          Slice.covering(replicas.placement(), Partitions.cells(grid), epoch, epoch + 1)) {
-        done =
-            done.thenCompose(before -> block(slice))
-                .thenCompose(
-                    bytes ->
-                        context.loop().offload(() -> add(Block.decode(bytes), admitted, tiles)))
-                .thenAccept(
-                    all -> Preconditions.checkState(all <= most, "storage gave too many users"));
-      }
+  private CompletableFuture<Weights> read(long epoch, List<EpochSummary> summaries, long most) {
+    if (summaries.size() != 1 || !(summaries.get(0).totals() instanceof EpochTotals.V2 totals)) {
+      throw new IllegalStateException("storage no longer has it");
     }
-    return done.thenApply(all -> tiles);
+    Weights weights =
+        new Weights(context.settings().parameters().grid(totals.rules()), new HashMap<>());
+    int admitted = totals.coverage().admitted();
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (Slice slice :
+        Slice.covering(replicas.placement(), Partitions.cells(weights.grid), epoch, epoch + 1)) {
+      done =
+          done.thenCompose(before -> block(slice))
+              .thenCompose(
+                  bytes ->
+                      context.loop().offload(() -> add(Block.decode(bytes), admitted, weights)))
+              .thenAccept(
+                  all -> Preconditions.checkState(all <= most, "storage gave too many users"));
+    }
+    return done.thenApply(all -> weights);
   }
 
   private CompletableFuture<byte[]> block(Slice slice) {
@@ -95,7 +88,9 @@ public final class TileWeightReader {
   }
 
   /** Returns the users of all tiles so far. */
-  private long add(Block block, int admitted, Map<Integer, Integer> tiles) {
+  private static long add(Block block, int admitted, Weights weights) {
+    Grid grid = weights.grid;
+    Map<Integer, Integer> tiles = weights.tiles;
     CloakedObjects objects = block.objects();
     for (int i = 0; i < objects.size(); i++) {
       int tile = Objects.checkIndex(grid.tile(objects.region(i)), grid.tiles());

@@ -158,6 +158,7 @@ public final class ProxyProtocol {
    * One source's part in a scan.
    *
    * @param rows its reports, without the {@code notices}
+   * @param tenths a bit for each tenth of an epoch, of whichever one, in which a report was made
    * @param phones those that last came through it, and whose reports still stand
    * @param newPhones those that the table lacked
    * @param expired the missing phones that the table gave up, after an hour
@@ -167,12 +168,15 @@ public final class ProxyProtocol {
   public record SourceCount(
       int source,
       long rows,
+      int tenths,
       long notices,
       long phones,
       long newPhones,
       long expired,
       Map<Integer, Integer> absent,
       Map<Integer, Integer> refused) {
+    public static final int ALL_TENTHS = (1 << 10) - 1;
+
     public static SourceCount sum(int source, List<SourceCount> parts) {
       Map<Integer, Integer> absent = new HashMap<>();
       Map<Integer, Integer> refused = new HashMap<>();
@@ -183,6 +187,7 @@ public final class ProxyProtocol {
       return new SourceCount(
           source,
           parts.stream().mapToLong(SourceCount::rows).sum(),
+          parts.stream().mapToInt(SourceCount::tenths).reduce(0, (a, b) -> a | b),
           parts.stream().mapToLong(SourceCount::notices).sum(),
           parts.stream().mapToLong(SourceCount::phones).sum(),
           parts.stream().mapToLong(SourceCount::newPhones).sum(),

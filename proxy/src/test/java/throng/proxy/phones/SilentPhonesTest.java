@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
@@ -54,6 +55,17 @@ class SilentPhonesTest {
     rules = PARAMETERS.withCarry(300_000).initialRules();
 
     assertThat(LongStream.range(0, 40).mapToObj(each -> scan())).containsOnly(Found.MISSING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-8: a position is kept for an hour at most",
+      withExceptions = AssertionError.class)
+  void aPhoneWithNoGoodFixForAnHourIsMissed() {
+    scan(LATITUDE);
+    LongStream.range(0, 370).forEach(each -> scan(Rows.NO_POSITION));
+
+    assertThat(LongStream.range(0, 4).mapToObj(each -> scan())).endsWith(Found.MISSING);
   }
 
   /** Scans the next epoch, with a report from its start for each latitude. */

@@ -60,12 +60,21 @@ final class Town {
 
   /** The coverage of its tile. */
   double coverage(Manifest manifest) {
+    return coverage(manifest, true);
+  }
+
+  double coverageOfCell(Manifest manifest) {
+    return coverage(manifest, false);
+  }
+
+  private double coverage(Manifest manifest, boolean wholeTile) {
     Grid grid = cluster.parameters.grid(((EpochTotals.V2) manifest.totals()).rules());
-    Box tile = grid.servedTileBox(grid.nearestTile(grid.x(longitude), grid.y(LATITUDE)));
+    long cell = grid.nearestCell((int) grid.x(longitude), (int) grid.y(LATITUDE));
+    Box area = grid.servedBox(grid.regionOfCell(cell, wholeTile ? grid.topLevel() : 0));
     return ProxyCluster.coverage(manifest)
         .of(
-            district -> share(tile, grid.districtBox(district)),
-            patch -> share(tile, grid.patchBox(patch)));
+            district -> share(area, grid.districtBox(district)),
+            patch -> share(area, grid.patchBox(patch)));
   }
 
   private void report() {
@@ -82,9 +91,9 @@ final class Town {
     }
   }
 
-  private static double share(Box tile, Box box) {
-    double width = Math.min(box.east(), tile.east()) - Math.max(box.west(), tile.west());
-    double height = Math.min(box.north(), tile.north()) - Math.max(box.south(), tile.south());
+  private static double share(Box area, Box box) {
+    double width = Math.min(box.east(), area.east()) - Math.max(box.west(), area.west());
+    double height = Math.min(box.north(), area.north()) - Math.max(box.south(), area.south());
     return Math.max(0, width)
         / (box.east() - box.west())
         * Math.max(0, height)

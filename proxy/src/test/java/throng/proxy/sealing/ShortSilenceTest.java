@@ -1,0 +1,42 @@
+package throng.proxy.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.client.Feed;
+
+/** A source drops its reports for some seconds, so that no epoch is without any. */
+class ShortSilenceTest extends TwoTowns {
+  @ParameterizedTest
+  @CsvSource({"false, 0, 4000", "true, 2000, 2000", "false, 3000, 15000"})
+  void thePhonesThatItKeepsOutAreMissing(boolean library, int fromMillis, int millis) {
+    start(library ? cluster.feed("east") : cluster.mute("east"));
+    silence(fromMillis, millis);
+
+    assertThat(afterFault()).anyMatch(each -> cluster.archive.weight(each) < 1.95 * PHONES);
+    assertTrueThroughout();
+  }
+
+  @Test
+  void oneThatKeepsNobodyOutLowersNothing() {
+    start(cluster.mute("east"));
+    east.periodMillis = 10_000;
+    east.churn = 12;
+    run(60_000);
+    before = released().size();
+    silence(2000, 4000);
+
+    assertThat(afterFault()).allMatch(each -> east.coverage(each) > 1 - DOUBT);
+  }
+
+  private void silence(int fromMillis, int millis) {
+    Feed feed = east.feed;
+    run(30_000 + fromMillis);
+    east.feed = null;
+    run(millis);
+    east.feed = feed;
+    run(60_000);
+  }
+}
