@@ -1,5 +1,7 @@
 # cover-16: a silence of some seconds left a count short at coverage 1
 
+**Fixed for JSON, and feeds without `progress`. Open for the library.**
+
 **Found by** reading the code, by a model. It was shown in the simulation, not on real processes.
 
 **How it showed.** A source dropped its reports for 4 s. Phones that report every 20 s were then out for an epoch: a fifth of the town, at coverage 1.
@@ -11,3 +13,6 @@
 **Test.** `ShortSilenceTest`.
 
 **Cost.** A few rows of each source are read twice. A shorter silence is not seen, nor one of a source whose times always have holes.
+
+**What stays.** The rule was built for the library too, and failed `CoverageTest`: a feed that closes in mid-epoch leaves the same hole, and the proxies hear of its closing only after that epoch.
+A feed would have to say at once that it has ended, which was not built. `ShortSilenceTest.soAreThoseOfALibraryFeed` is expected to fail.

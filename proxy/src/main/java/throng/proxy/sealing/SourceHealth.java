@@ -89,8 +89,8 @@ final class SourceHealth {
             && unnamed > before.usual().unnamed() + MANY_ABSENT * PER_ROWS;
     lostUntold = !closed && !says && unaccounted;
     lossy = lost > 0 || lostUntold;
-    // Reports that are known to be lost explain a hole in its times, and bound what that costs.
-    boolean hole = before.usual().even() && !even() && lost == 0;
+    // A feed that says what it sent also leaves a hole in its times when it is about to close.
+    boolean hole = before.usual().even() && !even() && !says;
     interrupted =
         wall && !closed && (count.rows() == 0 || before.heard() < draft.epoch() - 1 || hole);
     phones = unshed(count.phones() + count.absentPhones() + count.refusedPhones());
