@@ -4,7 +4,7 @@
 
 **Found by** reading the code, by a model. It was shown in the simulation, not on real processes.
 
-**How it showed.** A source dropped its reports for 4 s. Phones that report every 20 s were then out for an epoch: a fifth of the town, at coverage 1.
+**How it showed.** A source dropped its reports for 4 s. Phones that report every 20 s were then out for an epoch, at coverage 1.
 
 **Cause.** Only a whole epoch without a report was a silence.
 

@@ -26,6 +26,12 @@ The checker's new `UnknownCoverageCheck` fails an unknown within the budget or p
 **Cost.** After two proxies restart, no area has a coverage, an estimate or a CAMARA answer for 40 s at the defaults. If a feed died with them, or the ledger was lost and the city has shrunk by 1%, that can be an hour.
 A window that holds one such epoch has none either. Ledger entries and states are version 3, so proxies of versions 2 and 3 can't run together.
 
+**Two points of the checker.** `TrafficCheck` failed any read by a proxy, so it would have failed the reading back of crowds. The check was wrong: such a call names only what storage has.
+`ReadBackCheck` now allows that one epoch, half an hour on, and nothing else (`TrafficCheckTest`).
+
+Coverage may also be unknown after a run's first two epochs, if they kept a phone out. A cold cluster that loses reports is overloaded, and has never heard of those phones, so no number could be right.
+The allowance is still looser than the promise, since one phone is enough for it. Each run reports `kept_out_while_warming_up`, from which a tighter bound can be set.
+
 **A thin town.** After the hour, a town with under about 100 phones in each tile read 0 at coverage 1. Such tiles are now [remembered together](bug-leak-13-widening-splits-a-dark-tile.md), by squares of 4 × 4.
 `DarkGroundTest.aTownThatIsThinInEachTileStaysMissingUntilItReports` shows it. Crowds are read back from storage in their own epoch's tiles, so a change of the service area no longer loses them.
 
