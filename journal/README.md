@@ -203,6 +203,12 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-13: phones that report once a minute kept coverage unknown for an hour](bug-cover-13-minute-phones-keep-coverage-unknown.md)
 - [cover-14: a feed that started again with a lag read as an empty town at coverage 1](bug-cover-14-restarted-feed-that-lags.md)
 - [cover-15: late reports lower coverage with nobody missing](bug-cover-15-late-reports-lower-coverage.md)
+- [cover-16: a silence of some seconds left a count short at coverage 1](bug-cover-16-a-short-silence-reads-whole.md)
+- [cover-17: running another town's feed again made a dead feed's town read 0 at coverage 1](bug-cover-17-another-feeds-run-hides-a-dead-town.md)
+- [cover-18: a feed's next run refused every report, and its town read 0 at coverage 1](bug-cover-18-a-next-run-that-refuses-everything.md)
+- [cover-19: a late copy took a silent feed's phones, and closed](bug-cover-19-a-late-copy-takes-a-silent-feeds-phones.md)
+- [cover-20: feeds that send in batches kept coverage unknown after a restart](bug-cover-20-batches-keep-coverage-unknown.md)
+- [cover-21: a feed that died in a second outage read 0 at coverage 1](bug-cover-21-a-second-outage-forgets-a-new-feed.md)
 
 ### Leaks and ways in
 
@@ -218,7 +224,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-10: limits of privacy, keys and the audit log](bug-leak-10-limits-of-privacy-and-keys.md)
 - [leak-11: a full disk tore a line of the audit log, and a callback's secret could get in](bug-leak-11-audit-log-torn-line.md)
 - [leak-12: `node recover` sent a second cloak, and jammed the cluster](bug-leak-12-recovery-sends-a-second-cloak.md)
-- [leak-13: widening the service area leaves a missing crowd in the wrong tile](bug-leak-13-widening-splits-a-dark-tile.md)
+- [leak-13: widening the service area left a missing crowd in the wrong tile](bug-leak-13-widening-splits-a-dark-tile.md)
 - [leak-14: a name of many accents stalled a gateway for every key](bug-leak-14-a-name-of-accents-stalls-a-gateway.md)
 - [leak-15: one valid polygon ran a gateway out of memory](bug-leak-15-touching-holes-end-a-gateway.md)
 
