@@ -1,20 +1,18 @@
 # est-19: a named place dropped phones that had dozed six times
 
-**Partly fixed.** **Found by** the `t-clients` tester, a model.
+**Open: a fix was tried and undone.** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** 1,000 people sat in a place, and each phone was silent for three minutes, six times. Then all reported again, and the place read `null` with a `max` of 151, at a coverage of 1, for hours.
 
 **Cause.** A silence of over four carries ended the visit, and each return spent one of the phone's six entries. With none left it was not present.
 
-**Fix.** The more entries a phone has spent, the longer its visit outlasts silence: 4, 12, 28 and 60 minutes more from the third on (`VisitCounter.patience`). A phone that is heard elsewhere still leaves at once.
-An observer gets no more entries and exits than before.
+**The attempt.** The more entries a phone had spent, the longer its visit outlasted silence: 4, 12, 28 and 60 minutes more from the third on. That kept the dozing crowd, and showed an observer no more entries and exits.
+But the `v-est` tester, a model, then had such a crowd leave. The empty place read 986 (929 to 1,054) half an hour later, with a `min` of 920, even while the phones reported from outside the service area.
+Phones that are heard could be told apart, but not one that dozes from one that has switched off. So the fix published a guess, as a bound, and it was undone.
 
-**Tests.** `VisitsTest.aPhoneThatDozesIsPresentWheneverItReports` and `aPhoneOnItsLastEntryLeavesAfterAnHourMoreOfSilence`.
-
-**Options that lost.** Giving the entry back after a silence, as after shedding, would show an observer such a phone coming and going without limit, which the ration is there to prevent.
+**Other options that lost.** Giving the entry back after a silence, as after shedding, would show an observer such a phone coming and going without limit, which the ration is there to prevent.
 Keeping a phone with no entry left until it has one would count a crowd that left in silence for up to four hours.
 
-**What is left.** A phone that really leaves and comes back a seventh time is left out until it has an entry again, and the range does not allow for it. Counting it gives up the same limit.
-`VisitsTest.aPhoneThatComesInASeventhTimeIsPresent` is expected to fail.
+**Not tried.** Publishing the rationed phones as a number of their own, under a holdback, so that `max` and the range could hold them. It needs a new format and a privacy study.
 
-**Cost.** A phone that has come back often, and then switches off for good, is present for up to an hour too long.
+**Tests.** `VisitsTest.aPhoneThatDozesIsPresentWheneverItReports` and `aPhoneThatComesInASeventhTimeIsPresent` are expected to fail. `aPhoneOnItsLastEntryOutlastsNoMoreSilenceThanAnother` fails with the attempt.

@@ -18,4 +18,7 @@ even on other ground. And `WatchedPhone` added a whole gap to a stay, since only
 **The `count`.** At first only the estimate was mended. `count` now leaves out those present on both sides of a restart too, and a new shape's first phones only as far as the shapes overlap.
 The two tests of `PlaceVisitorsTest` check it, and failed before: 1,877 for 1,000 across a restart. The checker's `VisitorScan` has the same rule for restarts.
 
+**Found in that** by the `v-est` tester, a model. A place that was redrawn with a margin around the same 1,000 people read 1,647, where the last release gave 953. The overlap is now taken as a share of the smaller shape (`aMarginAroundAPlaceDoesNotCountItsCrowdAgain`).
+And 1,000 people who replace 1,000 others while the proxies are down read 961, where it gave 1,886. Nothing stored tells that from a crowd that stayed, which is the usual case, so it remains: `twoCrowdsOnEitherSideOfARestartAreBothCounted` is expected to fail.
+
 **Cost.** The `count` and `estimate` of stored windows that hold a restart or a move change. `min` and `max` do not.

@@ -82,9 +82,8 @@ def check_window(history, name, answer, reply, memory):
             history.report("C11", f"{name} is not made of its epochs: {answer.body[:400]}")
         if answer.what in PLACES and len(window) > 1 and answer.why != "again":
             visitors = len(set().union(*(memory.present.get((answer.what, e), ()) for e in window)))
-            most = len(set().union(*(memory.perhaps.get((answer.what, e), ()) for e in window)))
             people = reply["people"]
-            if people["min"] > most or (visitors > people["max"] and not memory.forgot):
+            if people["min"] > visitors or (visitors > people["max"] and not memory.forgot):
                 history.report("C13", f"{name}: {visitors} visitors, {people}")
 
 

@@ -10,7 +10,6 @@ from world import TILE_HEIGHT, TILE_WIDTH, K
 EDGE = 2e-5  # degrees: a phone this near an edge may be on either side
 MOST_IN_A_TILE = 179  # of the rest object's phones
 ANCHOR_EPOCHS = 12
-PATIENT_EPOCHS = ANCHOR_EPOCHS + 360  # the most, from a phone's third visit on
 
 
 def share(region, box):
@@ -40,8 +39,6 @@ class Memory:
     def __init__(self):
         self.anchors = {place: {} for place in PLACES}  # for each phone, its last epoch there
         self.present = {}  # the phones, for each place and epoch
-        self.entries = {place: collections.Counter() for place in PLACES}
-        self.perhaps = {}  # as `present`, with those whose visits may outlast their silence
         self.forgot = 0
 
 
@@ -229,23 +226,14 @@ class Epoch:
         there = crowd.inside(PLACES[place])
         for phone in crowd.phone[~there & crowd.inside(PLACES[place], 0.03)]:
             anchors.pop(phone, None)
-        entries = memory.entries[place]
-        before = memory.present.get((place, number - 1), ())
-        entries.update(phone for phone in crowd.phone[there].tolist() if phone not in before)
         anchors.update(dict.fromkeys(crowd.phone[there].tolist(), number))
         present = {phone for phone, seen in anchors.items() if number - seen <= ANCHOR_EPOCHS}
         memory.present[place, number] = present
-        perhaps = present | {
-            phone
-            for phone, seen in anchors.items()
-            if entries[phone] >= 3 and number - seen <= PATIENT_EPOCHS
-        }
-        memory.perhaps[place, number] = perhaps
         point = self.history.series[place][number]
         stored = self.history.stored_present.get((place, number), point["min"])
         if stored != point["min"]:
             self.report("C8", f"{place}: {point['min']} for a stored {stored}")
         remembers = number > memory.forgot + ANCHOR_EPOCHS + 1
         truth = len(present)
-        if self.exact and (point["min"] > len(perhaps) or (remembers and truth > point["max"])):
+        if self.exact and (point["min"] > truth or (remembers and truth > point["max"])):
             self.report("C13", f"{place}: {truth} present, bounds {point['min']}..{point['max']}")

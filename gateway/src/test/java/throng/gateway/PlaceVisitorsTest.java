@@ -173,9 +173,41 @@ class PlaceVisitorsTest {
 
   @Test
   void aPlaceThatWasMovedHasTheVisitorsOfBothGrounds() {
-    StationCrowds station = new StationCrowds(1, 0).stay("old", 1000, 0, SLOT);
+    StationCrowds station =
+        new StationCrowds(1, 0).stay("old", 1000, 0, SLOT).stay("new", 600, SLOT, ALWAYS);
+
+    JsonNode people = visitorsIfRedrawnAs(station, new Bounds(10.01, 45.01, 10.03, 45.03));
+
+    assertNear(people, 1600, 0.05);
+    assertThat(people.get("count").asInt()).isBetween(1350, 1600);
+  }
+
+  @Test
+  void aMarginAroundAPlaceDoesNotCountItsCrowdAgain() {
+    StationCrowds station =
+        new StationCrowds(1, 0).stay("staff", 1000, 0, SLOT).stay("staff", 1000, SLOT, ALWAYS);
+
+    JsonNode people = visitorsIfRedrawnAs(station, new Bounds(9.97, 44.97, 10.03, 45.03));
+
+    assertHolds(people, 1000);
+    assertThat(people.get("count").asInt()).isBetween(800, 1000);
+  }
+
+  @Test
+  @ExpectedToFail("est-4: a crowd that came while the proxies were down is taken for the last one")
+  void twoCrowdsOnEitherSideOfARestartAreBothCounted() {
+    StationCrowds station =
+        new StationCrowds(1, 0).stay("first", 1000, 0, 60).stay("second", 1000, 60, ALWAYS);
+    station.publish(0, 60);
+    station.since = 60;
+    station.publish(60, 120);
+
+    assertThat(station.ask(0, 120).at("/people/count").asInt()).isBetween(1600, 2000);
+  }
+
+  private static JsonNode visitorsIfRedrawnAs(StationCrowds station, Bounds bounds) {
     long moved = START / SLOT + 1;
-    String ground = GatewayCluster.wkt(new Bounds(10.01, 45.01, 10.03, 45.03));
+    String ground = GatewayCluster.wkt(bounds);
     station.cluster.publisher.change(
         List.of(
             station.cluster.world.catalog().places().get(0).retiredAt(moved),
@@ -184,11 +216,7 @@ class PlaceVisitorsTest {
     station.publish(0, SLOT);
     station.place = 2;
     station.since = SLOT;
-    station.stay("new", 600, SLOT, ALWAYS).publish(SLOT, 2 * SLOT);
-
-    JsonNode people = station.ask(0, 2 * SLOT).get("people");
-
-    assertNear(people, 1600, 0.05);
-    assertThat(people.get("count").asInt()).isBetween(1350, 1600);
+    station.publish(SLOT, 2 * SLOT);
+    return station.ask(0, 2 * SLOT).get("people");
   }
 }

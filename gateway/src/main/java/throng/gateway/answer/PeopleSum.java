@@ -130,7 +130,7 @@ final class PeopleSum {
     double least = whole.peak();
     for (int i = 0; i < places.size(); i++) {
       Own place = places.get(i);
-      long there = isFirst(place) ? 0 : Math.round(sameGround(i) * place.first.entry().present());
+      long there = isFirst(place) ? 0 : Math.round(keptGround(i) * place.first.entry().present());
       count += place.visitors.count() - there;
       min = Math.max(min, (long) place.visitors.min());
       least = Math.max(least, place.visitors.count());
@@ -177,10 +177,18 @@ final class PeopleSum {
 
   /** The share of a place's ground that had its name before it did. */
   private double sameGround(int place) {
-    Geometry ground = places.get(place).outline.geometry();
-    Geometry before = places.get(Math.max(0, place - 1)).outline.geometry();
-    return OverlayNGRobust.overlay(ground, before, OverlayNG.INTERSECTION).getArea()
-        / ground.getArea();
+    return OverlayNGRobust.overlay(ground(place), ground(place - 1), OverlayNG.INTERSECTION)
+            .getArea()
+        / ground(place).getArea();
+  }
+
+  /** The same, of the smaller of the two. A margin around a crowd does not make it another. */
+  private double keptGround(int place) {
+    return sameGround(place) * Math.max(1, ground(place).getArea() / ground(place - 1).getArea());
+  }
+
+  private Geometry ground(int place) {
+    return places.get(Math.max(0, place)).outline.geometry();
   }
 
   private boolean startsWithCells() {

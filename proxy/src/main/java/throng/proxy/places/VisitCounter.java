@@ -15,9 +15,6 @@ final class VisitCounter {
   /** It gets one more entry in every so many slots. */
   private static final int REFILL_SLOTS = 4 * VisitorLadder.HOUR;
 
-  /** How much longer a visit outlasts silence, by the entries that its phone has spent. */
-  private static final int[] PATIENCE_MINUTES = {0, 0, 0, 4, 12, 28, 60};
-
   private final VisitorLog log;
   private final long slot;
   private final long previousSlot;
@@ -52,16 +49,6 @@ final class VisitCounter {
       counts[PlaceTally.VISITORS]++;
     }
     return true;
-  }
-
-  /**
-   * How many seconds more than usual a visit outlasts silence. Otherwise a phone that dozes would
-   * spend its ration on coming back, and then be left out for hours though it never moved.
-   */
-  int patience(long phone, int place) {
-    long debt = VisitorRecord.fullSlot(log.find(phone, place)) - slot;
-    long spent = Math.max(0, (debt + REFILL_SLOTS - 1) / REFILL_SLOTS);
-    return 60 * PATIENCE_MINUTES[(int) Math.min(BURST, spent)];
   }
 
   /** Ends a visit, whose last epoch was that of the step before. */

@@ -184,24 +184,12 @@ final class WatchedPhone {
   boolean miss(boolean shed) {
     // A shed phone may well be reporting.
     silentSeconds += shed ? gapSeconds : elapsedSeconds;
-    if (onTheMove() || (silentSeconds > mostSilentSeconds && !awaited())) {
+    if (onTheMove() || silentSeconds > mostSilentSeconds) {
       moveTo(0, Sign.NONE);
       return false;
     }
     moveTo(newSlot ? index.at(longitude, latitude, slot) : places, shed ? Sign.SHED : Sign.NONE);
     return true;
-  }
-
-  /** Whether any of its visits outlasts this much silence. */
-  private boolean awaited() {
-    long stay = stays;
-    for (long ids = places; ids != 0; ids >>>= PlaceLocator.ID_BITS, stay >>>= STAY_BITS) {
-      if ((stay & COUNTED) == COUNTED
-          && silentSeconds <= mostSilentSeconds + counter.patience(phone, first(ids))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean onTheMove() {

@@ -76,11 +76,7 @@ class PlaceCloakTest {
     PlaceIndex index = nested(1);
     Visits visits = Visits.NONE;
     for (int i = 11; i >= 0; i--) {
-      Visits.Step step = visits.step(END_OF_SLOT - i, index, 0);
-      for (int phone = 0; phone < K - 1; phone++) {
-        step.see(phone, VisitsTest.units(i % 2 == 1 ? 100 : 50_000), 0, false, true);
-      }
-      visits = step.finish();
+      visits = crowd(visits, index, END_OF_SLOT - i, i % 2 * (K - 1));
     }
 
     assertThat(visits.tally().visits(1)).isEqualTo(6 * (K - 1));
