@@ -187,7 +187,7 @@ class PlaceVisitorsTest {
     StationCrowds station =
         new StationCrowds(1, 0).stay("staff", 1000, 0, SLOT).stay("staff", 1000, SLOT, ALWAYS);
 
-    JsonNode people = visitorsIfRedrawnAs(station, new Bounds(9.97, 44.97, 10.03, 45.03));
+    JsonNode people = visitorsIfRedrawnAs(station, new Bounds(10.065, 45.045, 10.1, 45.07));
 
     assertHolds(people, 1000);
     assertThat(people.get("count").asInt()).isBetween(800, 1000);
