@@ -10,7 +10,10 @@
 
 **Fix.** A scan notes in which tenths of an epoch a source's reports were made. If it had all ten, and now lacks one, that is a trouble. Like any short one, it lasts only if 1% more phones than usual fall silent.
 
-**Test.** `ShortSilenceTest`.
+**Found in that** by the `v-cover` tester, a model, from reading. One epoch without a hole was enough, so a client whose holes keep coming was always in trouble, and phones that switched off were missing.
+Now only the first hole after a carry without any counts.
+
+**Test.** `ShortSilenceTest`. Its `holesThatKeepComingDoNotMakeThoseWhoSwitchOffMissing` failed before that.
 
 **Cost.** A few rows of each source are read twice. A shorter silence is not seen, nor one of a source whose times always have holes.
 

@@ -13,3 +13,6 @@
 **Test.** `OtherRunsCoverageTest.aNextRunThatRefusesEveryReportMakesItUnknown`.
 
 **Cost.** One broken feed takes every area's coverage and estimates, until it is mended, stopped or revoked. So does one that breaks while it runs, once the tables forget its phones after an hour.
+
+**Found in the fix** by the `v-cover` tester, a model, from reading. A mirror of another feed has no phones of its own, so some invalid rows in it made coverage unknown everywhere, for good.
+A source that delivers reports is now not taken for unheard. `OtherRunsCoverageTest.aMirrorThatRefusesSomeOfItsReportsChangesNothing` failed before.

@@ -157,7 +157,7 @@ public record CoverageMemory(
    * @param through the last of that run
    * @param unnamed the reports that it refuses without a notice, for 10,000 that it delivers;
    *     negative until it has delivered any
-   * @param even whether its last epoch had reports from each tenth of an epoch
+   * @param even whether that run, but for its start, had reports from each tenth of every epoch
    */
   public record Usual(long absent, long from, long through, int unnamed, boolean even) {
     private static final Usual UNKNOWN = new Usual(0, Epochs.NONE, Epochs.NONE, -1, false);

@@ -49,9 +49,7 @@ final class SourceHealth {
   private final boolean interrupted;
   private final long phones;
 
-  /**
-   * The reports that it refused without a notice, if the tables have next to none of its phones.
-   */
+  /** The reports that it refused without a notice, if it has next to no phones or other reports. */
   private final int unheardRows;
 
   /**
@@ -90,11 +88,12 @@ final class SourceHealth {
     lostUntold = !closed && !says && unaccounted;
     lossy = lost > 0 || lostUntold;
     // A feed that says what it sent also leaves a hole in its times when it is about to close.
-    boolean hole = before.usual().even() && !even() && !says;
+    boolean hole = steady() && before.usual().even() && !even() && !says;
     interrupted =
         wall && !closed && (count.rows() == 0 || before.heard() < draft.epoch() - 1 || hole);
     phones = unshed(count.phones() + count.absentPhones() + count.refusedPhones());
-    boolean unheard = !closed && phones < MANY_ABSENT * evidence.unnamed(id);
+    boolean unheard =
+        !closed && Math.max(phones, count.rows()) < MANY_ABSENT * evidence.unnamed(id);
     unheardRows = unheard ? evidence.unnamed(id) : 0;
   }
 
@@ -222,10 +221,12 @@ final class SourceHealth {
     boolean learns = count.rows() > 0 && (owed <= 1 || was.unnamed() < 0);
     int refused = learns ? unnamed : was.unnamed();
     if (owed > 0) {
-      return new Usual(was.absent(), was.from(), was.through(), refused, even());
+      return new Usual(was.absent(), was.from(), was.through(), refused, false);
     }
     long from = was.through() == draft.epoch() - 1 ? was.from() : draft.epoch();
-    return new Usual(uncounted(), from, draft.epoch(), refused, even());
+    // A source may have begun in the middle of its first epochs.
+    boolean even = even() && (was.even() || draft.epoch() - from <= 1);
+    return new Usual(uncounted(), from, draft.epoch(), refused, even);
   }
 
   /** Whether its silent phones are missing, given what {@link #next} made of it. */

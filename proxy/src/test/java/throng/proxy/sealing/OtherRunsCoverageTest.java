@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Report;
 
 /** Coverage when feeds are run again, copied, or send in batches, around another fault. */
 class OtherRunsCoverageTest extends TwoTowns {
@@ -25,6 +26,18 @@ class OtherRunsCoverageTest extends TwoTowns {
     run(80_000);
 
     assertThat(newest().coverage()).isOne();
+  }
+
+  @Test
+  void aMirrorThatRefusesSomeOfItsReportsChangesNothing() {
+    start(cluster.feed("east"));
+    Town mirror = new Town(cluster, Town.EAST, PHONES, cluster.feed("mirror"));
+    mirror.lagMillis = 100;
+    mirror.spoiledPercent = 25;
+    mirror.spoil = report -> new Report(report.phone(), report.timeMillis(), 95, 10, 0, 0);
+    Town.run(90_000, west, east, mirror);
+
+    assertThat(afterFault()).map(east::coverage).containsOnly(1.0);
   }
 
   @ParameterizedTest

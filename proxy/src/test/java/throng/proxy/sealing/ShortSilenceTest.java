@@ -43,6 +43,24 @@ class ShortSilenceTest extends TwoTowns {
     assertThat(afterFault()).allMatch(each -> east.coverage(each) > 1 - DOUBT);
   }
 
+  /** As a client whose posts don't keep step with the epochs. */
+  @Test
+  void holesThatKeepComingDoNotMakeThoseWhoSwitchOffMissing() {
+    start(cluster.mute("east"));
+    east.periodMillis = 10_000;
+    Feed feed = east.feed;
+    for (int hole = 0; hole < 12; hole++) {
+      before = hole == 6 ? released().size() : before;
+      east.phones -= hole == 8 ? PHONES / 5 : 0;
+      east.feed = null;
+      run(1000);
+      east.feed = feed;
+      run(29_000);
+    }
+
+    assertThat(afterFault()).map(east::coverage).containsOnly(1.0);
+  }
+
   private void silence(int fromMillis, int millis) {
     Feed feed = east.feed;
     run(30_000 + fromMillis);
