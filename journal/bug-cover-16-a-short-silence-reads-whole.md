@@ -19,3 +19,6 @@ Now only the first hole after a carry without any counts.
 
 **What stays.** The rule was built for the library too, and failed `CoverageTest`: a feed that closes in mid-epoch leaves the same hole, and the proxies hear of its closing only after that epoch.
 A feed would have to say at once that it has ended, which was not built. `ShortSilenceTest.soAreThoseOfALibraryFeed` is expected to fail.
+
+**Also open,** shown by `v-cover` on real processes, with no test yet. A harmless hole in a JSON client's third to fifth epoch leaves `Usual.even` false until its next trouble. A later drop of 4 s then read 6,857 of 8,500 at coverage 1, where its twin without that hole read 0.80.
+Evenness needs a count of its own, not the run of well epochs.

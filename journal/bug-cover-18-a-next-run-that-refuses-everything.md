@@ -16,3 +16,6 @@
 
 **Found in the fix** by the `v-cover` tester, a model, from reading. A mirror of another feed has no phones of its own, so some invalid rows in it made coverage unknown everywhere, for good.
 A source that delivers reports is now not taken for unheard. `OtherRunsCoverageTest.aMirrorThatRefusesSomeOfItsReportsChangesNothing` failed before.
+
+**Open.** That cost breaks the promise that coverage is known within the budget. `v-cover` showed that one JSON request of 100 reports of yesterday makes it unknown everywhere for 40 s, with every phone counted; 50 do not.
+The rule should ask that as many phones have lately left the tables. It has no test yet.

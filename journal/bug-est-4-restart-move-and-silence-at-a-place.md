@@ -22,3 +22,5 @@ The two tests of `PlaceVisitorsTest` check it, and failed before: 1,877 for 1,00
 And 1,000 people who replace 1,000 others while the proxies are down read 961, where it gave 1,886. Nothing stored tells that from a crowd that stayed, which is the usual case, so it remains: `twoCrowdsOnEitherSideOfARestartAreBothCounted` is expected to fail.
 
 **Cost.** The `count` and `estimate` of stored windows that hold a restart or a move change. `min` and `max` do not.
+
+**Also open,** found by the `v-late` tester, a model: the margin was mended in `count` alone. The `estimate` is still 1,779 (953 to 2,109) for 1,000, where the last release gave 1,033, because it goes by `sameGround` and not `keptGround`. The test checks only its range.

@@ -28,3 +28,6 @@ if the whole degrees of the 100 rows above stand in other columns. `oddPositions
 
 **Left.** If time and position stay in their columns, nothing tells such a header from a bad row, and a change in the other columns is missed.
 `stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion` is expected to fail.
+
+**Still open,** found by the `v-late` tester, a model, with no test yet. If the first two rows below an unknown header come from a new whole-degree square, swapped columns are missed: 802 good rows were `outside`, with exit 0.
+And a line of words, followed by ten short rows mixed with rows that have no fix, stops a good file. The first comes of adding unclear rows to `above`, and the second of letting `unlike` add up across them.

@@ -22,3 +22,6 @@
 Servers with epochs and no catalog can also be emptied ones to which a gateway has handed a manifest. A gateway may believe them, since it corrects itself; the ledger would undo the live catalog for good.
 
 **Cost.** A server that was cut off until a change had begun gets that catalog from the proxies, not from its peers.
+
+**A wider case,** found by the `v-late` tester, a model, and open. The ledger is empty, every proxy has settings from before the restore, and one storage server returns with its old disk. A closed count went from 258 to 206.5 and a key vanished, though the cluster had been changed since.
+From reading, `inPlaceOfSettings` gives up if any one server shows a version as high as the settings'. It has no test yet.
