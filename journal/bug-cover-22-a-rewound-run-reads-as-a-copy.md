@@ -9,4 +9,4 @@ With no pause, and phones that report every 30 s, it read 0.64 for a true 0.32. 
 
 **To try.** Make coverage unknown while a source that delivers nothing sends such copies for longer than an epoch. If that fails, undo that part of cover-15: a coverage that is too low is the lesser harm.
 
-**Test.** None yet.
+**Test.** `StaleReportsTest.aNextRunThatIsMinutesBehindLacksItsTown`.

@@ -9,4 +9,4 @@ It showed again with no server at fault: a JSON feed that was silent for 26 s, w
 
 **To try.** Renew it then too, and check that a feed that sends in batches does not fail for ever.
 
-**Test.** None yet.
+**Test.** `RepeatedTroublesTest.aSecondSilenceShowsLikeTheFirst`.

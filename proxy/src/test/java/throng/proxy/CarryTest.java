@@ -91,6 +91,19 @@ class CarryTest {
   }
 
   @Test
+  void aSteadyFeedThatPausesOnceAndThenEndsIsNotTakenForBatches() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.mute("a");
+    cluster.world.runFor(12_500 - cluster.world.nowMillis() % 10_000);
+    for (int phones : List.of(1000, 1000, 1000, 1000, 0, 970, 0, 0, 0)) {
+      cluster.sendCrowd(feed, phones, cluster.world.nowMillis());
+      cluster.world.runFor(10_000);
+    }
+
+    assertThat(weights(cluster)).hasSize(6).containsOnly(1000);
+  }
+
+  @Test
   void phonesOfTheLastBatchThatRunOutBeforeTheNextAreNeverLeftOutUnseen() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.feed("a");
