@@ -1,12 +1,20 @@
-# cover-22: a feed's next run that is minutes behind reads as a copy, and its town as empty
+# cover-22: a feed's next run that was minutes behind read as a copy, and its town as empty
 
-**Open.** It came with the fix for [cover-15](bug-cover-15-late-reports-lower-coverage.md). **Found by** the `v-cover` tester, a model, on real processes.
+It came with the fix for [cover-15](bug-cover-15-late-reports-lower-coverage.md). **Found by** the `v-cover` tester, a model, on real processes.
 
 **How it showed.** A town's feed was closed. Its next run started 40 s later, 200 s behind, so every row was `late`. The town read 0 of 8,500 at coverage 1.
-With no pause, and phones that report every 30 s, it read 0.64 for a true 0.32. By the code it ends once the run has reached the phones' last times.
+With no pause, and phones that report every 30 s, it read 0.64 for a true 0.32.
 
-**Cause,** from reading. `ShardScan.weighLateness` takes a late report that is older than its phone's newest for a copy, which keeps nobody out. A source that has only notices is not judged either.
+**Cause.** A scan took every late report that was older than its phone's newest for a copy, once that phone had run out.
 
-**To try.** Make coverage unknown while a source that delivers nothing sends such copies for longer than an epoch. If that fails, undo that part of cover-15: a coverage that is too low is the lesser harm.
+**Fix.** Such a report is a copy only if its source is sending one: in that shard and epoch, a quarter or more of the phones that it gives notice of also have a report (`Copies`).
 
-**Test.** `StaleReportsTest.aNextRunThatIsMinutesBehindLacksItsTown`.
+| Option | Why not |
+|---|---|
+| Believe a source that delivers nothing | A run that is behind in one of its towns delivers the other. |
+| Believe a phone's second old notice | A copy that crosses an epoch's end gives two, and a real lag would show a period late. |
+
+**Tests.** `StaleReportsTest.aNextRunThatIsMinutesBehindLacksItsTown` failed before, and `soDoesOneThatIsBehindInOneOfItsTowns` is its variant.
+
+**Cost.** One more pass over a shard's reports, in an epoch that has such a notice. A late mirror of a feed that has closed keeps that feed's phones missing, for as long as it gives notice of them.
+A source that sends a copy of one town while it is behind in another is still taken for a copy, unless the second is three times as large.

@@ -9,9 +9,11 @@ import static throng.proxy.phones.PhoneTable.WORDS;
 import static throng.proxy.phones.SortedReports.high;
 import static throng.proxy.phones.SortedReports.pack;
 
+import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 import throng.client.wire.Rows;
@@ -152,6 +154,7 @@ final class ShardScan {
     long[] table = old.words;
     int ageEpochs = ageMillis / window.length();
     Phone phone = new Phone();
+    Supplier<Copies> copies = Suppliers.memoize(() -> new Copies(reports));
     int at = 0;
     for (long rank;
         (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
@@ -168,7 +171,7 @@ final class ShardScan {
       for (; reports[at + RANK] == rank; at += WORDS) {
         take(phone, reports, at);
       }
-      weighLateness(phone, reports);
+      weighLateness(phone, reports, copies);
       settle(rank, phone, reports);
     }
   }
@@ -210,7 +213,7 @@ final class ShardScan {
   }
 
   /** Works out for how long a phone's late reports show it to be on. */
-  private void weighLateness(Phone phone, long[] reports) {
+  private void weighLateness(Phone phone, long[] reports, Supplier<Copies> copies) {
     boolean onlyRepeated = phone.repeated && phone.heardTime == phone.newest;
     phone.newest = Math.max(phone.newest, phone.heardTime);
     if (phone.heardTime >= window.start() || onlyRepeated) {
@@ -220,7 +223,10 @@ final class ShardScan {
       int rowTime = high(reports[phone.notice + TIMES]);
       int time = window.timeOfNoticed(rowTime, (int) reports[phone.notice + MOTION]);
       // An older report may be a copy's, but also the first of a phone that has fallen behind.
-      if (time > phone.newest || phone.noticed > 0 || phone.heardTime >= window.oldest()) {
+      if (time > phone.newest
+          || phone.noticed > 0
+          || phone.heardTime >= window.oldest()
+          || !copies.get().sentBy(high(reports[phone.notice + MOTION]))) {
         phone.noticed = Math.max(phone.noticed, window.epochsOfNotice(rowTime));
         phone.newest = Math.max(phone.newest, time);
       }

@@ -8,7 +8,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Coverage when a source has nothing but reports that are minutes or hours old. */
 class StaleReportsTest extends TwoTowns {
   @Test
-  @ExpectedToFail("cover-22: a next run that is minutes behind is taken for a copy")
   void aNextRunThatIsMinutesBehindLacksItsTown() {
     start(cluster.feed("east"));
     east.feed.finish();
@@ -19,6 +18,23 @@ class StaleReportsTest extends TwoTowns {
     run(30_000);
     before = released().size();
     run(60_000);
+
+    assertTrueThroughout();
+  }
+
+  @Test
+  void soDoesOneThatIsBehindInOneOfItsTowns() {
+    start(cluster.feed("east"));
+    west.feed.finish();
+    east.feed.finish();
+    west.feed = cluster.feed("again");
+    east.feed = null;
+    run(40_000);
+    east.feed = west.feed;
+    east.lagMillis = 200_000;
+    run(30_000);
+    before = released().size();
+    run(40_000);
 
     assertTrueThroughout();
   }
