@@ -29,5 +29,9 @@ if the whole degrees of the 100 rows above stand in other columns. `oddPositions
 **Left.** If time and position stay in their columns, nothing tells such a header from a bad row, and a change in the other columns is missed.
 `stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion` is expected to fail.
 
-**Still open,** found by the `v-late` tester, a model, with no test yet. If the first two rows below an unknown header come from a new whole-degree square, swapped columns are missed: 802 good rows were `outside`, with exit 0.
-And a line of words, followed by ten short rows mixed with rows that have no fix, stops a good file. The first comes of adding unclear rows to `above`, and the second of letting `unlike` add up across them.
+The `v-late` tester, a model, broke that twice. Two rows from a new whole-degree square hid a swapped header, since they joined the rows that the next were compared with: 802 good rows were `outside`, with exit 0.
+And a line of words above ten short rows stopped a good file. Now the squares are fixed at the line of words, and rows that can't be read count only if none of the next 100 can be.
+`norDoRowsFromTheNextDegree` and `shortRowsBelowALineOfWordsStopNothingIfGoodOnesFollow` failed before that.
+
+A sample can always miss, but the service area is known. So 100 rows in turn that are `outside`, and would be inside if swapped, now give exit 1, whatever stands above them (`LossesTest`, `RealInputsIT`).
+That changes the exit code for a file that is swapped throughout, which was 0 with a hint.

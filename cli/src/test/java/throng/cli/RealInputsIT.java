@@ -169,7 +169,8 @@ class RealInputsIT {
     unfed += APART;
     List<String> swapped =
         rows.stream().map(row -> row.replace("45.1004,10.2004", "10.2004,45.1004")).toList();
-    Result wrong = throng.ok("feed", "--dir", DIR, Crowd.write(home, swapped));
+    Result wrong = throng.run("feed", "--dir", DIR, Crowd.write(home, swapped));
+    assertThat(wrong.code()).isEqualTo(1);
     assertThat(wrong.out()).contains("(outside 4000)");
     assertThat(wrong.err()).contains("swapped");
     assertThat(throng.ok("feed", "--dir", DIR, Crowd.write(home, rows)).out())

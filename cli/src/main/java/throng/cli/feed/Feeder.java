@@ -272,6 +272,7 @@ final class Feeder {
                 report.heading());
         if (placed) {
           totals.noteMotion(report);
+          losses.notePlaced();
         } else {
           noteOutside(row);
         }
@@ -280,9 +281,12 @@ final class Feeder {
     }
 
     private void noteOutside(Row row) {
-      if (!outside && feed.serves(row.longitude(), row.latitude())) {
-        notes.accept(
-            "row " + row.number() + " is outside the service area; are lat and lon swapped?");
+      if (feed.serves(row.longitude(), row.latitude())) {
+        losses.noteSwapped(row);
+        if (!outside) {
+          notes.accept(
+              "row " + row.number() + " is outside the service area; are lat and lon swapped?");
+        }
       }
       outside = true;
     }

@@ -26,6 +26,8 @@ final class Losses {
   private long withoutZone;
   private long unreadInTurn;
   private long firstUnreadLine;
+  private long swappedInTurn;
+  private long firstSwappedRow;
   private long lastLateMillis = Long.MIN_VALUE;
   private long firstFutureMillis = Long.MAX_VALUE;
   private Range<Long> crowdedTimes = Range.closedOpen(0L, 0L);
@@ -49,6 +51,20 @@ final class Losses {
       }
     } else if (unreadInTurn < MANY_ROWS) {
       unreadInTurn = 0;
+    }
+  }
+
+  /** Notes a row that is outside the service area, and would be inside with lat and lon swapped. */
+  void noteSwapped(Row row) {
+    if (swappedInTurn++ == 0) {
+      firstSwappedRow = row.number();
+    }
+  }
+
+  /** Notes a row in the service area. */
+  void notePlaced() {
+    if (swappedInTurn < MANY_ROWS) {
+      swappedInTurn = 0;
     }
   }
 
@@ -103,6 +119,11 @@ final class Losses {
       throw new IOException(
           "from line %s on, %s or more rows in turn could not be read, and are lost"
               .formatted(firstUnreadLine, MANY_ROWS));
+    }
+    if (swappedInTurn >= MANY_ROWS) {
+      throw new IOException(
+          "from row %s on, %s or more rows in turn have lat and lon swapped, and are lost"
+              .formatted(firstSwappedRow, MANY_ROWS));
     }
     long lost =
         totals.sum(Verdict.LATE, Verdict.FUTURE)

@@ -105,7 +105,7 @@ final class ReportCsv {
         odd(fields, rows);
       }
     }
-    rows.release();
+    rows.settle();
   }
 
   /** Takes a line that is no plain row. */
@@ -137,7 +137,7 @@ final class ReportCsv {
       }
       rows.add(new Fields(header, row, line, cause));
     } else {
-      rows.release();
+      rows.settle();
       follow(next);
     }
   }

@@ -2,7 +2,9 @@ package throng.cli.feed;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -20,16 +22,17 @@ import throng.client.input.ReportField;
  * until one reads like the rows above, so that none is sent by the wrong header.
  */
 final class UnknownHeaders {
-  /** So many rows before a good one are no longer a few bad ones. */
+  /** So many rows with no good one among them are no longer a few bad ones. */
   private static final int MAX_UNLIKE = 10;
 
-  /** So many rows above show where the phones are, and so many lines below are looked at. */
+  /** So many rows above show where the phones are, and so many below are looked at. */
   private static final int SAMPLE_ROWS = 100;
 
   /** What a row shows of its columns. One that lacks a value or is from elsewhere shows nothing. */
   private enum Columns {
     SAME,
-    OTHER,
+    MOVED,
+    UNREADABLE,
     UNCLEAR
   }
 
@@ -51,8 +54,14 @@ final class UnknownHeaders {
   private final Consumer<Fields> next;
   private final List<Fields> held = new ArrayList<>();
   private final Queue<Fields> above = EvictingQueue.create(SAMPLE_ROWS);
+
+  /** The line that may be a header, or 0. */
   private long suspect;
-  private int unlike;
+
+  /** Where the phones are above the suspect, and what the rows below it have shown. */
+  private Set<Square> seen = Set.of();
+
+  private final Multiset<Columns> below = EnumMultiset.create(Columns.class);
 
   UnknownHeaders(Consumer<Fields> next) {
     this.next = next;
@@ -60,8 +69,14 @@ final class UnknownHeaders {
 
   /** Takes a row that may be a header. */
   void addSuspect(Fields row) {
-    if (suspect == 0) {
+    if (held.isEmpty()) {
       suspect = row.line();
+      seen =
+          above.stream()
+              .map(Square::of)
+              .filter(square -> !square.equals(Square.NO_FIX))
+              .collect(Collectors.toSet());
+      below.clear();
       next.accept(row);
     } else {
       add(row);
@@ -71,31 +86,44 @@ final class UnknownHeaders {
   /** Throws an {@link IllegalArgumentException} once the rows show that a suspect is a header. */
   void add(Fields row) {
     Columns columns = suspect == 0 ? Columns.SAME : columnsOf(row);
-    if (columns == Columns.OTHER && ++unlike == MAX_UNLIKE) {
+    if (columns != Columns.MOVED && row.hasPosition()) {
+      above.add(row);
+    }
+    if (columns == Columns.SAME) {
+      suspect = 0;
+      passOn();
+      next.accept(row);
+      return;
+    }
+    held.add(row);
+    below.add(columns);
+    if (below.size() == SAMPLE_ROWS || below.count(Columns.MOVED) == MAX_UNLIKE) {
+      settle();
+    } else if (unlike() == 0) {
+      passOn();
+    }
+  }
+
+  /** Judges the suspect by the rows so far, at a header or at the end of the input. */
+  void settle() {
+    if (suspect != 0 && unlike() >= MAX_UNLIKE) {
       throw new IllegalArgumentException(
           ("line %d seems to be a header, since the rows below it don't read like those above."
                   + " None of its names is known; feed that part apart, with --column")
               .formatted(suspect));
     }
-    if (columns != Columns.OTHER && row.hasPosition()) {
-      above.add(row);
-    }
-    if (columns == Columns.SAME || row.line() - suspect > SAMPLE_ROWS) {
-      release();
-    }
-    if (unlike > 0) {
-      held.add(row);
-    } else {
-      next.accept(row);
-    }
+    suspect = 0;
+    passOn();
   }
 
-  /** Passes on the rows that wait, at a header or at the end of the input. */
-  void release() {
+  /** A header that makes rows unreadable makes them all so. */
+  private int unlike() {
+    return below.contains(Columns.UNCLEAR) ? below.count(Columns.MOVED) : below.size();
+  }
+
+  private void passOn() {
     held.forEach(next);
     held.clear();
-    suspect = 0;
-    unlike = 0;
   }
 
   private Columns columnsOf(Fields row) {
@@ -103,10 +131,8 @@ final class UnknownHeaders {
         || !isBlankOr(row, ReportField.TIME, RowParser::isTime)
         || !isBlankOr(row, ReportField.LAT, Header::isNumber)
         || !isBlankOr(row, ReportField.LON, Header::isNumber)) {
-      return Columns.OTHER;
+      return Columns.UNREADABLE;
     }
-    Set<Square> seen = above.stream().map(Square::of).collect(Collectors.toSet());
-    seen.remove(Square.NO_FIX);
     if (seen.contains(Square.of(row))) {
       return Columns.SAME;
     }
@@ -117,7 +143,7 @@ final class UnknownHeaders {
                 i ->
                     seen.contains(Square.of(numbers.get(i - 1), numbers.get(i)))
                         || seen.contains(Square.of(numbers.get(i), numbers.get(i - 1))));
-    return moved ? Columns.OTHER : Columns.UNCLEAR;
+    return moved ? Columns.MOVED : Columns.UNCLEAR;
   }
 
   private static boolean isBlankOr(Fields row, ReportField field, Predicate<String> readable) {

@@ -99,6 +99,25 @@ class LossesTest {
   }
 
   @Test
+  void aPartWithLatAndLonSwappedIsALossButPhonesThatRoamThereAreNot() {
+    for (int row = 1; row <= 1000; row++) {
+      if (row % 100 == 0) {
+        losses.notePlaced();
+      } else {
+        losses.noteSwapped(new Row(row, row, 0, false, 10, 45, 0, 0));
+      }
+    }
+    assertThatNoException().isThrownBy(() -> losses.check(totals));
+    for (int row = 1001; row <= 1100; row++) {
+      losses.noteSwapped(new Row(row, row, 0, false, 10, 45, 0, 0));
+    }
+    losses.notePlaced();
+    assertThatIOException()
+        .isThrownBy(() -> losses.check(totals))
+        .withMessageContaining("row 1001");
+  }
+
+  @Test
   void manyRowsThatOnlyLackAZoneAreALossWhereverTheyStand() throws IOException {
     read((GOOD + "a,2027-01-05T17:00:03,45,10\n").repeat(100));
     assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("--zone");

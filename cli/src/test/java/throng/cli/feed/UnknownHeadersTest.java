@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnknownHeadersTest {
+  private static final String WORDS = "WARN,modem reset,link down,retrying\n";
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -57,6 +59,37 @@ class UnknownHeadersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 50})
+  void norDoRowsFromTheNextDegree(int rows) {
+    String below =
+        "numero,ora,est,nord,v,rotta\n"
+            + "007,1799168403,10.25,44.99,1.5,90\n".repeat(rows)
+            + "007,1799168403,10.25,45.5,1.5,90\n".repeat(30);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(HEADER + ROW + below))
+        .withMessageContaining("line 3");
+  }
+
+  @Test
+  void norDoesAnEarlierLineOfWords() {
+    String below =
+        "numero,ora,est,nord,v,rotta\n" + "007,1799168403,10.25,45.5,1.5,90\n".repeat(30);
+    String odd = "x,1799168403,0,0,0,0\n";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(HEADER + odd + WORDS + ROW.repeat(95) + below))
+        .withMessageContaining("line 99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b,1799168403\n", "n,1799168403,0,0,0,0\nb,1799168403\n"})
+  void shortRowsBelowALineOfWordsStopNothingIfGoodOnesFollow(String odd) throws IOException {
+    for (String above : List.of(ROW, "x,1799168403,40.7,-74,0,0\n")) {
+      String csv = HEADER + above + WORDS + odd.repeat(20) + ROW.repeat(200);
+      assertThat(read(csv)).hasSize((int) csv.lines().count() - 1).endsWith(REPORT);
+    }
+  }
+
   @Test
   void aLineOfWordsAmongOtherBadRowsIsOnlyABadRow() throws IOException {
     String bad = "not,a,valid,row,at,all\n" + "a,never,45.5,10.25,,\n".repeat(5);
@@ -78,17 +111,15 @@ class UnknownHeadersTest {
   @ValueSource(strings = {"0,0", "40.7,-74", "10.25,45.5", ","})
   void oddPositionsOnEitherSideOfALineOfWordsStopNothing(String position) throws IOException {
     String odd = ("x,1799168403," + position + ",0,0\n").repeat(15);
-    String words = "WARN,modem reset,link down,retrying\n";
-    assertThat(read(HEADER + ROW + odd + words + ROW.repeat(30))).hasSize(47).endsWith(REPORT);
-    assertThat(read(HEADER + ROW + odd + words + odd + ROW)).hasSize(33).endsWith(REPORT);
+    assertThat(read(HEADER + ROW + odd + WORDS + ROW.repeat(30))).hasSize(47).endsWith(REPORT);
+    assertThat(read(HEADER + ROW + odd + WORDS + odd + ROW)).hasSize(33).endsWith(REPORT);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"0,0", "40.7,-74", ","})
   void norDoThoseThatAreOnOnlyOneSide(String position) throws IOException {
     String odd = ("x,1799168403," + position + ",0,0\n").repeat(15);
-    String words = "WARN,modem reset,link down,retrying\n";
-    assertThat(read(HEADER + odd + words + ROW.repeat(30))).hasSize(46).endsWith(REPORT);
-    assertThat(read(HEADER + ROW + words + odd + ROW)).hasSize(18).endsWith(REPORT);
+    assertThat(read(HEADER + odd + WORDS + ROW.repeat(30))).hasSize(46).endsWith(REPORT);
+    assertThat(read(HEADER + ROW + WORDS + odd + ROW)).hasSize(18).endsWith(REPORT);
   }
 }
