@@ -1,24 +1,24 @@
 # cover-16: a silence of some seconds left a count short at coverage 1
 
-**Fixed for JSON, and feeds without `progress`. Open for the library.**
+**Fixed for a source whose reports are spread evenly, but for one epoch of a library feed.**
 
-**Found by** reading the code, by a model. It was shown in the simulation, not on real processes.
+**Found by** reading the code, by a model, and later shown on real processes by the `v-cover` tester, a model.
 
 **How it showed.** A source dropped its reports for 4 s. Phones that report every 20 s were then out for an epoch, at coverage 1.
 
 **Cause.** Only a whole epoch without a report was a silence.
 
-**Fix.** A scan notes in which tenths of an epoch a source's reports were made. If it had all ten, and now lacks one, that is a trouble. Like any short one, it lasts only if 1% more phones than usual fall silent.
+**Fix.** A scan notes in which tenths of an epoch a source's reports were made. If it usually has all ten, and now lacks one, that is a trouble. Like any short one, it lasts only if 1% more phones than usual fall silent.
 
-**Found in that** by the `v-cover` tester, a model, from reading. One epoch without a hole was enough, so a client whose holes keep coming was always in trouble, and phones that switched off were missing.
-Now only the first hole after a carry without any counts.
+| What went wrong in that | Fix | Test, which failed before |
+|---|---|---|
+| One epoch without a hole was enough, so a client whose holes keep coming was always in trouble. | It takes a carry without any, and holes that keep coming become a [habit](bug-cover-23-a-second-silence-ends-as-whole.md). | `ShortSilenceTest.holesThatKeepComingDoNotMakeThoseWhoSwitchOffMissing` |
+| One harmless hole in a client's first minute turned the rule off for good: 6,857 of 8,500 read coverage 1. | `Usual.from` moves up at a hole, and so counts the even epochs. A field of its own would have been a new format. | `RepeatedTroublesTest.aHarmlessHoleInAClientsFirstMinuteHidesNoLaterOne` |
+| The library was left out. A feed that closes in mid-epoch leaves the same hole, and the proxies hear of its closing only after that epoch. | A trouble that is only a hole ends when the feed turns out to have closed. | `ShortSilenceTest.soAreThoseOfALibraryFeed` |
 
-**Test.** `ShortSilenceTest`. Its `holesThatKeepComingDoNotMakeThoseWhoSwitchOffMissing` failed before that.
+**Cost.** A few rows of each source are read twice. A feed that lags by seconds and closes reads low for one epoch, by those of its phones that run out in it.
 
-**Cost.** A few rows of each source are read twice. A shorter silence is not seen, nor one of a source whose times always have holes.
+**What stays.** A silence under a tenth of an epoch is not seen. Nor is one of a source whose times often have holes, as with batches, or whose stragglers fill them.
 
-**What stays.** The rule was built for the library too, and failed `CoverageTest`: a feed that closes in mid-epoch leaves the same hole, and the proxies hear of its closing only after that epoch.
-A feed would have to say at once that it has ended, which was not built. `ShortSilenceTest.soAreThoseOfALibraryFeed` is expected to fail.
-
-**Also open,** shown by `v-cover` on real processes, with no test yet. A harmless hole in a JSON client's third to fifth epoch leaves `Usual.even` false until its next trouble. A later drop of 4 s then read 6,857 of 8,500 at coverage 1, where its twin without that hole read 0.80.
-Evenness needs a count of its own, not the run of well epochs.
+If a library feed's hole runs to the epoch's end, phones that run out in that very epoch are missed only from the next. At the defaults those are phones that report less often than every 25 s.
+The feed would have to say at once that it has ended, which is a new field on the wire. `ShortSilenceTest.evenThoseThatRunOutInTheEpochInWhichItBegins` is expected to fail.

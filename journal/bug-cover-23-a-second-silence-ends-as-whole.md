@@ -1,12 +1,21 @@
 # cover-23: as a feed's second silence ended, a short count read whole
 
-**Open.** **Found by** the `v-record` tester, a model, on real processes.
+**Found by** the `v-record` tester, a model, on real processes.
 
 **How it showed.** A feed was silent for 26 s, about 30 s after an earlier trouble. In the epoch in which it returned, 7,516 of 8,595 phones read coverage 1.
 It showed again with no server at fault: a JSON feed that was silent for 26 s, well for 34 s, and silent for 26 s. The first silence read 0.881 for a true 0.876.
 
-**Cause,** from reading. `SourceHealth.next` does not renew the epochs that a source owes, if it still owes some and its silence is shorter than a carry, even when many of its phones are absent.
+**Cause.** A silence shorter than a carry never started a trouble again, lest a source that sends in batches fail for ever. A trouble also made a steady source new again, so the next had to silence 5% of its phones, and a hole was not seen at all.
 
-**To try.** Renew it then too, and check that a feed that sends in batches does not fail for ever.
+**Fix.** Every silence or hole starts the trouble again, unless it has silenced phones and the source has not been well lately. A steady source stays steady through a trouble.
 
-**Test.** `RepeatedTroublesTest.aSecondSilenceShowsLikeTheFirst`.
+| Option | Why not |
+|---|---|
+| Start again while many phones are absent | Those that have switched off gather while a source fails, so one that sends in batches would never be well. |
+| Start again if many more are absent than in the last epoch | The ledger has no field for that number, and the first silence's phones come back just as the second's run out. |
+
+**Tests.** `RepeatedTroublesTest.aSecondSilenceShowsLikeTheFirst` failed before. `RandomFeedsCoverageTest` repeats silences at random.
+
+**Cost.** A steady feed that turns to batches, with a break that silences phones, is failing for ten minutes, and a new one for 150 s. Those who switch off meanwhile are missing.
+
+**What stays.** A source whose silences go on for longer than that, with never a carry between them, is taken to send in batches. Its trouble then lapses once in about five delivering epochs, and that epoch can be short at coverage 1.

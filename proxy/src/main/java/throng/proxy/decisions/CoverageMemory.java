@@ -146,6 +146,10 @@ public record CoverageMemory(
    */
   public record Trouble(int owed, int lost, int unnamed, boolean hurt) {
     public static final int ANY_NUMBER = Integer.MAX_VALUE;
+
+    /** Any number, unless the source turns out to have been closing. */
+    public static final int UNLESS_IT_CLOSES = ANY_NUMBER - 1;
+
     private static final Trouble NONE = new Trouble(0, 0, 0, false);
   }
 
@@ -153,11 +157,12 @@ public record CoverageMemory(
    * How a source is when it is well.
    *
    * @param absent how many of its phones fell silent in the last such epoch
-   * @param from the first of its last run of such epochs
+   * @param from the first of its last run of such epochs. Once a run has lasted for a carry, it is
+   *     a carry before the last trouble's end or hole, and so counts the even epochs since.
    * @param through the last of that run
    * @param unnamed the reports that it refuses without a notice, for 10,000 that it delivers;
    *     negative until it has delivered any
-   * @param even whether that run, but for its start, had reports from each tenth of every epoch
+   * @param even whether it usually has reports from each tenth of every epoch
    */
   public record Usual(long absent, long from, long through, int unnamed, boolean even) {
     private static final Usual UNKNOWN = new Usual(0, Epochs.NONE, Epochs.NONE, -1, false);

@@ -34,6 +34,12 @@ final class SourceHealth {
   /** The phones that switch off in an epoch vary by less than this factor. */
   private static final double USUAL_DOUBT = 1.5;
 
+  /** Silences or holes that go on for as long as so many troubles have become a habit. */
+  private static final int HABIT = 3;
+
+  /** That number for a steady source whose phones they have silenced. */
+  private static final int HURTFUL_HABIT = 12;
+
   private final EpochDraft draft;
   private final Source before;
   private final SourceCount count;
@@ -48,6 +54,9 @@ final class SourceHealth {
   private final boolean lossy;
   private final boolean interrupted;
   private final long phones;
+
+  /** Whether its one trouble is a hole in its times. A feed leaves one before it says it closed. */
+  private final boolean mayBeClosing;
 
   /** The reports that it refused without a notice, if it has next to no phones or other reports. */
   private final int unheardRows;
@@ -87,10 +96,10 @@ final class SourceHealth {
             && unnamed > before.usual().unnamed() + MANY_ABSENT * PER_ROWS;
     lostUntold = !closed && !says && unaccounted;
     lossy = lost > 0 || lostUntold;
-    // A feed that says what it sent also leaves a hole in its times when it is about to close.
-    boolean hole = steady() && before.usual().even() && !even() && !says;
-    interrupted =
-        wall && !closed && (count.rows() == 0 || before.heard() < draft.epoch() - 1 || hole);
+    boolean silence = count.rows() == 0 || before.heard() < draft.epoch() - 1;
+    boolean hole = steady() && before.usual().even() && !even();
+    interrupted = wall && !closed && (silence || hole);
+    mayBeClosing = interrupted && says && !silence && !lossy && !refusesMore;
     phones = unshed(count.phones() + count.absentPhones() + count.refusedPhones());
     boolean unheard =
         !closed && Math.max(phones, count.rows()) < MANY_ABSENT * evidence.unnamed(id);
@@ -153,6 +162,10 @@ final class SourceHealth {
 
   /** The share of its silent phones that is missing, while it is failing. */
   double missingShare() {
+    boolean endsInAHole = count.tenths() <= SourceCount.ALL_TENTHS >> 1;
+    if (mayBeClosing && endsInAHole && !wasHurt()) {
+      return 0;
+    }
     // A lost report keeps out one phone at most, so any more have switched off.
     double most = draft.carryEpochs() == 0 && lost > 0 ? lost * (1 - newShare()) : lostSoFar();
     most += (double) unnamedPhones() * draft.admitted() / Shedding.ALL;
@@ -160,6 +173,9 @@ final class SourceHealth {
   }
 
   private int lostSoFar() {
+    if (mayBeClosing && (before.owed() == 0 || onlyHoles())) {
+      return Trouble.UNLESS_IT_CLOSES;
+    }
     if (lostUntold || interrupted) {
       return Trouble.ANY_NUMBER;
     }
@@ -194,10 +210,10 @@ final class SourceHealth {
   Source next(List<SourceHealth> all) {
     long epoch = draft.epoch();
     boolean replaced = replaced(all);
-    // A source that sends in batches is often silent, and must not be failing for ever.
-    boolean hurt = (before.owed() > 0 && before.trouble().hurt()) || longSilent() || manyAbsent();
-    boolean anew = before.owed() == 0 ? troubled() : lossy || longSilent() || (refusesMore && hurt);
-    int owed = anew && (!replaced || before.owed() == 0) ? owedAtFirst(draft) : before.owed();
+    boolean hurt = wasHurt() || longSilent() || manyAbsent();
+    int left = closed && onlyHoles() ? 0 : before.owed();
+    boolean anew = left == 0 ? troubled() : startsAgain(hurt) && !replaced;
+    int owed = anew ? owedAtFirst(draft) : left;
     return new Source(
         before.id(),
         certificate,
@@ -215,18 +231,49 @@ final class SourceHealth {
         before.forgottenIn());
   }
 
+  /** Whether a trouble that is not over starts again. One that is a habit must not, for ever. */
+  private boolean startsAgain(boolean hurt) {
+    if (refusesMore) {
+      return lossy || hurt;
+    }
+    return lossy || longSilent() || (interrupted && (!wasHurt() || wellLately()));
+  }
+
+  /** If not, its silences and holes are a habit, as of a source that sends in batches. */
+  private boolean wellLately() {
+    Usual usual = before.usual();
+    int troubles = steady() && wasHurt() ? HURTFUL_HABIT : HABIT;
+    return usual.through() > usual.from()
+        && draft.epoch() - usual.through() <= (long) troubles * owedAtFirst(draft);
+  }
+
+  private boolean wasHurt() {
+    return before.owed() > 0 && before.trouble().hurt();
+  }
+
+  private boolean onlyHoles() {
+    return before.trouble().lost() == Trouble.UNLESS_IT_CLOSES;
+  }
+
   /** More refusals that have silenced nobody for a carry become the usual ones. */
   private Usual usual(int owed) {
     Usual was = before.usual();
     boolean learns = count.rows() > 0 && (owed <= 1 || was.unnamed() < 0);
     int refused = learns ? unnamed : was.unnamed();
     if (owed > 0) {
-      return new Usual(was.absent(), was.from(), was.through(), refused, false);
+      return wellLately()
+          ? new Usual(was.absent(), was.from(), was.through(), refused, was.even())
+          : new Usual(was.absent(), was.through(), was.through(), refused, false);
     }
-    long from = was.through() == draft.epoch() - 1 ? was.from() : draft.epoch();
+    long epoch = draft.epoch();
+    long justSteady = epoch - draft.carryEpochs() - 1;
+    long from = was.through() == epoch - 1 ? was.from() : steady() ? justSteady : epoch;
+    if (!even()) {
+      return new Usual(uncounted(), Math.max(from, justSteady), epoch, refused, false);
+    }
     // A source may have begun in the middle of its first epochs.
-    boolean even = even() && (was.even() || draft.epoch() - from <= 1);
-    return new Usual(uncounted(), from, draft.epoch(), refused, even);
+    boolean even = was.even() || epoch - from <= 1 || from < justSteady - draft.carryEpochs();
+    return new Usual(uncounted(), from, epoch, refused, even);
   }
 
   /** Whether its silent phones are missing, given what {@link #next} made of it. */

@@ -9,7 +9,6 @@ import throng.client.Feed;
 /** Coverage when one trouble follows another. */
 class RepeatedTroublesTest extends TwoTowns {
   @Test
-  @ExpectedToFail("cover-23: a second silence ends as whole")
   void aSecondSilenceShowsLikeTheFirst() {
     start(cluster.mute("east"));
     run(35_000);
@@ -22,7 +21,18 @@ class RepeatedTroublesTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-16: one early hole hides every later one")
+  @ExpectedToFail("cover-23: silences that never stop are taken for the time between batches")
+  void soDoSilencesThatNeverStop() {
+    start(cluster.mute("east"));
+    for (int silence = 0; silence < 20; silence++) {
+      silence(26_000);
+      run(24_000);
+    }
+
+    assertTrueThroughout();
+  }
+
+  @Test
   void aHarmlessHoleInAClientsFirstMinuteHidesNoLaterOne() {
     west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
     east = new Town(cluster, Town.EAST, PHONES, cluster.mute("east"));

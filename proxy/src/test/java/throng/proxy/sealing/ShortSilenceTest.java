@@ -21,14 +21,35 @@ class ShortSilenceTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-16: a library feed that is given nothing for some seconds says all is sent",
-      withExceptions = AssertionError.class)
   void soAreThoseOfALibraryFeed() {
     start(cluster.feed("east"));
     silence(0, 4000);
 
     assertTrueThroughout();
+  }
+
+  @Test
+  @ExpectedToFail("cover-16: until the epoch is over, a library feed may only be closing")
+  void evenThoseThatRunOutInTheEpochInWhichItBegins() {
+    start(cluster.feed("east"));
+    east.periodMillis = 30_000;
+    run(60_000);
+    before = released().size();
+    silence(2000, 12_000);
+
+    assertTrueThroughout();
+  }
+
+  @Test
+  void aFeedThatClosesInMidEpochLacksNobody() {
+    start(cluster.feed("east"));
+    east.periodMillis = 30_000;
+    run(62_000);
+    east.feed.finish();
+    east.feed = null;
+    run(60_000);
+
+    assertThat(afterFault()).map(east::coverage).containsOnly(1.0);
   }
 
   @Test
