@@ -254,6 +254,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-20: after a long overload, a place with a `min_stay` read 30% of its crowd](bug-est-20-an-overload-ends-stays.md)
 - [est-21: phones with coarse fixes were left out of their city, and given to empty land](bug-est-21-phones-with-no-position-fill-empty-land.md)
 - [est-22: a place that a crowd had left had about 100 visitors](bug-est-22-an-empty-place-has-visitors.md)
+- [est-23: a crowd that replaced another at midnight was taken for it](bug-est-23-a-crowd-replaced-at-midnight.md)
+- [est-24: the mean of a place that is empty between trains was out of range](bug-est-24-a-mean-with-blanks-read-high.md)
+- [est-25: phones that were taken again after an overload were new visitors](bug-est-25-shed-phones-came-back-as-new-visitors.md)
 
 ### Tests and the release
 

@@ -23,4 +23,5 @@ And 1,000 people who replace 1,000 others while the proxies are down read 961, w
 
 **Cost.** The `count` and `estimate` of stored windows that hold a restart or a move change. `min` and `max` do not.
 
-**Also open,** found by the `v-late` tester, a model: the margin was mended in `count` alone. The `estimate` is still 1,779 (953 to 2,109) for 1,000, where the last release gave 1,033, because it goes by `sameGround` and not `keptGround`. The test checks only its range.
+**The margin again,** found by the `v-late` tester, a model. It had been mended in `count` alone, and the `estimate` was 1,779 (953 to 2,109) for 1,000. Both now go by `PeopleSum.kept`, and the test checks both.
+That takes off no more than the old shape last held: with 3,000 others in the margin, 8,000 visitors had a `count` of 4,949 (`thoseInTheMarginAreNewVisitors`).

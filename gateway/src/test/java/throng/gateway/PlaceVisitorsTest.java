@@ -9,6 +9,7 @@ import static throng.gateway.StationCrowds.assertNear;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -189,8 +190,73 @@ class PlaceVisitorsTest {
 
     JsonNode people = visitorsIfRedrawnAs(station, new Bounds(10.065, 45.045, 10.1, 45.07));
 
-    assertHolds(people, 1000);
+    assertNear(people, 1000, 0.05);
     assertThat(people.get("count").asInt()).isBetween(800, 1000);
+  }
+
+  @Test
+  void thoseInTheMarginAreNewVisitors() {
+    StationCrowds station =
+        new StationCrowds(1, 0)
+            .stay("train", 4000, 5, 10)
+            .stay("staff", 1000, 0, SLOT)
+            .stay("staff", 1000, SLOT, ALWAYS)
+            .stay("neighbours", 3000, SLOT, ALWAYS);
+
+    JsonNode people = visitorsIfRedrawnAs(station, new Bounds(10.065, 45.045, 10.1, 45.07));
+
+    assertNear(people, 8000, 0.02);
+    assertThat(people.get("count").asInt()).isBetween(7700, 8000);
+  }
+
+  /** Midnight is at epoch 2,880, and the day's first ladder 30 epochs later. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aCrowdThatReplacesAnotherAtMidnightMayBeAllNew(long seed) {
+    StationCrowds station =
+        new StationCrowds(seed, 0).stay("late", 400, 0, 2880).stay("early", 400, 2880, ALWAYS);
+    station.publish(2850, 2910);
+
+    for (int from = 2850; from < 2880; from += 7) {
+      assertHolds(station.ask(from, 2884).get("people"), 800);
+      assertThat(station.ask(from, 2910).at("/people/estimate/value").asInt()).isBetween(720, 880);
+    }
+  }
+
+  /** The holdback is so uncertain that one range in ten may miss. */
+  @Test
+  void theMeanOfAPlaceThatIsEmptyBetweenTrainsIsInRange() {
+    StationCrowds station = new StationCrowds(1, 0);
+    for (int train = 0; train < 100; train++) {
+      station.stay("train " + train, 240, 2 * train, 2 * train + 1);
+    }
+    station.publish(0, 200);
+
+    assertThat(IntStream.range(0, 100).mapToObj(i -> station.ask(2 * i, 2 * i + 2).get("mean")))
+        .filteredOn(mean -> mean.at("/estimate/low").asInt() > 120)
+        .hasSizeLessThanOrEqualTo(10);
+  }
+
+  /** 30% are taken in epochs 35 to 40. The others are back at once, or over three epochs. */
+  @ParameterizedTest
+  @CsvSource({"5, 0, 0.05", "5, 1, 0.05", "32, 0, 0.05", "38, 0, 0.12"})
+  void phonesThatAreTakenAgainAreNoNewVisitors(int from, int lag, double error) {
+    StationCrowds station = new StationCrowds(1, 0).stay("taken", 900, 0, ALWAYS);
+    for (int third = 0; third < 3; third++) {
+      station
+          .stay("shed " + third, 700, 0, 35)
+          .stay("shed " + third, 700, 41 + lag * third, ALWAYS);
+    }
+    station.stay("train", 500, 50, 53).publish(0, 35);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
+    station.publish(35, 41);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
+    station.publish(41, 58);
+
+    JsonNode people = station.ask(from, 58).get("people");
+
+    assertNear(people, 3500, error);
+    assertThat(people.get("count").asInt()).isBetween(3300, 3600);
   }
 
   @Test

@@ -11,8 +11,10 @@ import throng.model.Rules;
  * What one epoch stores about one named place.
  *
  * @param since the first epoch from which the proxies remembered every visit
+ * @param admitted the share of phones that were not shed, in the units that it is stored in
  */
-public record PlaceSample(long epoch, long since, Rules rules, PlaceBlock.Entry entry) {
+public record PlaceSample(
+    long epoch, long since, Rules rules, int admitted, PlaceBlock.Entry entry) {
   /** The stored numbers, with the holdbacks of {@code docs/counts.md}. */
   public enum Kind {
     PRESENT(66, 12),

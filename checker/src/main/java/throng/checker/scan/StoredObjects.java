@@ -137,10 +137,11 @@ public final class StoredObjects {
       }
     }
     for (PlaceBlock block : storedEpoch.placeBlocks()) {
+      int admitted = Math.max(1, ((EpochTotals.V2) manifest.totals()).coverage().admitted());
       for (PlaceBlock.Entry entry : block.entries()) {
         places
             .computeIfAbsent(entry.place(), unused -> new TreeMap<>())
-            .put(epoch, new PlaceSample(epoch, block.since(), rules, entry));
+            .put(epoch, new PlaceSample(epoch, block.since(), rules, admitted, entry));
       }
     }
     int restWeight = manifest.totals().restWeight();

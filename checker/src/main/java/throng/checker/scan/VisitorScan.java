@@ -82,7 +82,31 @@ final class VisitorScan {
   private int came(PlaceSample x, PlaceSample y) {
     return x.entry().visits() == 0 || day(x) != day(y)
         ? 0
-        : Math.max(0, y.entry().visits() - x.entry().visits());
+        : Math.max(0, y.entry().visits() - x.entry().visits() - retaken(x, y));
+  }
+
+  private int retaken(PlaceSample x, PlaceSample y) {
+    long retaken = 0;
+    for (PlaceSample q : samples.subMap(x.epoch(), false, y.epoch(), true).values()) {
+      NavigableMap<Long, PlaceSample> earlier = samples.headMap(q.epoch(), false);
+      PlaceSample p = earlier.lastEntry().getValue();
+      if (q.admitted() > p.admitted()) {
+        long most = earlier.values().stream().mapToInt(PlaceSample::admitted).max().orElseThrow();
+        long rise = Math.min(most, q.admitted()) - p.admitted();
+        int peak =
+            samples
+                .subMap(q.epoch(), q.epoch() + 60_000 / epochs.lengthMillis() + 1)
+                .values()
+                .stream()
+                .mapToInt(sample -> sample.entry().present())
+                .max()
+                .orElseThrow();
+        int had = p.entry().present();
+        retaken +=
+            Math.min(Math.max(0, peak - had), p.top(Kind.PRESENT, had) * rise / p.admitted());
+      }
+    }
+    return (int) retaken;
   }
 
   private int mayCome(PlaceSample x, PlaceSample y) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
@@ -36,8 +37,14 @@ final class PeopleSum {
    * A place's different visitors.
    *
    * @param there those of them who were present in its first epoch
+   * @param left those who were in its last
    */
-  private record Own(Area outline, PlaceAnswer visitors, PlaceSample first, Approximation there) {}
+  private record Own(
+      Area outline,
+      PlaceAnswer visitors,
+      PlaceSample first,
+      Approximation there,
+      PlaceAnswer left) {}
 
   private final QuestionPlan plan;
   private final EntryEstimator entries = new EntryEstimator();
@@ -86,7 +93,8 @@ final class PeopleSum {
               outline,
               answers.visitors(from, to),
               first,
-              answers.presentOnceSettled(first, to).estimate()));
+              answers.presentOnceSettled(first, to).estimate(),
+              answers.present(requireNonNull(hours.last(from, to)))));
     }
   }
 
@@ -130,7 +138,10 @@ final class PeopleSum {
     double least = whole.peak();
     for (int i = 0; i < places.size(); i++) {
       Own place = places.get(i);
-      long there = isFirst(place) ? 0 : Math.round(keptGround(i) * place.first.entry().present());
+      long there =
+          isFirst(place)
+              ? 0
+              : Math.round(kept(i, place.first.entry().present(), PlaceAnswer::count));
       count += place.visitors.count() - there;
       min = Math.max(min, (long) place.visitors.min());
       least = Math.max(least, place.visitors.count());
@@ -151,7 +162,7 @@ final class PeopleSum {
     for (int i = 0; i < places.size(); i++) {
       Own place = places.get(i);
       Approximation own = place.visitors.estimate();
-      visits = visits.plus(isFirst(place) ? own : newcomers(place, sameGround(i)));
+      visits = visits.plus(isFirst(place) ? own : newcomers(i));
       least = least.max(own);
       // A quiet place may be blank in every epoch, and still have had a crowd in all.
       grounds = place.visitors.blank() ? grounds : grounds.or(Basis.RELEASED);
@@ -168,11 +179,26 @@ final class PeopleSum {
    * Those at a place's start were counted before it, unless its name was given to other ground.
    * Then as many were as stand on the old ground, though any may have moved with the name.
    */
-  private static Approximation newcomers(Own place, double same) {
+  private Approximation newcomers(int i) {
+    Own place = places.get(i);
     Approximation all = place.visitors.estimate();
     Approximation came = all.plusAlike(Approximation.normal(-place.there.value(), 0));
-    Approximation either = same < MOSTLY ? came.holding(all) : came;
-    return either.at(Math.max(0, all.value() - same * place.there.value()));
+    Approximation either = sameGround(i) < MOSTLY ? came.holding(all) : came;
+    double kept = kept(i, place.there.value(), left -> left.estimate().value());
+    return either.at(Math.max(0, all.value() - kept));
+  }
+
+  /**
+   * How many of those at a place's start were in the shape before. It goes by the share of the
+   * smaller shape that is in both, since a margin around a crowd does not make it another. Those
+   * beyond what the old shape held are the new ground's.
+   */
+  private double kept(int place, double there, ToDoubleFunction<PlaceAnswer> number) {
+    double same = sameGround(place);
+    double ofSmaller = same * Math.max(1, ground(place).getArea() / ground(place - 1).getArea());
+    return same < MOSTLY
+        ? Math.min(ofSmaller * there, number.applyAsDouble(places.get(place - 1).left))
+        : ofSmaller * there;
   }
 
   /** The share of a place's ground that had its name before it did. */
@@ -180,11 +206,6 @@ final class PeopleSum {
     return OverlayNGRobust.overlay(ground(place), ground(place - 1), OverlayNG.INTERSECTION)
             .getArea()
         / ground(place).getArea();
-  }
-
-  /** The same, of the smaller of the two. A margin around a crowd does not make it another. */
-  private double keptGround(int place) {
-    return sameGround(place) * Math.max(1, ground(place).getArea() / ground(place - 1).getArea());
   }
 
   private Geometry ground(int place) {

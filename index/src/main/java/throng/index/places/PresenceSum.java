@@ -87,10 +87,14 @@ public final class PresenceSum {
     double scales = epochs == 1 ? 0 : StrictMath.log((double) epochs) / StrictMath.log(4);
     double left = Math.max(NEVER_AVERAGED, 1 - AVERAGED_PER_SCALE * scales);
     double parts = PARTS * epochs;
-    return PlaceErrors.present(
-        new Approximation(expected / parts, blankBelow / parts, blankAbove / parts)
-            .blurred(Math.sqrt(left) * noise / parts),
-        narrowness,
-        (double) shares / EpochCoverage.WHOLE / epochs);
+    double share = (double) shares / EpochCoverage.WHOLE / epochs;
+    double sd = Math.sqrt(left) * noise / parts;
+    Approximation all =
+        new Approximation(expected / parts, blankBelow / parts, blankAbove / parts).blurred(sd);
+    // The blanks may well all stand for nobody, as between trains, and the others still err.
+    Approximation released =
+        Approximation.normal(Math.max(0, all.value() - blankBelow / parts), sd);
+    return PlaceErrors.present(all, narrowness, share)
+        .holding(PlaceErrors.present(released, narrowness, share).low());
   }
 }

@@ -19,7 +19,7 @@ public final class SettledHistory implements PlaceHistory {
   private static final long LONG_GAP_MILLIS = 60_000;
 
   /** A phone's next report may be so long in coming. */
-  private static final long REPORT_MILLIS = 60_000;
+  static final long REPORT_MILLIS = 60_000;
 
   private final NavigableMap<Long, PlaceSample> samples = new TreeMap<>();
   private final PlaceHistory settled = PlaceHistory.of(samples);

@@ -8,7 +8,7 @@ import throng.model.Epochs;
 record VisitFlow(Epochs epochs, PlaceHistory history) {
   /** As stored: none if either number is blank, or midnight came between. */
   long storedArrivals(PlaceSample after, PlaceSample through) {
-    return day(after) != day(through) || after.visits().blank()
+    return crossesMidnight(after, through) || after.visits().blank()
         ? 0
         : Math.max(0, through.visits().stored() - after.visits().stored());
   }
@@ -33,9 +33,25 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
     }
     // The count starts again from those who are present.
     PlaceSample before = last(after, restart);
-    PlaceSample first =
-        Objects.requireNonNullElse(history.first(restart, through.epoch()), through);
+    PlaceSample first = first(restart, through);
     return arrivals(after, before).plus(growth(before, first)).plus(sameDay(first, through));
+  }
+
+  boolean crossesMidnight(PlaceSample after, PlaceSample through) {
+    return day(after) != day(through);
+  }
+
+  /**
+   * The most who may have come that {@link #arrivals} lacks. A day's visits start from those who
+   * are present, so they don't show who took another's place in its first epoch.
+   */
+  double unseenAtMidnight(PlaceSample after, PlaceSample through) {
+    if (!crossesMidnight(after, through)) {
+      return 0;
+    }
+    PlaceSample before = last(after, midnight(through));
+    PlaceSample first = first(midnight(through), through);
+    return Math.min(before.present().estimate().high(), first.present().estimate().high());
   }
 
   /** The expected visits whose last epoch is from one sample's to before another's. */
@@ -47,8 +63,7 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
   private Approximation sameDay(PlaceSample after, PlaceSample through) {
     PlaceSample first = after;
     while (first.visits().blank() && first.epoch() < through.epoch()) {
-      first =
-          Objects.requireNonNullElse(history.first(first.epoch() + 1, through.epoch()), through);
+      first = first(first.epoch() + 1, through);
     }
     PlaceSample last = through;
     while (last.visits().blank() && last.epoch() > first.epoch()) {
@@ -88,6 +103,10 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
         ? Approximation.between(
             is.low() - was.high(), is.value() - was.value(), is.high() - was.low())
         : Approximation.NOBODY;
+  }
+
+  private PlaceSample first(long from, PlaceSample through) {
+    return Objects.requireNonNullElse(history.first(from, through.epoch()), through);
   }
 
   private PlaceSample last(PlaceSample from, long before) {

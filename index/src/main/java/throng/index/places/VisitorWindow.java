@@ -1,7 +1,6 @@
 package throng.index.places;
 
 import com.google.common.primitives.Longs;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ final class VisitorWindow {
   private final Epochs epochs;
   private final PlaceHistory history;
   private final VisitFlow flow;
+  private final Shedding shedding;
   private final PlaceSample first;
   private final PlaceSample last;
 
@@ -36,6 +36,7 @@ final class VisitorWindow {
     this.first = first;
     this.last = last;
     flow = new VisitFlow(epochs, history);
+    shedding = new Shedding(epochs, history, first, last);
   }
 
   PlaceAnswer answer(PlaceErrors errors) {
@@ -43,33 +44,31 @@ final class VisitorWindow {
     long max = first.present().most() + flow.mostArrivals(first, last);
     PlaceSample sample = newestLadder();
     if (sample == null) {
-      return of(
-          first.present().stored() + flow.storedArrivals(first, last),
-          min,
-          max,
-          byVisits(),
-          errors);
+      return of(first.present().stored(), first, min, max, byVisits(), errors);
     }
     Ladder ladder = new Ladder(sample);
     min = Math.max(min, ladder.inner.stored());
     max = Math.min(max, ladder.outer.most() + flow.mostArrivals(sample, last));
-    return of(
-        ladder.storedVisitors() + flow.storedArrivals(sample, last),
-        min,
-        max,
-        ladder.estimate(),
-        errors);
+    return of(ladder.storedVisitors(), sample, min, max, ladder.estimate(), errors);
   }
 
-  private PlaceAnswer of(long count, long min, long max, Approximation seen, PlaceErrors errors) {
+  /** Takes the stored visitors up to a sample, after which only the visits tell who came. */
+  private PlaceAnswer of(
+      long had, PlaceSample until, long min, long max, Approximation seen, PlaceErrors errors) {
+    long retaken = shedding.retaken(until, last);
+    long count = had + Math.max(0, flow.storedArrivals(until, last) - retaken);
     Approximation staying = first.present().estimate().max(last.present().estimate());
-    Approximation counted = seen.max(staying).within((double) min, (double) max);
+    double again = Math.min((double) retaken, Math.max(0, flow.arrivals(until, last).value()));
+    Approximation counted =
+        seen.plusAlike(new Approximation(-again, 0, again + flow.unseenAtMidnight(until, last)))
+            .max(staying)
+            .within((double) min, (double) max);
     double passing = unit(1 - staying.value() / Math.max(1, counted.value()));
     return new PlaceAnswer(
         Math.max(min, Math.min(max, count)),
         min,
         max,
-        withShed(counted, passing, errors),
+        withShed(counted, passing, retaken, errors),
         min < last.k() && counted.low() < last.k(),
         1);
   }
@@ -78,8 +77,9 @@ final class VisitorWindow {
    * Whoever stayed was counted unless shed throughout, and whoever passed unless shed just then.
    * Shed phones that are taken again also look like arrivals.
    */
-  private Approximation withShed(Approximation counted, double passing, PlaceErrors errors) {
-    List<PlaceSample> ends = lastOfEachShare();
+  private Approximation withShed(
+      Approximation counted, double passing, long retaken, PlaceErrors errors) {
+    List<PlaceSample> ends = shedding.ends();
     double most =
         ends.stream().mapToDouble(PlaceSample::admitted).reduce(first.kept().value(), Math::max);
     Approximation missed = first.present().estimate().times(1 / first.kept().value() - 1 / most);
@@ -87,7 +87,9 @@ final class VisitorWindow {
     PlaceSample from = first;
     for (PlaceSample end : ends) {
       if (end.admitted() < most) {
-        missed = missed.plus(flow.arrivals(from, end).times(1 / end.admitted() - 1 / most));
+        Approximation came = flow.arrivals(from, end);
+        Approximation fresh = came.at(came.value() - (double) shedding.retaken(from, end));
+        missed = missed.plus(fresh.times(1 / end.admitted() - 1 / most));
       }
       back += from.present().expected() * Math.max(0, end.admitted() / from.admitted() - 1) / most;
       from = end;
@@ -95,24 +97,11 @@ final class VisitorWindow {
     double hours = (last.epoch() + 1 - first.epoch()) * epochs.lengthMillis() / HOUR_MILLIS;
     Approximation taken = errors.visitors(counted, passing, hours, most);
     return taken
-        .holding(taken.low() * most / Math.max(most, first.kept().high()) - back)
+        .holding(
+            taken.low() * most / Math.max(most, first.kept().high())
+                - Math.max(0, back - retaken / most))
         .holding(taken.plus(missed).high())
         .at(taken.value() + passing * Math.max(0, missed.value()));
-  }
-
-  /** The last sample of each run in which the same share of phones was taken. */
-  private List<PlaceSample> lastOfEachShare() {
-    List<PlaceSample> ends = new ArrayList<>(List.of(first));
-    history
-        .between(first.epoch(), last.epoch() + 1)
-        .forEach(
-            sample -> {
-              if (ends.get(ends.size() - 1).admitted() == sample.admitted()) {
-                ends.remove(ends.size() - 1);
-              }
-              ends.add(sample);
-            });
-    return ends;
   }
 
   private @Nullable PlaceSample newestLadder() {
@@ -207,7 +196,9 @@ final class VisitorWindow {
       // By the share of the departures that had happened, or by the clock if they were few.
       double few = 1 + first.present().spec().sd();
       double clock = (double) (first.epoch() - early.epoch()) / (late.epoch() - early.epoch());
-      double share = unit((flow.departures(early, first) + few * clock) / (departures + few));
+      // Midnight is one of the starts, so those who left unseen then did so last.
+      double all = flow.crossesMidnight(early, late) ? Math.max(departures, gone) : departures;
+      double share = unit((flow.departures(early, first) + few * clock) / (all + few));
       double returned = Math.abs(departures - gone);
       double between = 4 * share * (1 - share);
       double guides = first.present().variance() + first.visits().variance();

@@ -1,0 +1,16 @@
+# est-25: phones that were taken again after an overload were new visitors
+
+**Found by** the `t-clients` tester, a model.
+
+**How it showed.** 3,000 people sat in a named place through a minute of overload. Their `distinct` count was 5,052, in a window that ended before the next ladder. The estimate was as high.
+
+**Cause.** A shed phone's return is a visit, as `max` needs it to be. After the window's last ladder, every visit was taken for a new visitor.
+
+**Fix.** `Shedding` finds those by whom the phones present grew in the minute after the share that is taken rose, as far as the rise explains them. The `count` and the estimate's value leave them out, and the range holds them.
+The checker's `VisitorScan` has the same rule.
+
+**Test.** `PlaceVisitorsTest.phonesThatAreTakenAgainAreNoNewVisitors`.
+
+**Option that lost.** Going by the shares alone would take real arrivals off in epochs of version 2, whose shed phones stayed in their places.
+
+**Cost.** The `count` of such closed windows changes. Where people only pass through, it lacks those who came while they were shed, as it lacks the others that were.
