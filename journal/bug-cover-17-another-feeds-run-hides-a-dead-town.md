@@ -10,4 +10,18 @@
 
 **Test.** `OtherRunsCoverageTest.anotherTownsNextRunDoesNotStandForADeadFeed`.
 
-**Cost.** If one feed dies and another closes for good around a loss of tables, coverage is null for up to an hour, even once the first is back as a new source. Sources are matched by size alone, so a new feed of other phones can still end the wait.
+**The hour of unknown coverage.** That fix, and the wait for 99% of the phones, kept coverage null for an hour after ordinary restarts. The `v-cover` tester, a model, showed it. `ForgottenPhones` now goes by certificates too.
+
+| Case | Fix | Test in `RepeatedTroublesTest` |
+|---|---|---|
+| One feed dies and is run again, and another closes for good. | A new source with the dead one's certificate is its next run, unless the closed one had that too. | `aFeedThatClosesForGoodDoesNotProlongTheWaitForAnother` |
+| The next run has 2% fewer phones, as in any evening. | Nine tenths will do, if each ended run of that certificate has a next run of its own, and no remembered crowd has lost half. | `soDoesANextRunWhoseTownHasShrunkALittle`, `butNotOneThatLacksASmallTown` |
+
+**Cost.** A next run that lacks up to a tenth of its phones, spread thinly, reads whole, [as it does](bug-cover-3-coverage-guessed-after-restarts.md) when no table is lost. A new feed of other phones can still end the wait by its size.
+
+**What stays.** Coverage is still null for up to an hour in these cases. Each has a twin with the same input in which a town is kept out, so any number would be a guess.
+
+| Case | Its twin | Test, expected to fail |
+|---|---|---|
+| The feed that closes for good has the dead one's certificate. | The closed one is run again, and the dead one stays dead. | `aFeedWithTheSameCertificateThatClosesForGoodDoesNotProlongItEither` |
+| The ledger is lost, or is of a release before 0.4.0, and 1% fewer phones report. Or a next run has a tenth fewer. | A feed with that share of the phones has not come back. Storage and the older ledgers know no sources. | `aCityThatShrankWhileItsLedgerWasLostHasItsCoverageBack` |

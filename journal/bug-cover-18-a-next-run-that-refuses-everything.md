@@ -6,16 +6,18 @@
 
 **Cause.** Such reports get no notice, and a source without rows or phones was not judged at all.
 
-**Fix.** An open source that refuses many reports, and has next to no phones in the tables, has lost phones that nobody has heard of. Coverage is then unknown, as it is for any such loss.
+**Fix.** Coverage is unknown while an open source refuses most of its reports, and feeds that have lately closed left phones that have not come back (`NextRuns`).
+The ledger's recent decisions show those feeds. After that, the refusing source's `peak` remembers the number.
 
-**Option that lost.** Notices for those reports: a position that is hours old is a guess, and an `invalid` row has no phone.
+| Option | Why not |
+|---|---|
+| Notices for those reports | A position that is hours old is a guess, and an `invalid` row has no phone. |
+| Any source that refuses many reports and has next to no phones | The first fix. The `v-cover` tester, a model, showed that one JSON request of 100 reports of yesterday made coverage unknown everywhere for 40 s. A stale mirror did so for good. |
+| Ask that the city's total has fallen | A large city's drift hides a small town, or passes for one. |
 
-**Test.** `OtherRunsCoverageTest.aNextRunThatRefusesEveryReportMakesItUnknown`.
+**Tests.** `OtherRunsCoverageTest.aNextRunThatRefusesEveryReportMakesItUnknown` and `StaleReportsTest`, whose `oneRequestOfYesterdaysReportsChangesNothing` failed with the first fix.
 
-**Cost.** One broken feed takes every area's coverage and estimates, until it is mended, stopped or revoked. So does one that breaks while it runs, once the tables forget its phones after an hour.
+**Cost.** A new feed that refuses everything from its start, or a next run that starts over 128 epochs after the last, leaves its town at 0 and coverage 1: [nobody has heard](bug-cover-9-a-feed-of-refused-rows-reads-empty.md) of its phones.
 
-**Found in the fix** by the `v-cover` tester, a model, from reading. A mirror of another feed has no phones of its own, so some invalid rows in it made coverage unknown everywhere, for good.
-A source that delivers reports is now not taken for unheard. `OtherRunsCoverageTest.aMirrorThatRefusesSomeOfItsReportsChangesNothing` failed before.
-
-**Open.** That cost breaks the promise that coverage is known within the budget. `v-cover` showed that one JSON request of 100 reports of yesterday makes it unknown everywhere for 40 s, with every phone counted; 50 do not.
-The rule should ask that as many phones have lately left the tables. It has no test yet.
+**What stays.** A feed closes for good, and another source sends only stale reports. The proxies get the same input from a broken next run, since such reports name no phone. Coverage is then unknown everywhere with nobody kept out.
+`StaleReportsTest.norOnceAnotherFeedHasClosedForGood` is expected to fail.

@@ -10,4 +10,7 @@
 
 **Test.** `OtherRunsCoverageTest.aNewFeedThatDiesInASecondOutageIsWaitedFor`.
 
-**Cost.** If a feed's second run dies before it has all of the first's phones, both are waited for. A third run then does not end the wait, which lasts an hour.
+**Found in that** by the `v-cover` tester, a model. If a feed's second run died before it had all of the first's phones, both were waited for. A third run then did not end the wait, which lasted an hour.
+A run with the certificate of one that is waited for now owes its phones only to the later loss. `RepeatedTroublesTest.aThirdRunEndsTheWaitForTwoThatDied` shows it.
+
+**Cost.** A feed of another town that shares the certificate, starts between the two losses and never returns is taken for such a run.

@@ -53,7 +53,7 @@ public record CoverageMemory(
    * @param heard the last that had
    * @param phones those that last came through it, counted or missing; if they are forgotten, as
    *     many as there were before
-   * @param peak its phones before it began to fail
+   * @param peak its phones before it began to fail, or those of the run that it may follow
    * @param forgottenIn the epoch in which the tables lost some of its phones, until they are back
    */
   public record Source(
@@ -98,6 +98,11 @@ public record CoverageMemory(
     public Source asRememberedWith(long phonesNow) {
       return new Source(
           id, certificate, first, heard, trouble, usual, phonesNow, peak, closed, Epochs.NONE);
+    }
+
+    public Source withPeak(long most) {
+      return new Source(
+          id, certificate, first, heard, trouble, usual, phones, most, closed, forgottenIn);
     }
 
     public Source asForgottenIn(long epoch) {

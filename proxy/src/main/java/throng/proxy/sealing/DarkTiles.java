@@ -61,7 +61,8 @@ final class DarkTiles {
     darkenExpiring(missing.expiring());
     SortedMap<Ground, Integer> crowds = missing.known() ? crowds() : before.crowds();
     dark.forEach(this::miss);
-    memory = missing.memory(this::leavesAHole).withTiles(crowds, dark);
+    memory =
+        missing.memory(this::leavesAHole, () -> areBack(before.crowds())).withTiles(crowds, dark);
   }
 
   /** The missing phones that the tables remember, and those of the dark tiles. */
@@ -131,9 +132,24 @@ final class DarkTiles {
   }
 
   private boolean reports(List<Integer> tiles, int crowd) {
+    return noisyCount(tiles) > admitted(crowd) / FEW + DEVIATIONS * noise.sd();
+  }
+
+  /** Whether no crowd has clearly lost most of its phones. */
+  private boolean areBack(Map<Ground, Integer> crowds) {
+    return crowds.entrySet().stream()
+        .noneMatch(
+            crowd -> {
+              List<Integer> tiles = crowd.getKey().tiles(grid);
+              return !tiles.isEmpty()
+                  && noisyCount(tiles) + DEVIATIONS * noise.sd() < admitted(crowd.getValue()) / 2;
+            });
+  }
+
+  private double noisyCount(List<Integer> tiles) {
     int first = tiles.get(0);
     int patch = tiles.size() == 1 ? Grid.tilePatch(first) : grid.quarterPatch(first);
-    return noise.counted(patch, counted(tiles)) > admitted(crowd) / FEW + DEVIATIONS * noise.sd();
+    return noise.counted(patch, counted(tiles));
   }
 
   private SortedMap<Ground, Integer> crowds() {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,13 @@ final class MissingPhones {
   private final Map<Integer, DarkTile> expiring = new TreeMap<>();
   private final Set<Integer> givenUp = new TreeSet<>();
   private final Set<Integer> revoked;
+  private final ForgottenPhones forgotten;
+
+  /** The dead sources whose forgotten phones are nearly all back, through their next runs. */
+  private final Set<Integer> runAgain = new TreeSet<>();
+
+  /** The sources that keep out phones which no table has, with their {@link NextRuns#phonesDue}. */
+  private final Map<Integer, Long> refusing = new TreeMap<>();
 
   /**
    * {@code reach} is the share that can be relied on, of a source that does not say what it sent.
@@ -78,7 +86,8 @@ final class MissingPhones {
           evidence,
           reach);
     }
-    if (lacksForgottenPhones(this::awaited, SLACK) || lostManyStrangers(tallied.phones())) {
+    forgotten = new ForgottenPhones(sources, draft.rules().k());
+    if (lostManyStrangers(tallied.phones()) || forgotten.lackedBy(this::awaited, SLACK)) {
       unknownForACarry();
     }
     if (!known() && before.released() > before.unknownThrough()) {
@@ -141,11 +150,16 @@ final class MissingPhones {
    *
    * @param leavesAHole whether missing phones, by tile, are most of some place's. Their source has
    *     then not been replaced there, and goes on failing.
+   * @param crowdsAreBack whether no crowd has gone since coverage was last known. If one has, a
+   *     next run that is a little smaller may lack a town.
    */
-  CoverageMemory memory(Predicate<Map<Integer, Integer>> leavesAHole) {
+  CoverageMemory memory(
+      Predicate<Map<Integer, Integer>> leavesAHole, BooleanSupplier crowdsAreBack) {
+    Set<Integer> over = runAgain.isEmpty() || crowdsAreBack.getAsBoolean() ? runAgain : Set.of();
     Map<Integer, ?> kept = Map.copyOf(Maps.filterValues(beingReplaced, leavesAHole::test));
     List<Source> all =
         next.stream()
+            .filter(each -> !over.contains(each.id()))
             .map(
                 each ->
                     kept.containsKey(each.id())
@@ -204,38 +218,6 @@ final class MissingPhones {
     return forgot || eased;
   }
 
-  /** Whether some sources lack phones that were forgotten, and no new source has as many. */
-  private boolean lacksForgottenPhones(Predicate<SourceHealth> which, double slack) {
-    return sources.stream()
-        .map(SourceHealth::before)
-        .filter(Source::forgotten)
-        .mapToLong(Source::forgottenIn)
-        .distinct()
-        .anyMatch(loss -> lacksPhonesSince(loss, which, slack));
-  }
-
-  /** A source is new to a loss of tables if it began later, even if a further loss has hit it. */
-  private boolean lacksPhonesSince(long loss, Predicate<SourceHealth> which, double slack) {
-    long had = 0;
-    long lacking = 0;
-    long ofNewSources = 0;
-    for (SourceHealth each : sources) {
-      Source source = each.before();
-      if (!source.forgotten() || source.forgottenIn() > loss) {
-        ofNewSources += each.phones();
-      }
-      long fewer = Math.max(0, source.phones() - atLeastK(each.phones()));
-      if (source.forgottenIn() >= loss && which.test(each)) {
-        had += source.phones();
-        lacking += fewer;
-      } else if (source.forgottenIn() == loss && each.closed()) {
-        // A feed that is run again brings its own phones back, and nobody else's.
-        ofNewSources -= fewer;
-      }
-    }
-    return lacking - atLeastK(ofNewSources) >= Math.max(draft.rules().k(), slack * had);
-  }
-
   /** A source whose phones were forgotten is waited for while it loses reports, or for an hour. */
   private boolean awaited(SourceHealth health) {
     long since = Math.min(health.before().heard(), health.before().forgottenIn());
@@ -243,15 +225,15 @@ final class MissingPhones {
         || (health.troubledSinceForgotten() && since > draft.epoch() - draft.missingEpochs());
   }
 
-  /** Storage sees whether coverage is known, so that must not depend on a smaller number. */
-  private long atLeastK(long phones) {
-    return phones < draft.rules().k() ? 0 : phones;
-  }
-
   private boolean lostManyStrangers(long allPhones) {
     double few = Math.max(draft.rules().k(), Math.min(FEW_PHONES, SLACK * allPhones));
-    return sources.stream()
-        .anyMatch(each -> each.lostStrangers() >= Math.max(few, SLACK * each.phones()));
+    for (SourceHealth each : sources) {
+      NextRuns.phonesDue(each, sources, draft, few)
+          .ifPresent(due -> refusing.put(each.before().id(), due));
+    }
+    return !refusing.isEmpty()
+        || sources.stream()
+            .anyMatch(each -> each.lostStrangers() >= Math.max(few, SLACK * each.phones()));
   }
 
   private void unknownForACarry() {
@@ -260,19 +242,29 @@ final class MissingPhones {
 
   private void miss(SourceHealth health) {
     Source source = health.next(sources);
-    if (source.forgotten()
-        && health.dead()
-        && health.phones() == 0
-        && !lacksForgottenPhones(SourceHealth::dead, SLACK)) {
-      // New sources have as many phones. That their number may fall again is no loss.
-      return;
+    if (refusing.containsKey(source.id())) {
+      source = source.withPeak(refusing.get(source.id()));
+    }
+    // Its peak is all that remembers them, also between two of its batches.
+    boolean keepsOut =
+        refusing.containsKey(source.id())
+            || (!known() && health.dead() && health.before().phones() == 0 && source.peak() > 0);
+    if (source.forgotten() && health.dead() && !keepsOut) {
+      boolean lacking = forgotten.lackedBy(SourceHealth::dead, SLACK);
+      if (!lacking && health.phones() == 0) {
+        // New sources have as many phones. That their number may fall again is no loss.
+        return;
+      }
+      if (!known() && forgotten.hasNextRun(health)) {
+        runAgain.add(source.id());
+      }
     }
     if (source.forgotten() && known()) {
       // Over a longer silence, the number of phones that are on may well have changed.
       boolean recent = source.heard() > source.forgottenIn() - draft.missingEpochs();
       if (health.dead()
           && health.troubledSinceForgotten()
-          && lacksForgottenPhones(SourceHealth::dead, recent ? SLACK : 0.5)) {
+          && forgotten.lackedBy(SourceHealth::dead, recent ? SLACK : 0.5)) {
         givenUp.add(source.certificate());
       }
       source = source.asRememberedWith(health.phones());
@@ -300,7 +292,7 @@ final class MissingPhones {
     }
     boolean replaced = health.dead() && source.owed() == 0;
     boolean ended = source.closed() && source.owed() == 0 && !draft.carriesFrom(source.heard());
-    if (source.forgotten() || !(replaced || ended || source.phones() == 0)) {
+    if (source.forgotten() || keepsOut || !(replaced || ended || source.phones() == 0)) {
       next.add(source);
     }
   }

@@ -23,7 +23,7 @@ final class SourceHealth {
   private static final double UNNAMED_DOUBT = 1.1;
 
   /** Once so many of its phones come through others, a silent source has been replaced. */
-  private static final double NEARLY_ALL = 0.9;
+  static final double NEARLY_ALL = 0.9;
 
   /** A short trouble has hurt if this share of the phones is silent, beside the usual ones. */
   private static final double MANY_ABSENT = 0.01;
@@ -34,10 +34,13 @@ final class SourceHealth {
   /** The phones that switch off in an epoch vary by less than this factor. */
   private static final double USUAL_DOUBT = 1.5;
 
+  /** More than this share of the phones is usual only while it goes on. */
+  private static final double MOST_USUAL = 0.03;
+
   /** Silences or holes that go on for as long as so many troubles have become a habit. */
   private static final int HABIT = 3;
 
-  /** That number for a steady source whose phones they have silenced. */
+  /** That number for a steady and even source whose phones they have silenced. */
   private static final int HURTFUL_HABIT = 12;
 
   private final EpochDraft draft;
@@ -58,7 +61,6 @@ final class SourceHealth {
   /** Whether its one trouble is a hole in its times. A feed leaves one before it says it closed. */
   private final boolean mayBeClosing;
 
-  /** The reports that it refused without a notice, if it has next to no phones or other reports. */
   private final int unheardRows;
 
   /**
@@ -101,8 +103,7 @@ final class SourceHealth {
     interrupted = wall && !closed && (silence || hole);
     mayBeClosing = interrupted && says && !silence && !lossy && !refusesMore;
     phones = unshed(count.phones() + count.absentPhones() + count.refusedPhones());
-    boolean unheard =
-        !closed && Math.max(phones, count.rows()) < MANY_ABSENT * evidence.unnamed(id);
+    boolean unheard = !closed && count.rows() < evidence.unnamed(id);
     unheardRows = unheard ? evidence.unnamed(id) : 0;
   }
 
@@ -135,6 +136,24 @@ final class SourceHealth {
     return lossy || refusesMore || (interrupted && !batching);
   }
 
+  /** Those of its phones whose reports still stand, as if none had been shed. */
+  long countedPhones() {
+    return unshed(count.phones());
+  }
+
+  /** The reports that it refused without a notice, if they are most of its reports. */
+  int unheardRows() {
+    return unheardRows;
+  }
+
+  boolean saysWhatItSent() {
+    return says;
+  }
+
+  int certificate() {
+    return certificate;
+  }
+
   boolean closed() {
     return closed;
   }
@@ -162,8 +181,7 @@ final class SourceHealth {
 
   /** The share of its silent phones that is missing, while it is failing. */
   double missingShare() {
-    boolean endsInAHole = count.tenths() <= SourceCount.ALL_TENTHS >> 1;
-    if (mayBeClosing && endsInAHole && !wasHurt()) {
+    if (mayJustHaveClosed() && !wasHurt()) {
       return 0;
     }
     // A lost report keeps out one phone at most, so any more have switched off.
@@ -194,9 +212,6 @@ final class SourceHealth {
 
   /** About how many phones it lost that no table has, so that nobody knows where they are. */
   double lostStrangers() {
-    if (unheardRows > 0) {
-      return unheardRows + lost;
-    }
     if (lost == 0) {
       return count.newPhones() * (1 - reach) / Math.max(0.5, reach);
     }
@@ -236,13 +251,20 @@ final class SourceHealth {
     if (refusesMore) {
       return lossy || hurt;
     }
-    return lossy || longSilent() || (interrupted && (!wasHurt() || wellLately()));
+    // Closing must not prolong another trouble. If it has not closed, the next epoch shows that.
+    boolean again = interrupted && (onlyHoles() || !mayJustHaveClosed());
+    return lossy || longSilent() || (again && (!wasHurt() || wellLately()));
+  }
+
+  /** Whether its hole runs to the epoch's end. */
+  private boolean mayJustHaveClosed() {
+    return mayBeClosing && count.tenths() <= SourceCount.ALL_TENTHS >> 1;
   }
 
   /** If not, its silences and holes are a habit, as of a source that sends in batches. */
   private boolean wellLately() {
     Usual usual = before.usual();
-    int troubles = steady() && wasHurt() ? HURTFUL_HABIT : HABIT;
+    int troubles = steady() && usual.even() && wasHurt() ? HURTFUL_HABIT : HABIT;
     return usual.through() > usual.from()
         && draft.epoch() - usual.through() <= (long) troubles * owedAtFirst(draft);
   }
@@ -261,9 +283,11 @@ final class SourceHealth {
     boolean learns = count.rows() > 0 && (owed <= 1 || was.unnamed() < 0);
     int refused = learns ? unnamed : was.unnamed();
     if (owed > 0) {
+      // What seemed usual may have been a lag that has ended, or a crowd that left.
+      long absent = Math.min(was.absent(), Math.max(uncounted(), (long) (MOST_USUAL * phones)));
       return wellLately()
-          ? new Usual(was.absent(), was.from(), was.through(), refused, was.even())
-          : new Usual(was.absent(), was.through(), was.through(), refused, false);
+          ? new Usual(absent, was.from(), was.through(), refused, was.even())
+          : new Usual(absent, was.through(), was.through(), refused, false);
     }
     long epoch = draft.epoch();
     long justSteady = epoch - draft.carryEpochs() - 1;

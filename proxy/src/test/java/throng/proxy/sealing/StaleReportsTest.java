@@ -3,6 +3,8 @@ package throng.proxy.sealing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coverage when a source has nothing but reports that are minutes or hours old. */
@@ -40,12 +42,62 @@ class StaleReportsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-18: one request of stale reports makes coverage unknown")
   void oneRequestOfYesterdaysReportsChangesNothing() {
     start(cluster.feed("east"));
     cluster.sendCrowd(cluster.mute("stale"), 100, cluster.world.nowMillis() - 24 * HOUR_MILLIS);
     run(60_000);
 
     assertThat(afterFault()).allMatch(each -> each.coverage() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000, 60_000})
+  void norDoesAMirrorThatIsHoursBehindOnceItsFeedRunsAgain(int pauseMillis) {
+    start(cluster.feed("east"));
+    Town mirror = new Town(cluster, Town.EAST, PHONES, cluster.feed("mirror"));
+    mirror.lagMillis = 2 * HOUR_MILLIS;
+    Town.run(30_000, west, east, mirror);
+    assertThat(afterFault()).allMatch(each -> each.coverage() == 1);
+    east.feed.finish();
+    Town.run(pauseMillis, west, mirror);
+    east.feed = cluster.feed("again");
+    Town.run(70_000, west, east, mirror);
+
+    assertThat(newest().coverage()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("cover-18: a stale mirror may be the next run of a feed that has closed for good")
+  void norOnceAnotherFeedHasClosedForGood() {
+    start(cluster.feed("east"));
+    east.feed.finish();
+    Town mirror = new Town(cluster, Town.WEST, PHONES, cluster.feed("mirror"));
+    mirror.lagMillis = 2 * HOUR_MILLIS;
+    Town.run(70_000, west, mirror);
+
+    assertThat(newest().coverage()).isOne();
+  }
+
+  /** The longer time is more than the ledger's recent decisions cover. */
+  @ParameterizedTest
+  @ValueSource(ints = {60_000, 1_400_000})
+  void oneOfTwoNextRunsThatIsHoursBehindKeepsItUnknown(int millis) {
+    start(cluster.feed("east"));
+    west.feed.finish();
+    east.feed.finish();
+    west.feed = cluster.feed("west again");
+    east.feed = null;
+    run(60_000);
+    east.feed = cluster.feed("east again");
+    east.lagMillis = 2 * HOUR_MILLIS;
+    run(15_000);
+    before = released().size();
+    run(millis);
+    assertThat(afterFault()).allMatch(each -> Double.isNaN(each.coverage()));
+    east.lagMillis = 0;
+    run(60_000);
+
+    assertTrueOrUnknown();
+    assertThat(newest().coverage()).isOne();
   }
 }
