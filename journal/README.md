@@ -118,6 +118,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-35: listeners' disks could make the leader's look slow](bug-core-35-listeners-counted-as-voters.md)
 - [core-36: an epoch without reports did not wait for the last holder of a table](bug-core-36-a-carried-epoch-did-not-wait.md)
 - [core-37: a second attempt made a gap of an epoch between two batches](bug-core-37-a-second-attempt-made-a-gap.md)
+- [core-38: an old report that came as its epoch closed was lost to one proxy's fault](bug-core-38-no-time-for-a-detour.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 

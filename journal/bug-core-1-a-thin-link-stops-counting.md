@@ -18,7 +18,7 @@ A slow proxy is passed over like a dead one, unless that could lose something.
 
 - **Who is slow.** An empty probe goes over the work's connection five times a second. A peer is slow while a round trip takes 300 ms, and three times that of most peers (`Slowness`). Its own word on its round trips counts too, since only it may see that its replies are late.
   A lag of over two ticks is remembered five times as long, up to 10 s, because a thin link drains as soon as it is spared.
-- **Copies** go to it last. So do a feed's batches, for 10 s once it has been late twice. Without that the tester's run still lost 46 of 2.7 million reports. They were probably near the end of their carry, and came too late in the grace for a detour of 300 ms.
+- **Copies** go to it last. So do a feed's batches, for 10 s once it has been late twice. Without that the tester's run still lost 46 of 2.7 million reports. The last few were [near the end of their carry](bug-core-38-no-time-for-a-detour.md).
 - **The sealer** leaves it out of the freeze, and gives an attempt up as soon as a tallier turns slow (`Attempts`). Holders stop waiting for a slow source.
 - **If only one link is thin**, the sealer may see nothing. The talliers name the sources that they gave up on, and the next attempt leaves out the proxy that most of those links share.
 - **If it is needed**, because another proxy has died or restarted too, the attempts turn patient and wait for it as before.

@@ -26,12 +26,15 @@ A `chaos` run with 10 s epochs, through slow and thin links, a rolling restart a
 
 ## Costs
 
-A leader that is often busy for a moment now hands over from time to time, since its moments add up.
+A leader that is often busy for a moment now hands over from time to time, since its moments add up. It is then passed over for 3 s, so if an epoch is sealed meanwhile, its phone tables are copied.
 
 ## How close it is
 
 On real processes, with five proxies in sites 25 ms apart, a leader, its site or a follower that was 60 to 500 ms slower, or a leader on 10 kB/s, gave 12.2 to 14.0 s in 14 faults.
-In virtual time, such a leader with 14 kB/s a connection is past `SlowNodeTest`'s 14 s in 3 of the seeds 100 to 139, and published after 14.4 s at worst. Its links show as thin only once it seals, and it makes two attempts before it hands over.
+
+In virtual time, such a leader with 14 kB/s a connection was still past `SlowNodeTest`'s 14 s in 3 of the seeds 100 to 139, with 14.8 s at worst. Its links showed as thin only once it sealed.
+It then blamed one peer after another, and its successor gave it a share of the tally. Now a slow leader hands over as soon as an attempt fails, and its heartbeats say for 3 s that it is slow.
+The worst of those seeds takes 13.0 s (`norDoesALeaderWhoseLinksAreOnlyJustTooThin`).
 
 ## What did not work
 

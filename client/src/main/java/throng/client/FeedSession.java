@@ -28,6 +28,9 @@ final class FeedSession {
   /** Rows that come this long before their epoch closes, or later, go into the next. */
   private static final long DELIVERY_MILLIS = 300;
 
+  /** Long enough to find that a proxy does not answer, and to send through another. */
+  private static final long DETOUR_MILLIS = 1000;
+
   /**
    * A report that waits longer for its epoch to begin is not counted within 15 s. It goes into the
    * epoch before, and stands in its own too.
@@ -189,16 +192,18 @@ final class FeedSession {
     long now = proxies.nowMillis();
     long closed = Math.max(closedThrough, proxies.published());
     long first = Epochs.NONE;
+    long closing = Epochs.NONE;
     if (now != View.NO_TIME) {
       long grace = feedClock ? 0 : parameters.graceMillis();
       closed =
           Math.max(closed, epochs.at(now - grace - (feedClock ? 0 : FeedProtocol.LATE_MILLIS)) - 1);
       first = epochs.at(now - Math.max(0, grace - DELIVERY_MILLIS));
+      closing = feedClock ? closing : epochs.at(now - grace + DETOUR_MILLIS) - 1;
     }
     closedThrough = closed;
     first = closed == Epochs.NONE ? first : Math.max(first, closed + 1);
     accumulator.follow(
-        new OpenEpochs(closed, first, proxies.rules().carryMillis(), proxies.admitted()));
+        new OpenEpochs(closed, first, closing, proxies.rules().carryMillis(), proxies.admitted()));
   }
 
   private void drive(List<PendingParcel> parcels) {

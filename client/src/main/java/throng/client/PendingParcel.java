@@ -21,6 +21,9 @@ final class PendingParcel {
   /** Whether it still lacks a receipt, and its epoch may be open. */
   boolean unreceipted = true;
 
+  /** Whether its rows can count in no later epoch, and have no time for a detour in this one. */
+  boolean urgent;
+
   /** Whether it waits for a proxy to be sent to. */
   boolean queued;
 

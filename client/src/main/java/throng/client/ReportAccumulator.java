@@ -125,7 +125,7 @@ final class ReportAccumulator {
     if (!admits(phone, epoch)) {
       return Verdict.OVERLOADED;
     }
-    parcelOf(phone)
+    parcelOf(phone, epoch <= open.closing() && !carried(timeMillis, epoch + 1))
         .add(
             tag,
             phone,
@@ -155,7 +155,8 @@ final class ReportAccumulator {
           Longs.constrainToRange(nowMillis, epochs.startMillis(epoch), epochs.endMillis(epoch) - 1);
       int time = Rows.NOTICE + (int) (refused - epochs.startMillis(epoch));
       int age = (int) Math.max(0, refused - timeMillis);
-      parcelOf(phone).add(0, phone, latitude, longitude, age >>> Short.SIZE, (char) age, time);
+      parcelOf(phone, false)
+          .add(0, phone, latitude, longitude, age >>> Short.SIZE, (char) age, time);
       added();
     }
   }
@@ -243,20 +244,22 @@ final class ReportAccumulator {
   /** Turns to an epoch, and says whether it takes a phone. */
   private boolean admits(long phone, long epoch) {
     if (epoch != lastEpoch) {
-      lastFilling = filling.computeIfAbsent(epoch, unused -> new PendingParcel[Shards.COUNT]);
+      lastFilling = filling.computeIfAbsent(epoch, unused -> new PendingParcel[2 * Shards.COUNT]);
       lastAdmitted = open.admitted(epoch);
       lastEpoch = epoch;
     }
     return lastAdmitted == Shedding.ALL || Shedding.admits(phone, epoch, lastAdmitted);
   }
 
-  /** One with room, of the epoch that was last turned to. */
-  private PendingParcel parcelOf(long phone) {
+  /** One with room, of the epoch that was last turned to. Urgent rows have their own. */
+  private PendingParcel parcelOf(long phone, boolean urgent) {
     int shard = Shards.of(phone);
-    PendingParcel parcel = lastFilling[shard];
+    int slot = urgent ? Shards.COUNT + shard : shard;
+    PendingParcel parcel = lastFilling[slot];
     if (parcel == null || parcel.size() == Parcel.MAX_ROWS) {
       parcel = new PendingParcel(lastEpoch, shard, loop.wallMillis(), capacity);
-      lastFilling[shard] = parcel;
+      parcel.urgent = urgent;
+      lastFilling[slot] = parcel;
       enter(parcel);
     }
     return parcel;

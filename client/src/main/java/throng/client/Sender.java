@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import throng.client.VerdictTracker.Account;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
@@ -16,7 +17,10 @@ import throng.model.Node;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 
-/** Sends each parcel, through one proxy after another, until it has a receipt or is too late. */
+/**
+ * Sends each parcel, through one proxy after another, until it has a receipt or is too late. An
+ * urgent one first goes through two at once.
+ */
 final class Sender {
   private static final int BATCH_ROWS = 32 * 1024;
   private static final int BATCHES_PER_PROXY = 4;
@@ -153,11 +157,17 @@ final class Sender {
   }
 
   private boolean board(PendingParcel parcel, Map<Node, Flight> filling) {
-    Optional<Node> picked = proxies.pick(parcel.shard);
-    if (picked.isEmpty()) {
-      return false;
+    Optional<Node> first = proxies.pick(parcel.shard);
+    boolean boarded = first.isPresent() && board(parcel, first.get(), filling);
+    if (first.isPresent() && parcel.urgent) {
+      Optional<Node> second = proxies.pick(parcel.shard, Set.of(first.get()));
+      boarded |= second.isPresent() && board(parcel, second.get(), filling);
+      parcel.urgent = !boarded;
     }
-    Node proxy = picked.get();
+    return boarded;
+  }
+
+  private boolean board(PendingParcel parcel, Node proxy, Map<Node, Flight> filling) {
     Flight flight = filling.get(proxy);
     if (flight == null || flight.epoch != parcel.epoch || flight.rows >= BATCH_ROWS) {
       if (flights.stream().filter(each -> each.proxy.equals(proxy)).count() >= BATCHES_PER_PROXY) {

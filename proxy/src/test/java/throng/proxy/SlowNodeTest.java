@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -58,6 +59,16 @@ class SlowNodeTest {
         List.of(2, 5, 10, 16, 30, 60),
         percent ->
             (cluster, name) -> cluster.world.throttle(name, LOAD_BYTES_PER_SECOND * percent / 100));
+  }
+
+  /** Its links show as thin only once it seals, and then to it all its peers seem slow. */
+  @ParameterizedTest
+  @ValueSource(ints = {104, 106, 120})
+  void norDoesALeaderWhoseLinksAreOnlyJustTooThin(int seed) {
+    Fault thin =
+        percent ->
+            (cluster, name) -> cluster.world.throttle(name, LOAD_BYTES_PER_SECOND * percent / 100);
+    assertThat(run(seed, "abcab", Victim.LEADER, 30, thin)).isEmpty();
   }
 
   @ParameterizedTest
@@ -122,6 +133,28 @@ class SlowNodeTest {
     load(cluster, feed);
 
     assertThat(batches[0]).as("in five epochs").isBetween(1, 15);
+  }
+
+  /** These are too old for the next epoch, so they have no second try. */
+  @ParameterizedTest
+  @CsvSource({"abc, true", "abc, false", "abcab, true", "abcab, false"})
+  void oldReportsThatComeAsTheirEpochClosesAreNotLostToOneProxy(String racks, boolean paused) {
+    for (int sentAt = 10_100; sentAt < 10_700; sentAt += 110) {
+      ProxyCluster cluster = ProxyCluster.inRacks(sentAt, racks, Long.MAX_VALUE);
+      World world = cluster.world;
+      Feed feed = cluster.feed("feed");
+      world.runFor(10_000 - world.nowMillis() % 10_000 + sentAt);
+      String slow = follower(cluster, "");
+      if (paused) {
+        world.machine(slow).pause();
+      } else {
+        world.throttle(slow, LOAD_BYTES_PER_SECOND / 10);
+      }
+      cluster.sendCrowd(feed, 1000, world.nowMillis() - 32_000);
+      cluster.finish(feed);
+
+      assertThat(cluster.totals()).as("at %d ms", sentAt).containsOnlyKeys(Verdict.COUNTED);
+    }
   }
 
   @Test

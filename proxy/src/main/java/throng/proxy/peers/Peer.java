@@ -26,6 +26,9 @@ final class Peer {
   /** Whether it finds this proxy slow. */
   boolean toldSlow;
 
+  /** Whether it finds itself slow. */
+  boolean saysSlow;
+
   /** A peer is taken to be up until it has had the time to say so. */
   Peer(Loop loop) {
     heartbeats = new RoundTrips(loop, PeerClient.HEARTBEAT_MILLIS);

@@ -1,6 +1,7 @@
 package throng.proxy.peers;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -42,6 +43,9 @@ public final class PeerClient {
   /** A peer that has sent nothing for this long says nothing about this proxy's own links. */
   static final long CONTACT_MILLIS = 3000;
 
+  /** Long enough for another to take the lead and seal an epoch. */
+  private static final long SAID_SLOW_MILLIS = 3000;
+
   private final NodeContext context;
   private final Loop loop;
   private final ClusterClock clock;
@@ -58,6 +62,7 @@ public final class PeerClient {
   private final long boot;
   private final Map<String, Long> boots = new HashMap<>();
   private long pulsedAt;
+  private long saysSlowUntil = Long.MIN_VALUE;
   private long lastLossAt = Long.MIN_VALUE;
 
   private record Call(Node to, CompletableFuture<?> result) {}
@@ -174,19 +179,25 @@ public final class PeerClient {
 
   /** The others that are up, but much slower than the rest. */
   public Set<String> slow() {
-    return slow(Slowness::slow);
+    return slow(peer -> peer.saysSlow || peer.slowness.slow());
   }
 
   /** Those of them that have been so for over ten seconds. */
   public Set<String> lastinglySlow() {
-    return slow(Slowness::lasting);
+    return slow(peer -> peer.slowness.lasting());
   }
 
-  private Set<String> slow(Predicate<Slowness> test) {
+  private Set<String> slow(Predicate<Peer> test) {
     return others().stream()
-        .filter(node -> up(node) && test.test(peer(node).slowness))
+        .filter(node -> up(node) && test.test(peer(node)))
         .map(Node::name)
         .collect(ImmutableSet.toImmutableSet());
+  }
+
+  /** Has the others pass this proxy over for a moment, before they can have found it slow. */
+  public void saySlow() {
+    saysSlowUntil = loop.elapsedMillis() + SAID_SLOW_MILLIS;
+    others().stream().filter(this::up).forEach(this::heartbeat);
   }
 
   /** Whether most of the others find this proxy slow, and not just for a moment. */
@@ -371,8 +382,9 @@ public final class PeerClient {
               peer.toldAt = loop.elapsedMillis();
               peer.toldDown = heartbeat.down();
               peer.toldRoundTripMillis = heartbeat.roundTripMillis();
-              peer.toldSlow =
-                  heartbeat.slow() != null && heartbeat.slow().contains(context.self().name());
+              Set<String> slow = Objects.requireNonNullElse(heartbeat.slow(), Set.of());
+              peer.toldSlow = slow.contains(context.self().name());
+              peer.saysSlow = slow.contains(heartbeat.proxy());
             });
     clock.heard(heartbeat, fresh);
     shedder.heard(heartbeat.admitted());
@@ -385,6 +397,8 @@ public final class PeerClient {
   }
 
   private Heartbeat own() {
+    Set<String> itself =
+        loop.elapsedMillis() < saysSlowUntil ? Set.of(context.self().name()) : Set.of();
     return new Heartbeat(
         context.self().name(),
         boot,
@@ -392,7 +406,7 @@ public final class PeerClient {
         loop.wallMillis(),
         heldMillis.getAsLong(),
         roundTripMillis(),
-        slow(Slowness::remembered),
+        Sets.union(slow(peer -> peer.slowness.remembered()), itself).immutableCopy(),
         down().size(),
         shedder.shares());
   }

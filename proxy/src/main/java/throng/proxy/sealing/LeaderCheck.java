@@ -68,10 +68,21 @@ public final class LeaderCheck {
     } else if (loop.elapsedMillis() - reachedAt > OUTREACHED_MILLIS) {
       ledgerClient.ledger().standAside();
     }
+    standAsideIfSlow(false);
+  }
+
+  /** A leader on a thin link finds its peers slow one after another, and would try each in vain. */
+  void onFailedAttempt() {
+    standAsideIfSlow(true);
+  }
+
+  private void standAsideIfSlow(boolean attemptFailed) {
     long own = peers.peakRoundTripMillis();
     long best = peers.bestRoundTripMillis();
-    if (slowness.shouldHandOver(loop.elapsedMillis(), leading, own, best, peers.passedOver())) {
+    if (slowness.shouldHandOver(
+        loop.elapsedMillis(), leading, own, best, peers.passedOver(), attemptFailed)) {
       LOG.info("stands aside: its round trips take {} ms, and another voter's {} ms", own, best);
+      peers.saySlow();
       ledgerClient.ledger().standAside();
     }
   }

@@ -138,6 +138,7 @@ public final class Sealer {
         this::end,
         failure -> {
           LOG.warn("an attempt to seal failed: {}", failure.getMessage());
+          leaderCheck.onFailedAttempt();
           end(current.failures++ == 0 && failure.code() == CallException.Code.LOST);
         });
   }

@@ -39,16 +39,22 @@ final class SlowLeaderDetector {
 
   /**
    * To be called several times a second, with this proxy's round trip, the best of the rest, and
-   * whether they find it slow.
+   * whether they find it slow. One that is slow as an attempt to seal fails has no time to bear it.
    */
   boolean shouldHandOver(
-      long now, boolean leading, long ownMillis, long bestMillis, boolean passedOver) {
+      long now,
+      boolean leading,
+      long ownMillis,
+      long bestMillis,
+      boolean passedOver,
+      boolean attemptFailed) {
     boolean slow = ownMillis >= SLOW_MILLIS && ownMillis / TIMES_SLOWER > bestMillis;
     long passed = Math.min(now - lookedAt, LOOK_MILLIS);
     lookedAt = now;
     long weight = ownMillis * Math.max(ownMillis, GRAVE_MILLIS) / GRAVE_MILLIS;
     burden = Math.min(BORNE, Math.max(0, burden + passed * (slow ? weight : -RELIEF_MILLIS)));
-    boolean due = leading && (passedOver || burden == BORNE) && now - handedOverAt >= AGAIN_MILLIS;
+    boolean unfit = passedOver || burden == BORNE || (slow && attemptFailed);
+    boolean due = leading && unfit && now - handedOverAt >= AGAIN_MILLIS;
     handedOverAt = due ? now : handedOverAt;
     return due;
   }

@@ -37,8 +37,8 @@ public final class ProxyProtocol {
    * @param machineMillis what its machine's clock says
    * @param heldMillis the time since it got the first parcel of its oldest epoch, or 0
    * @param roundTripMillis within which half of the others answer it
-   * @param slow the proxies that it has found slow for more than a moment; an older release does
-   *     not say
+   * @param slow the proxies that it has found slow for more than a moment, and itself if it has
+   *     just stood aside for being so; an older release does not say
    * @param down how many of the others it can't reach
    * @param admitted the share of phones that each epoch takes, where that is not all
    */

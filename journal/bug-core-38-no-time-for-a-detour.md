@@ -1,0 +1,15 @@
+# core-38: an old report that came as its epoch closed was lost to one proxy's fault
+
+**Found by** [core-1](bug-core-1-a-thin-link-stops-counting.md)'s script, which still lost 2 to 4 of 2.6 million reports.
+
+**How it showed.** They were `unavailable`. In the run that was kept, they were 32 and 34 s old, and were sent 0.7 s into the grace. A proxy that was paused just then lost such reports too.
+
+**Cause.** A feed puts a late report into an epoch until 0.3 s before that closes, and takes 0.3 s to give up on a proxy. A report that misses its epoch goes into the next, but these were too old for that.
+
+**Fix.** In the last second before an epoch closes, reports that are too old for the next get parcels of their own, which go through two proxies at once. Those are the shard's two holders, so nothing more is held.
+
+**Options that lost.** Refusing them earlier as `late` loses more, with no fault. A shorter timeout leaves a thin link too little time, and makes every collection a detour.
+
+**Test.** `SlowNodeTest.oldReportsThatComeAsTheirEpochClosesAreNotLostToOneProxy`. Three of its four cases failed before.
+
+**Cost.** Those reports are sent twice, and the proxies' metric of received reports has them twice. By default they are at least 25 s old; with `carry` 0 they are all that come in that second. It was not measured.
