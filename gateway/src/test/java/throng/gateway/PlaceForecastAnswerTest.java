@@ -141,6 +141,23 @@ class PlaceForecastAnswerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void aCrowdThatHasYetToProveItsStayMayDoSo(int staff) {
+    StationCrowds station = new StationCrowds(1, 300_000).stay("staff", staff, 0, ALWAYS);
+    station.standing = staff;
+    station.publish(0, 40);
+    assertThat(station.nextQuarter().at("/peak/estimate/high").asInt()).isLessThan(900);
+
+    station.standing = staff + 3000;
+    station.publish(40, 46);
+    JsonNode answer = station.nextQuarter();
+
+    for (String field : new String[] {"/peak", "/people", "/series/5", "/series/14"}) {
+      assertHolds(answer.at(field), staff + 3000);
+    }
+  }
+
   @Test
   void arrivalsMayStopAndEndWithThePhonesThereAre() {
     StationCrowds station = new StationCrowds(1, 0);

@@ -50,6 +50,9 @@ final class StationCrowds {
   /** Those of the phones who are 2 km west of the station, and drive at it at 15 m/s. */
   int driving;
 
+  /** Those of them who stand in the station, as its cells show. */
+  int standing;
+
   StationCrowds(long seed, long minStayMillis) {
     random = new SplittableRandom(seed);
     String shape = GatewayCluster.wkt(GatewayCluster.STATION);
@@ -65,11 +68,18 @@ final class StationCrowds {
     return this;
   }
 
-  /** All who are not driving are stored in a far corner, so that they have no say. */
+  /** All who are not driving or standing are stored in a far corner, so that they have no say. */
   void publish(long first, long end) {
     Grid grid = cluster.world.parameters().grid(cluster.world.parameters().initialRules());
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
-    objects.add(CloakedObjects.key(grid.regionAt(0, 1, 1), Motions.STILL), phones - driving - 100);
+    objects.add(
+        CloakedObjects.key(grid.regionAt(0, 1, 1), Motions.STILL),
+        phones - driving - standing - 100);
+    if (standing > 0) {
+      long hall =
+          grid.regionOfCell(grid.nearestCell((int) grid.x(10.082), (int) grid.y(45.057)), 0);
+      objects.add(CloakedObjects.key(hall, Motions.STILL), standing);
+    }
     if (driving > 0) {
       long road = grid.regionOfCell(grid.nearestCell((int) grid.x(10.05), (int) grid.y(45.057)), 1);
       int east = cluster.world.parameters().motions().classify(1500, 9000);

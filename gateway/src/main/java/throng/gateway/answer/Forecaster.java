@@ -116,7 +116,16 @@ record Forecaster(
             stored, epoch -> reached.getOrDefault(epoch, Double.NaN), newest.epoch(), until);
     PlaceForecast forecast =
         new PlaceForecast(history, sample, now.present(), straightLines(now), until);
-    List<EpochEstimate> later = later(now, forecast::estimate);
+    double waiting = hours.place().minStayMillis() == 0 ? 0 : waiting(now.present());
+    double total = straightLines(now).total();
+    List<EpochEstimate> later =
+        later(
+            now,
+            epoch -> {
+              Approximation present = forecast.estimate(epoch);
+              return present.holding(
+                  Math.max(present.high(), Math.min(total, present.high() + waiting)));
+            });
     return new Projection(
         later,
         forecast.hasTrend(),
@@ -124,6 +133,18 @@ record Forecaster(
         forecast.arrivals(ahead()),
         elsewhere(now, later),
         true);
+  }
+
+  /**
+   * The most who may be inside a place, and have yet to prove their {@code min_stay}. Only the
+   * cells show them, and not whether they will stay.
+   */
+  private double waiting(Approximation present) {
+    Approximation inside =
+        CellEstimator.estimate(plan.area(), predicted.at(newest.epoch()), newest).present();
+    double more = Math.max(0, inside.value() - present.high());
+    return Math.max(0, inside.high() - present.value())
+        * Course.belief(more, present.above() * present.above());
   }
 
   private StraightLines straightLines(EpochEstimate now) {

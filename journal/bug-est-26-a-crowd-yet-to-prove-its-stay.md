@@ -1,0 +1,15 @@
+# est-26: a place with a `min_stay` forecast nobody while 3,000 stood in it
+
+**Found by** the `t-clients` tester, a model.
+
+**How it showed.** 3,000 people walked into a place with a `min_stay` of five minutes, and stopped. A minute later its forecast was 43 (0 to 99), beside a `min` of 1,300. So it was after a restart, and in a new place.
+
+**Cause.** The forecast started from the place's own count, which lacks them. From the cells it took only the change that vectors bring, which is none once they are inside.
+
+**Fix.** At a place with a `min_stay`, the range also holds all whom the cells put inside its outline, where those are clearly more than its own count.
+
+**Test.** `PlaceForecastAnswerTest.aCrowdThatHasYetToProveItsStayMayDoSo`.
+
+**Option that lost.** Raising the value too would forecast a station's waiting passengers as staying, all day, as [est-16](bug-est-16-passers-by-forecast-as-present.md) did.
+
+**Cost.** Where many never stay long enough, `high` always holds them.
