@@ -11,6 +11,7 @@ import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.ProxyProtocol.Terms;
 
 /** Keeps the newest {@link Geography}, which takes long to make and seldom changes. */
 public final class GeographyCache {
@@ -30,6 +31,18 @@ public final class GeographyCache {
   /** The version of this proxy's catalog. */
   public long catalog() {
     return ledgerClient.catalog().version();
+  }
+
+  /** The terms with {@linkplain GrowingCarry the carry that their epoch has reached}. */
+  public Terms reached(Terms terms) {
+    return new Terms(
+        terms.epoch(),
+        GrowingCarry.limit(terms.rules(), ledgerClient.catalog(), parameters, terms.epoch()),
+        terms.catalog(),
+        terms.admitted(),
+        terms.failing(),
+        terms.forgetsVisitors(),
+        terms.keepsGone());
   }
 
   /** Fails unless this proxy knows the places of that version of the catalog. */

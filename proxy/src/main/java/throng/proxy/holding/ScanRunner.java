@@ -66,7 +66,7 @@ final class ScanRunner {
                 PhoneTable base = job.base == null ? null : job.base.table.join();
                 inputs.add(new EpochScanner.Input(job.shard, base, job.parcels));
               }
-              ScanContext context = new ScanContext(terms, epochs, known);
+              ScanContext context = new ScanContext(geography.reached(terms), epochs, known);
               long rows =
                   jobs.stream()
                       .flatMap(job -> job.parcels.stream())

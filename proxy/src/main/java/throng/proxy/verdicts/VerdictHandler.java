@@ -15,9 +15,11 @@ import throng.client.wire.FeedProtocol.Watch;
 import throng.client.wire.Shards;
 import throng.model.Catalog;
 import throng.model.Node;
+import throng.model.Parameters;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Router;
+import throng.proxy.catalog.GrowingCarry;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
@@ -75,13 +77,14 @@ public final class VerdictHandler {
   private View view(long published) {
     Catalog catalog = ledgerClient.catalog();
     long epoch = Math.max(clock.current(), published);
+    Parameters parameters = context.settings().parameters();
     return new View(
         peers.boot(),
         clock.nowMillis(),
         published,
         catalog.version(),
         peers.all(),
-        catalog.rulesAt(context.settings().parameters(), epoch),
+        GrowingCarry.limit(catalog.rulesAt(parameters, epoch), catalog, parameters, epoch),
         Catalog.standing(catalog.changes()).stream()
             .filter(change -> change.from() > epoch)
             .toList(),
