@@ -1,7 +1,10 @@
 package throng.index.area;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.locationtech.jts.algorithm.Distance;
+import org.locationtech.jts.algorithm.LineIntersector;
 import org.locationtech.jts.algorithm.RobustLineIntersector;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -24,7 +27,11 @@ final class Crossings {
   /** Each such pair costs time when shapes are checked or joined, and memory if it touches. */
   private static final int MAX_OVERLAPS = 1_000_000;
 
-  private int total;
+  /** Twenty pairs of edges meet at a corner of four squares. */
+  private static final int MAX_MEETING_PAIRS = 20 * Area.MAX_VERTICES;
+
+  private final Set<Coordinate> places = new HashSet<>();
+  private int meetingPairs;
   private int overlapsWithinPolygons;
 
   /** Throws once this polygon, and all that were checked before, are too dear to validate. */
@@ -45,21 +52,34 @@ final class Crossings {
 
   /** Throws once these rings, and all that were added before, meet too often. */
   void add(List<Polygon> polygons, String field) {
+    LineIntersector edges = new RobustLineIntersector();
     NodingIntersectionFinder finder =
-        new NodingIntersectionFinder(new RobustLineIntersector()) {
+        new NodingIntersectionFinder(edges) {
           @Override
           public void processIntersections(SegmentString a, int i, SegmentString b, int j) {
+            int before = count();
             super.processIntersections(a, i, b, j);
-            if (total + count() > Area.MAX_VERTICES) {
-              throw AreaException.invalid(
-                  field, "has rings that meet more than " + Area.MAX_VERTICES + " times");
+            if (count() > before) {
+              meet(edges.getIntersection(0), field);
             }
           }
         };
     finder.setFindAllIntersections(true);
     finder.setKeepIntersections(false);
     visit(Polygons.collect(polygons), 0, finder);
-    total += finder.count();
+  }
+
+  private void meet(Coordinate place, String field) {
+    if (places.add(place.copy()) && places.size() > Area.MAX_VERTICES) {
+      throw AreaException.invalid(
+          field, "has rings that meet more than " + Area.MAX_VERTICES + " times");
+    }
+    if (++meetingPairs > MAX_MEETING_PAIRS) {
+      throw AreaException.invalid(
+          field,
+          "is too tangled: over %d pairs of its edges meet; simplify it"
+              .formatted(MAX_MEETING_PAIRS));
+    }
   }
 
   /** Throws if too many edges cross once they are rounded, or would when they are clipped. */

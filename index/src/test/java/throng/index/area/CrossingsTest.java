@@ -6,6 +6,7 @@ import static throng.index.IndexSamples.HALVERN;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -39,6 +40,31 @@ class CrossingsTest {
     assertThatThrownBy(() -> blocks(2))
         .isInstanceOf(AreaException.class)
         .hasMessageContaining("meet more than 10000 times");
+  }
+
+  @Test
+  void squaresSideBySideMeetOnceAtEachCorner() {
+    int side = 44;
+    double pitch = 1.0 / 1024;
+    List<List<List<double[]>>> squares =
+        IntStream.range(0, side * side)
+            .mapToObj(i -> List.of(box(10 + i % side * pitch, 45 + i / side * pitch, pitch, pitch)))
+            .toList();
+    assertThat(read(squares).clipped()).isFalse();
+  }
+
+  @Test
+  void copiesThatAllCrossAtTheSamePlacesAreTooTangled() {
+    List<List<List<double[]>>> streets =
+        block(10).stream().skip(1).map(street -> List.of(street)).toList();
+    assertThat(read(copies(5, streets)).clipped()).isFalse();
+    assertThatThrownBy(() -> read(copies(6, streets)))
+        .isInstanceOf(AreaException.class)
+        .hasMessageContaining("too tangled");
+  }
+
+  private static <T> List<T> copies(int times, List<T> polygons) {
+    return Collections.nCopies(times, polygons).stream().flatMap(List::stream).toList();
   }
 
   @Test
