@@ -108,7 +108,7 @@ abstract class MapPageChecks {
     browser.find("#slider").sendKeys(Keys.LEFT.toString().repeat(now - 1 - inTheGap));
     browser.awaitText("#map-note", "No data for " + clock(inTheGap));
     browser.awaitText("#moment", "At " + clock(inTheGap), "No data");
-    browser.find(".service-area:not(.known)");
+    browser.find(".known-ground" + EMPTY);
     browser.find("#regions-note:empty");
 
     browser.find("#slider").sendKeys(Keys.END);
@@ -177,7 +177,7 @@ abstract class MapPageChecks {
       assertThat(browser.find("#counts").getCssValue("filter")).contains("grayscale");
       browser.find("#slider").sendKeys(Keys.LEFT);
       browser.awaitText("#moment", "No answer from the gateway");
-      browser.find(".service-area:not(.known)");
+      browser.find(".known-ground" + EMPTY);
     } finally {
       PartnerIT.throng.ok("node", "start", "gateway-1", "--dir", DIR);
     }
@@ -200,7 +200,19 @@ abstract class MapPageChecks {
 
     browser.awaitText("#map-note", "No data", "nobody can tell");
     browser.awaitText("#moment", "No data", "nobody can tell");
-    browser.find(".service-area:not(.known)");
+    browser.find(".known-ground" + EMPTY);
+  }
+
+  @Test
+  void groundThatAnAnswerLeavesOutIsNotShownAsEmpty() throws Exception {
+    int whole = browser.find(".known-ground" + DRAWN).getRect().width;
+    alterAnswers(
+        "path !== 'v1/grid' ? response : response.json().then(grid => Response.json({...grid,"
+            + " longitudes: grid.longitudes.map(edge => (edge + grid.longitudes[0]) / 2)}))");
+
+    Installed.await(
+        "only the western half is known",
+        () -> Math.abs(browser.find(".known-ground").getRect().width - whole / 2) < whole / 10);
   }
 
   @Test
@@ -209,7 +221,7 @@ abstract class MapPageChecks {
 
     browser.awaitText("#map-problem", "too old");
     browser.awaitText("#moment", "too old");
-    browser.find(".service-area:not(.known)");
+    browser.find(".known-ground" + EMPTY);
     assertThat(browser.find("#mode").isDisplayed()).isFalse();
   }
 
@@ -366,7 +378,7 @@ abstract class MapPageChecks {
           const real = fetch;
           fetch = async (path, request) => {
             const response = await real(path, request);
-            return request.body ? %s : response;
+            return request.body ? (%s) : response;
           };"""
             .formatted(newResponse));
     browser.find("#slider").sendKeys(Keys.LEFT, Keys.RIGHT);

@@ -32,6 +32,7 @@ function build(api, first) {
 
   let refreshedAt = -Infinity;
   return async (info) => {
+    view.follow(info);
     if (timeline.advance(info) || performance.now() - refreshedAt > MAX_QUIET_MILLIS) {
       freshness.renew(info);
       if (timeline.following) showMoment();

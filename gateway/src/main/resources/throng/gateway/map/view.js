@@ -1,7 +1,7 @@
 // The map, and the question to /v1/grid that fills what is in view.
 
 import { byId, clock, partialCoverage, UNKNOWN_COVERAGE } from "./format.js";
-import { HeatLayer } from "./heat.js";
+import { HeatLayer, ring, shapes } from "./heat.js";
 import * as L from "./lib/leaflet.js";
 import { Refresher } from "./refresher.js";
 import { RegionsLayer } from "./regions.js";
@@ -13,6 +13,7 @@ export class MapView extends Refresher {
   #timeline;
   #serviceArea;
   #outline;
+  #ground;
   #heat;
   #regions;
   #pointer = null;
@@ -24,8 +25,7 @@ export class MapView extends Refresher {
     );
     this.#api = api;
     this.#timeline = timeline;
-    const [west, south, east, north] = info.service_area;
-    this.#serviceArea = L.latLngBounds([south, west], [north, east]);
+    this.#serviceArea = serviceArea(info);
     this.map = L.map("map", {
       attributionControl: false,
       doubleClickZoom: false,
@@ -37,6 +37,7 @@ export class MapView extends Refresher {
     L.control.scale({ imperial: false, position: "bottomright" }).addTo(this.map);
     const style = { className: "service-area", interactive: false };
     this.#outline = L.rectangle(this.#serviceArea, style).addTo(this.map);
+    this.#ground = shapes(L.polygon, this.map, "known-ground");
     this.#heat = new HeatLayer(this.map);
     this.#regions = new RegionsLayer(this.map);
 
@@ -44,6 +45,17 @@ export class MapView extends Refresher {
     this.map.on("mousemove click", ({ latlng }) => this.#point(latlng));
     this.map.on("mouseout", () => this.#point(null));
     byId("show-regions").addEventListener("change", () => this.refresh());
+  }
+
+  /** Follows a service area that is widened while the page is open. */
+  follow(info) {
+    const area = serviceArea(info);
+    if (area.equals(this.#serviceArea)) return;
+    this.#serviceArea = area;
+    this.#outline.setBounds(area);
+    this.map.setMinZoom(0).setMaxBounds(area.pad(1));
+    this.map.setMinZoom(this.map.getBoundsZoom(area) - 1);
+    this.refresh();
   }
 
   async #load() {
@@ -59,22 +71,26 @@ export class MapView extends Refresher {
 
   /** The part of the service area that is in view; unsaid, and so all of it, if none is. */
   #bbox() {
-    const [view, area] = [this.map.getBounds(), this.#serviceArea];
-    if (!view.overlaps(area)) return undefined;
-    return [
-      Math.max(view.getWest(), area.getWest()),
-      Math.max(view.getSouth(), area.getSouth()),
-      Math.min(view.getEast(), area.getEast()),
-      Math.min(view.getNorth(), area.getNorth()),
-    ];
+    const view = this.map.getBounds();
+    return view.overlaps(this.#serviceArea) ? Object.values(this.#served(view)) : undefined;
   }
 
-  /** Without data the service area turns grey, so that it can't be read as empty. */
+  #served(bounds) {
+    const area = this.#serviceArea;
+    return {
+      west: Math.max(bounds.getWest(), area.getWest()),
+      south: Math.max(bounds.getSouth(), area.getSouth()),
+      east: Math.min(bounds.getEast(), area.getEast()),
+      north: Math.min(bounds.getNorth(), area.getNorth()),
+    };
+  }
+
+  /** The service area is grey wherever there is no data, so that it can't be read as empty. */
   #show(grid, problem) {
     const known = grid?.coverage === null ? null : grid;
     this.#heat.show(known);
     this.#regions.show(known?.cells && known.regions);
-    this.#outline.getElement().classList.toggle("known", Boolean(known?.cells));
+    this.#ground.setLatLngs(known?.cells ? ring(this.#served(extent(known))) : []);
     this.#point(this.#pointer);
     document.body.classList.toggle("stale", problem?.field === "max_staleness");
     byId("map-problem").textContent = problem?.message ?? "";
@@ -88,6 +104,15 @@ export class MapView extends Refresher {
       : [];
     byId("readout").textContent = parts.filter(Boolean).join(" · ");
   }
+}
+
+function serviceArea({ service_area: [west, south, east, north] }) {
+  return L.latLngBounds([south, west], [north, east]);
+}
+
+/** A grid has no cells on ground that was not yet served at its time. */
+function extent({ longitudes, latitudes }) {
+  return L.latLngBounds([latitudes[0], longitudes[0]], [latitudes.at(-1), longitudes.at(-1)]);
 }
 
 function noteOn(grid) {
