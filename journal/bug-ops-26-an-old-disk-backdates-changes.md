@@ -18,10 +18,30 @@
 | A gateway | Begins with the highest catalog that most servers hold, or that none contradicts. It passes over one that half contradict, its own settings too, and waits while neither is so. | `RestoreTest.aStartingGatewayTakesNoChangeOfClosedEpochsFromOneOldDisk` |
 | A ledger that was lost again | Passes over one that half contradict. | `ClosedPlacesTest.aLedgerThatIsLostAgainTakesNoChangeOfEpochsThatMostServersHold` |
 
-**Left.** The first catalog is never published. So if the live one has never changed, a ledger that is lost again just as the old disk returns takes that disk's (`ClosedPlacesTest.norIfTheCatalogHasNeverChanged`, expected to fail).
-Servers with epochs and no catalog can also be emptied ones to which a gateway has handed a manifest. A gateway may believe them, since it corrects itself; the ledger would undo the live catalog for good.
-
 **Cost.** A server that was cut off until a change had begun gets that catalog from the proxies, not from its peers.
 
-**A wider case,** found by the `v-late` tester, a model, and open. The ledger is empty, every proxy has settings from before the restore, and one storage server returns with its old disk. A closed count went from 258 to 206.5 and a key vanished, though the cluster had been changed since.
-From reading, `inPlaceOfSettings` gives up if any one server shows a version as high as the settings'. It has no test yet.
+## A ledger that has published nothing
+
+**Found by** the `v-late` tester, a model. The ledger was empty, every proxy had settings from before the restore, and one server returned with its old disk. A closed count went from 258 to 206.5, and a key vanished.
+Tests then showed the same in three more ways: a cluster that had never been changed; one proxy that started with such settings before `reopen`; and three servers of five up, one of them old.
+
+**Cause.** Settings were checked only while the ledger had no catalog, and only if no server showed a version as high. A server with no catalog was no witness. Whatever fewer than half objected to was taken, even if most had not been heard.
+The verdict was also kept when the ledger's state changed.
+
+**Fix.** One rule, whatever a catalog comes from. Until the ledger has published an epoch, it takes other places or rules than it has recorded only if the `Witnesses` allow them:
+
+| The servers' epochs | The ledger |
+|---|---|
+| All fit, but on servers whose own catalog half contradict; or most servers back it | Takes it. |
+| Fit another catalog instead | Goes on with that, above both versions. It may be the first, which is never published. |
+| Leave it open | Takes none, seals nothing and accepts no change. `status` names the sides, and says to start the servers that are down, or to empty the old disk. |
+
+A server with epochs and no catalog now stands for the first. That needed two ways shut by which an emptied server could look so: a gateway hands on no manifest ahead of its catalog,
+and an emptied server takes no peer's manifest without it. A server is no witness if its newest manifest states other rules than its catalog, so storage can't lower k by withholding one.
+Nor is it with no catalog and epochs of an earlier release, which may have sealed by settings that it never published.
+
+**Options that lost.** Publishing the first catalog: nodes may list different addresses in it. Refusing whenever the live catalog is the first: an operator who no longer has those settings would have no way on.
+
+**Tests.** `ClosedPlacesTest`, `OldCatalogTest.anEmptiedServerTakesNoEpochWithoutItsCatalog`, and the gateway's `RestoreTest.aGatewayHandsOnNoManifestAheadOfItsCatalog`.
+
+**Cost.** No format changes. After a lost ledger, an old disk can make the cluster wait while other servers are down. Half of the servers, if they lie together just then, can bring back an earlier list of places.

@@ -287,6 +287,23 @@ class RestoreTest {
     assertThat(cluster.get("/v1/places").text()).isEqualTo(before);
   }
 
+  @Test
+  void aGatewayHandsOnNoManifestAheadOfItsCatalog() {
+    Catalog first = cluster.world.catalog();
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(1000);
+    SimMachine<StorageService> behind = cluster.servers.get(0);
+    cluster.world.cut("proxy", behind.name());
+    cluster.servers.stream().skip(1).forEach(peer -> cutBothWays(behind, peer));
+
+    publisher.change(first.places(), first.keys());
+    publisher.publish(FORK);
+    cluster.world.runFor(5000);
+
+    assertThat(behind.service().status().catalog()).isEqualTo(first.version());
+    assertThat(behind.service().status().newest()).isEqualTo(FORK - 1);
+  }
+
   private Catalog backdated() {
     Catalog first = cluster.world.catalog();
     Place retired =

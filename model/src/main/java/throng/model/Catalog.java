@@ -86,18 +86,25 @@ public record Catalog(
 
   /**
    * As {@link #follows}, but the other's last change may have been deleted for one of the same
-   * hour, as builds that wrote version 2 did. Only they left a change alone in its hour.
+   * hour, as builds that wrote version 2 did. Later ones begin an hour with the values that held.
    */
-  public boolean mayFollow(Catalog earlier) {
+  public boolean mayFollow(Catalog earlier, Parameters parameters) {
     int last = earlier.changes.size() - 1;
     boolean replaced =
         version > earlier.version
             && last >= 0
             && last < changes.size()
-            && isAlone(last)
+            && mayBeOfVersionTwo(last, parameters)
             && earlier.isAlone(last)
             && changes.get(last).from() <= earlier.changes.get(last).from();
     return follows(replaced ? earlier.withChanges(earlier.changes.subList(0, last)) : earlier);
+  }
+
+  private boolean mayBeOfVersionTwo(int change, Parameters parameters) {
+    RuleChange before = change == 0 ? RuleChange.initial(parameters) : changes.get(change - 1);
+    RuleChange made = changes.get(change);
+    return isAlone(change)
+        || (before.from() != made.from() && !made.equals(before.startingAt(made.from())));
   }
 
   private boolean isAlone(int change) {

@@ -23,11 +23,12 @@ class CatalogLineageTest {
   @Test
   void anOlderBuildMayHaveDeletedTheLastSettingButOnlyForAnotherOfItsHour() {
     Catalog earlier = withChanges(2, k(40));
+    Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.FEED);
 
-    assertThat(withChanges(3, k(30)).mayFollow(earlier)).isTrue();
-    assertThat(withChanges(3).mayFollow(earlier)).isFalse();
-    assertThat(withChanges(3, k(30).startingAt(720)).mayFollow(earlier)).isFalse();
-    assertThat(withChanges(2, k(30)).mayFollow(earlier)).isFalse();
+    assertThat(withChanges(3, k(30)).mayFollow(earlier, parameters)).isTrue();
+    assertThat(withChanges(3).mayFollow(earlier, parameters)).isFalse();
+    assertThat(withChanges(3, k(30).startingAt(720)).mayFollow(earlier, parameters)).isFalse();
+    assertThat(withChanges(2, k(30)).mayFollow(earlier, parameters)).isFalse();
   }
 
   @Test

@@ -89,6 +89,24 @@ class OldCatalogTest {
     assertThat(old.service().status().problems()).isEmpty();
   }
 
+  @Test
+  void anEmptiedServerTakesNoEpochWithoutItsCatalog() {
+    cluster.servers().forEach(server -> give(server, catalog(4, List.of(ADDED), List.of())));
+    cluster.publish(3);
+    old.crash();
+    old.disk().wipe();
+    cluster.world.setCatalog(catalog(3, List.of(), List.of("edge")));
+
+    old.start();
+    cluster.world.runFor(30_000);
+
+    assertThat(cluster.asProxy(old, PublishProtocol.TIP, Empty.VALUE).manifest()).isNull();
+    give(old, catalog(5, List.of(ADDED), List.of("edge")));
+    cluster.world.runFor(30_000);
+    assertThat(old.service().status().ready()).isTrue();
+    assertThat(cluster.asProxy(old, PublishProtocol.TIP, Empty.VALUE).manifest()).isNotNull();
+  }
+
   private Catalog shownToProxies() {
     return Catalog.decode(
         cluster.asProxy(old, PublishProtocol.TIP, Empty.VALUE).catalog().content());

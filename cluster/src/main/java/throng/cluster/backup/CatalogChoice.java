@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import throng.model.Catalog;
+import throng.model.Parameters;
 import throng.model.Signed;
 
 /** Chooses the catalog that a restored cluster goes on with, so that nothing is taken back. */
@@ -16,14 +17,15 @@ final class CatalogChoice {
    * The newest of the signed catalogs. Throws unless the cluster will then have all that any of
    * them has, or the operator's settings.
    */
-  static Optional<Signed> newest(List<Signed> signed, Catalog known, StorageHeads storage)
+  static Optional<Signed> newest(
+      List<Signed> signed, Catalog known, StorageHeads storage, Parameters parameters)
       throws IOException {
     List<Catalog> all = new ArrayList<>(signed.stream().map(StorageHeads::catalogIn).toList());
     long newestSigned = all.stream().mapToLong(Catalog::version).max().orElse(0);
     all.add(known);
     all.sort(Comparator.comparingLong(Catalog::version));
     for (int i = 1; i < all.size(); i++) {
-      if (!all.get(i).mayFollow(all.get(i - 1))) {
+      if (!all.get(i).mayFollow(all.get(i - 1), parameters)) {
         throw new IOException(
             "nodes, keys or places were changed after the cluster had lost its catalog, and a"
                 + " restore would undo those changes or the backup's. Stop every node, empty each"

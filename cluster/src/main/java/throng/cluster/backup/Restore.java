@@ -196,7 +196,8 @@ public final class Restore implements Closeable {
                 .flatMap(Optional::stream)
                 .toList(),
             known,
-            tips);
+            tips,
+            admin.parameters());
     List<Node> proxies = running(tips.catalog().nodes(Role.PROXY));
     if (ahead && admin.parameters().clock() == ClockSource.WALL && !proxies.isEmpty()) {
       throw new IOException(

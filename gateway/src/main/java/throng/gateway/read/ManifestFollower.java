@@ -324,17 +324,22 @@ public final class ManifestFollower {
       frame = frames.of(manifest.totals());
       majority.time().onNewest(manifest.epoch());
       propagation.expect(manifest, replicas);
-      context.loop().schedule(RELAY_AFTER_MILLIS, () -> relay(manifest.id(), signed));
+      long version = catalogsShown.getOrDefault(server, -1L);
+      context.loop().schedule(RELAY_AFTER_MILLIS, () -> relay(manifest.id(), signed, version));
       listeners.forEach(listener -> listener.accept(manifest));
     }
     propagation.show(server, manifest.epoch());
   }
 
-  /** Finishes the job of a proxy that failed with a manifest half sent. */
-  private void relay(ManifestId id, Signed manifest) {
+  /**
+   * Finishes the job of a proxy that failed with a manifest half sent. A server that lacks the
+   * catalog that came with it would then refuse that, as a change of its own epochs.
+   */
+  private void relay(ManifestId id, Signed manifest, long catalogVersion) {
     if (id.equals(lineage.newest())) {
       for (Node server : catalog.nodes(Role.STORAGE)) {
-        if (propagation.shownBy(server) < id.epoch()) {
+        if (propagation.shownBy(server) < id.epoch()
+            && catalogsShown.getOrDefault(server, -1L) >= catalogVersion) {
           ReadProtocol.Relay relay = new ReadProtocol.Relay(manifest, lineage.latest());
           context.network().call(server, ReadProtocol.RELAY, relay, ReadProtocol.WATCH_MILLIS);
         }

@@ -58,7 +58,10 @@ public final class CatalogHandler {
       throw unavailable(String.join("; ", ledgerClient.ledger().problems()));
     }
     if (!reconciler.hasNewestCatalog()) {
-      throw unavailable("this proxy has yet to learn the newest catalog from storage");
+      throw unavailable(
+          reconciler
+              .dispute()
+              .orElse("this proxy has yet to learn the newest catalog from storage"));
     }
     return new Current(ledgerClient.catalog(), slotAfter(EPOCHS_OF_NOTICE) + 1);
   }

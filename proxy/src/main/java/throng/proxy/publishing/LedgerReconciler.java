@@ -126,10 +126,10 @@ public final class LedgerReconciler {
       catalog().nodes(Role.STORAGE).forEach(this::probe);
     }
     Optional<Catalog> lost = lostCatalog().or(this::unrecordedSettings);
-    if (lost.isEmpty() || !ledgerClient.ledger().problems().isEmpty()) {
+    if (lost.isEmpty() || cannotAppend()) {
       catalogAgreedAt = loop.elapsedMillis();
     }
-    if (heardEnough && !appending) {
+    if (heardEnough && !appending && dispute().isEmpty()) {
       if (ledgerClient.ledger().leading()) {
         lost.<LedgerEntry>map(Change::new)
             .or(this::lostHistory)
@@ -144,7 +144,7 @@ public final class LedgerReconciler {
 
   /**
    * The leader asks one server in turn, or all if publishing stands still. A proxy without a ledger
-   * asks all, since nobody else will tell it who is revoked.
+   * asks all, since nobody else will tell it who is revoked, and so does one that sees a dispute.
    */
   private void probe() {
     LedgerState now = ledgerClient.now();
@@ -152,11 +152,15 @@ public final class LedgerReconciler {
     probed = now;
     List<Node> servers = catalog().nodes(Role.STORAGE);
     boolean leading = ledgerClient.ledger().leading();
-    if ((leading && stuck) || lease.isWaking() || !ledgerClient.ledger().problems().isEmpty()) {
+    if ((leading && stuck) || lease.isWaking() || cannotAppend()) {
       servers.forEach(this::probe);
     } else if (leading) {
       probe(servers.get(Math.floorMod(probes++, servers.size())));
     }
+  }
+
+  private boolean cannotAppend() {
+    return dispute().isPresent() || !ledgerClient.ledger().problems().isEmpty();
   }
 
   private void probe(Node server) {
@@ -188,9 +192,14 @@ public final class LedgerReconciler {
     return !clock.hasDeadlines() && ledgerClient.now().resumed();
   }
 
-  /** Whether storage has shown a catalog that the ledger lacks. */
+  /** Whether storage has shown a catalog that the ledger lacks, or may lack. */
   public boolean catalogIsBehind() {
-    return lostCatalog().isPresent();
+    return lostCatalog().isPresent() || dispute().isPresent();
+  }
+
+  /** Why it can't be told which catalog is the live one, and what the operator has to do. */
+  public Optional<String> dispute() {
+    return catalogs.rule(ledgerClient.catalog(), ledgerClient.now()).dispute();
   }
 
   /** Whether the ledger, or most of storage, has lately had the chance to say who is revoked. */
@@ -231,28 +240,27 @@ public final class LedgerReconciler {
    * what restores one.
    */
   public boolean hasNewestCatalog() {
-    return (heardUnconfirmed || !heard.isEmpty()) && lostCatalog().isEmpty();
+    return (heardUnconfirmed || !heard.isEmpty()) && !catalogIsBehind();
   }
 
   public Optional<String> problem() {
     if (!heardEnough) {
       return Optional.of("waiting for storage" + lastFailure);
     }
-    if (waiting()) {
+    if (waiting() && dispute().isEmpty()) {
       return Optional.of(
           "the ledger is behind storage, and waits for %s, which may have its last manifest; start it, with an empty data/ if its disk is lost, or run 'throng node remove --force'"
               .formatted(String.join(", ", unheard().stream().map(Node::name).toList())));
     }
     LedgerState now = ledgerClient.now();
     boolean gapIsDue = noticed() > now.lastEpoch() && !now.recovered() && !awaitsOperator();
-    return gapIsDue || isBehind() ? Optional.of("the ledger is behind storage") : Optional.empty();
+    return Optional.of(dispute().orElse("the ledger is behind storage"))
+        .filter(why -> gapIsDue || isBehind());
   }
 
   /** What only an operator can mend, though the proxy does its job meanwhile. */
   public List<String> warnings() {
-    return catalogs.revokedNodesIn(catalog()).stream()
-        .map("%1$s was revoked before a restore; run 'throng node remove %1$s' again"::formatted)
-        .toList();
+    return catalogs.warnings(catalog());
   }
 
   /** A manifest on a single server is final too, so a lost epoch is a gap only if none has it. */
@@ -261,7 +269,7 @@ public final class LedgerReconciler {
   }
 
   private boolean isBehind() {
-    return lostCatalog().isPresent() || lostHistory().isPresent();
+    return catalogIsBehind() || lostHistory().isPresent();
   }
 
   /**
@@ -298,9 +306,7 @@ public final class LedgerReconciler {
   }
 
   private Optional<Catalog> lostCatalog() {
-    Catalog ledgers = ledgerClient.catalog();
-    return Optional.of(catalogs.wanted(ledgers, ledgerClient.now()))
-        .filter(wanted -> wanted.version() > ledgers.version());
+    return catalogs.rule(ledgerClient.catalog(), ledgerClient.now()).change();
   }
 
   /** The ledger records the catalog that it seals by, which may be only in the settings. */
@@ -394,7 +400,7 @@ public final class LedgerReconciler {
     return loop.offload(() -> StorageHighWatermark.in(tip, context.publisherKey()))
         .thenApply(
             shown -> {
-              shown.catalog().ifPresent(catalog -> learn(server, catalog, shown.newest()));
+              learnCatalog(server, shown);
               heads.remove(server.name());
               if (tip.unconfirmed()) {
                 heardUnconfirmed = true;
@@ -406,9 +412,9 @@ public final class LedgerReconciler {
             });
   }
 
-  private void learn(Node server, Catalog shown, long newestEpoch) {
+  private void learnCatalog(Node server, StorageHighWatermark shown) {
     Catalog before = catalog();
-    boolean rival = catalogs.show(server.name(), shown, newestEpoch, ledgerClient.catalog());
+    boolean rival = catalogs.show(server.name(), shown, ledgerClient.catalog());
     if (rival && heardEnough) {
       // The choice between two catalogs goes by what the servers hold now.
       heard = new HashSet<>();

@@ -8,13 +8,17 @@ import static throng.proxy.decisions.ReconcilingTest.assertCounts;
 import static throng.proxy.decisions.ReconcilingTest.loseTheLedger;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.Place;
 import throng.model.Role;
+import throng.model.RuleChange;
 import throng.model.Signed;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
@@ -43,17 +47,107 @@ class ClosedPlacesTest {
     assertEverywhere(catalog(4, SQUARE, "edge"));
   }
 
-  @Test
-  void soDoTheSettingsOfEveryProxyOfAnEmptyLedger() {
-    propose(catalog(2, SQUARE));
-    assertCounts(cluster, LATER * 10_000);
-    loseTheLedger(cluster);
-    cluster.world.setCatalog(catalog(3, retired, "edge"));
+  @ParameterizedTest(name = "changed since: {0}, old disks: {1}")
+  @CsvSource({"true,0", "true,1", "true,2", "false,0", "false,1", "false,2"})
+  void soDoTheSettingsOfEveryProxyOfAnEmptyLedger(boolean changed, int oldDisks) {
+    countAndLoseTheLedger(changed);
+    Catalog abandoned = catalog(3, retired, "edge");
+    cluster.world.setCatalog(abandoned);
+    IntStream.range(0, oldDisks).forEach(server -> claim(server, tip(0).manifest(), abandoned));
 
     cluster.proxies.forEach(SimMachine::start);
     cluster.world.runFor(20_000);
 
     assertEverywhere(catalog(4, SQUARE, "edge"));
+  }
+
+  @ParameterizedTest(name = "changed since: {0}")
+  @ValueSource(booleans = {true, false})
+  void andThoseOfAProxyThatStartsBeforeReopen(boolean changed) {
+    countAndLoseTheLedger(changed);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(10_000);
+    cluster.world.setCatalog(catalog(3, retired, "edge"));
+
+    cluster.proxies.get(2).restart();
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(4, SQUARE, "edge"));
+  }
+
+  @Test
+  void settingsWhoseChangesBeginAfterTheStoredEpochsAreTaken() {
+    assertCounts(cluster, EPOCH * 10_000);
+    loseTheLedger(cluster);
+    cluster.world.setCatalog(catalog(3, retired));
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(3, retired));
+  }
+
+  @Test
+  void serversWhoseManifestsBelieTheirCatalogTakeNoChangeBack() {
+    RuleChange was = RuleChange.initial(cluster.parameters);
+    RuleChange longer =
+        new RuleChange(
+            EPOCH, was.bounds(), was.k(), was.carryMillis() + 10_000, was.retentionMillis());
+    Catalog live =
+        propose(
+            new Catalog(
+                2,
+                first.nodes(),
+                first.places(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(longer)));
+    countAndLoseTheLedger(false);
+    Tip withheld = new Tip(tip(0).manifest(), null, null);
+    cluster.storage.forEach(server -> cluster.archive.claim(server.name(), withheld));
+    cluster.world.setCatalog(live);
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(live);
+  }
+
+  @ParameterizedTest(name = "the others start: {0}")
+  @ValueSource(booleans = {true, false})
+  void aLedgerThatCannotTellWhichCatalogIsLiveWaitsAndSaysForWhat(boolean othersStart) {
+    countAndLoseTheLedger(true);
+    claim(0, tip(0).manifest(), catalog(5, retired, "edge"));
+    List<? extends SimMachine<?>> down = cluster.storage.subList(3, 5);
+    down.forEach(SimMachine::crash);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.proxies)
+        .allSatisfy(
+            proxy ->
+                assertThat(String.join("; ", proxy.service().status().problems()))
+                    .contains("can't tell", cluster.storage.get(0).name(), "data/"));
+    assertThat(Catalog.decode(tip(1).catalog().content())).isEqualTo(catalog(2, SQUARE));
+    assertThatThrownBy(() -> propose(catalog(6, retired, "edge"))).hasMessageContaining("tell");
+
+    if (othersStart) {
+      down.forEach(SimMachine::start);
+    } else {
+      cluster.archive.claim(cluster.storage.get(0).name(), new Tip(null, null, null));
+    }
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(othersStart ? 6 : 3, SQUARE, "edge"));
+  }
+
+  private void countAndLoseTheLedger(boolean changed) {
+    if (changed) {
+      propose(catalog(2, SQUARE));
+    }
+    assertCounts(cluster, LATER * 10_000);
+    loseTheLedger(cluster);
   }
 
   @Test
@@ -63,7 +157,6 @@ class ClosedPlacesTest {
   }
 
   @Test
-  @ExpectedToFail("ops-26: servers that were never given a catalog look like emptied ones")
   void norIfTheCatalogHasNeverChanged() {
     assertAnOldDiskMisleadsNoEmptyLedger();
   }

@@ -22,6 +22,7 @@ import throng.index.geometry.ReferenceFrames;
 import throng.model.BlockId;
 import throng.model.Catalog;
 import throng.model.Digest;
+import throng.model.Epochs;
 import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.ManifestId;
@@ -134,8 +135,19 @@ public final class WriteHandler {
                 done ->
                     adoptManifest(
                         news.manifest(),
-                        newer -> news.continues(newer, asked, store.chain().headId())));
+                        newer ->
+                            news.continues(newer, asked, store.chain().headId())
+                                && !wouldBeginWithout(news.catalog())));
     return adopting;
+  }
+
+  /**
+   * Epochs without a catalog say that it never changed, so an emptied server takes both or none.
+   */
+  private boolean wouldBeginWithout(@Nullable Signed peersCatalog) {
+    return peersCatalog != null
+        && store.catalogs().published() < 0
+        && store.chain().newest() == Epochs.NONE;
   }
 
   /** Notes that this server has caught up since its start. */
@@ -162,7 +174,9 @@ public final class WriteHandler {
     Catalog ours = store.catalogs().current();
     // Until one is published here, ours is the settings', which an older build may have written.
     Predicate<Catalog> follows =
-        store.catalogs().published() < 0 ? theirs::mayFollow : theirs::follows;
+        store.catalogs().published() < 0
+            ? old -> theirs.mayFollow(old, frames.parameters())
+            : theirs::follows;
     catalogsShown.put(peer.name(), theirs.version());
     return theirs.version() > store.catalogs().published()
             && !altersOwnEpochs(theirs, ours)
