@@ -1,6 +1,6 @@
 # ops-12: after the upgrade, 0.3.0 could not read its own folders
 
-**Found by** the `backup` and `leads` testers, both models. Fixed, but for the edited bounds, which can't be noticed.
+**Found by** the `backup` and `leads` testers, both models. Fixed, but for bounds that were moved, which can't be noticed.
 
 **How it showed.** After one `key create`, a feed of 0.3.0 did not start, and the guide's way back started no node: `Unrecognized field "carryMillis"`.
 
@@ -13,8 +13,11 @@ whole folders, which also covers those, and keeps a node from going back with a 
 
 The guide's steps and its way back were then run on real processes: from a build of version 2, and from 0.3.0 with one storage server dead. Closed counts were the same before, after and back.
 
-**Still open.** `bounds` that were edited alike in every folder, before the first start on this release, go unnoticed and change closed answers. 0.3.0
-[recorded no parameters](fixed-parameters.md) beside its data, so there is nothing to compare them with.
-Nor can the data tell. Two clusters of 0.3.0 were fed one crowd, the second with its bounds and its phones 0.125° further west. Their block logs were the same byte for byte; of storage's files, only the signed
+**Edited bounds.** `bounds` that were edited alike in every folder, before the first start on this release, changed closed answers. 0.3.0
+[recorded no parameters](fixed-parameters.md) beside its data. But it fitted its tiles to the service area, and each manifest's rest is a box of whole tiles, which a wider or narrower area does not have.
+So a storage server whose newest epochs are of 0.3.0 does not start if that box is off its grid (`EditedBoundsTest`). Proxies that ran meanwhile may have recorded the edit, so the message says to delete that record.
+
+**Still open.** That does not notice an area that was moved and kept its size, or any edit if the last hour has no rest.
+No check of the data can notice a move. Two clusters of 0.3.0 were fed one crowd, the second with its bounds and its phones 0.125° further west. Their block logs were the same byte for byte; of storage's files, only the signed
 manifests and notice differed, and neither states the bounds. So bounds that were moved look like a cluster that was made there. The guide has the operator check them.
 `ParameterCheckTest.boundsThatWereEditedEverywhereBeforeAnyRecordAreNoticed` is expected to fail. Its history is a stand-in: it shows only that a node with data and no record takes its peer's word.

@@ -54,6 +54,7 @@ public record LocalStore(
     chain.recover(files);
     requireOurs(context, chain.head());
     requireOurs(context, catalogs.after(-1));
+    VersionOneGrid.check(chain, frames);
     blockStore.recover(files);
     return new LocalStore(disk, catalogs, new NoticeStore(folder, disk, damage), chain, blockStore);
   }

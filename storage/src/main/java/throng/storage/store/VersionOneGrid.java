@@ -1,0 +1,49 @@
+package throng.storage.store;
+
+import com.google.common.collect.Lists;
+import java.util.Objects;
+import java.util.Optional;
+import throng.index.geometry.ReferenceFrames;
+import throng.model.Box;
+import throng.model.EpochTotals;
+import throng.model.Grid;
+import throng.model.Manifest;
+import throng.model.Signed;
+
+/**
+ * Holds the settings against the epochs of release 0.3.0, which recorded no parameters. Its tiles
+ * were fitted to the service area, and a manifest's rest is a box of whole tiles. So the data shows
+ * that the area's size was edited, though not that it was moved.
+ */
+final class VersionOneGrid {
+  private VersionOneGrid() {}
+
+  /** Throws if the newest epochs are of that release, and were made on another grid. */
+  static void check(ManifestChain chain, ReferenceFrames frames) {
+    Signed head = chain.head();
+    if (head == null
+        || !(Manifest.decode(head.content()).totals() instanceof EpochTotals.V1 totals)) {
+      return;
+    }
+    Grid grid = frames.of(totals).grid();
+    long span = Math.floorDiv(chain.newest(), frames.epochsPerSpan());
+    Optional<Box> newest =
+        Lists.reverse(chain.released(span)).stream()
+            .map(chained -> chained.manifest().totals().restOn(grid))
+            .filter(Objects::nonNull)
+            .map(rest -> rest.box())
+            .findFirst();
+    if (newest.isPresent() && !isWholeTiles(newest.get(), grid)) {
+      throw new IllegalArgumentException(
+          "the stored epochs were made with other bounds, minCell or maxCell than settings.json has."
+              + " Put back those that the cluster was created with in every folder, and delete each"
+              + " node's data/parameters if it has one");
+    }
+  }
+
+  private static boolean isWholeTiles(Box box, Grid grid) {
+    Box southWest = grid.tileBox(grid.nearestTile(box.west(), box.south()));
+    Box northEast = grid.tileBox(grid.nearestTile(box.east() - 1, box.north() - 1));
+    return southWest.union(northEast).equals(box);
+  }
+}
