@@ -186,6 +186,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-30: with an empty ledger, a change applied from the start](bug-ops-30-changes-from-the-start.md)
 - [ops-31: a paused proxy appended a change after its time](bug-ops-31-a-paused-proxy-backdates-a-change.md)
 - [ops-32: a gateway that ran through a restore kept a key that nobody could revoke](bug-ops-32-a-gateway-keeps-an-abandoned-catalog.md)
+- [ops-33: `set retention` failed while storage was full](bug-ops-33-set-fails-while-storage-is-full.md)
 
 ### Coverage
 

@@ -14,6 +14,7 @@ For that, `set` no longer deletes a change that it replaces within the hour: oth
 Builds that wrote version 2 did delete such a change. So `restore`, and a server that has only its settings' catalog, also take one whose last change was replaced for the same hour (`CatalogChoiceTest`).
 
 That took two histories that each ran `set` for the same hour for one. So `set` now begins each hour by repeating the values that held, and only a change that is alone in its hour can have been deleted
-(`CatalogChoiceTest.twoHistoriesThatEachSetTheSameHourAreNotTakenForOne`). A field that named the build would have done too, but would have been a new format.
+(`CatalogChoiceTest.twoHistoriesThatEachSetTheSameHourAreNotTakenForOne`). That refused a backup of such a build if the hour was set again both before and after the upgrade, which the `t-ops` tester, a model, showed. So a change that begins its hour and is no such repeat may have replaced one too
+(`CatalogChoiceTest.soItIsIfThatHourWasSetOnceMoreAfterTheUpgrade`). A field that named the build would have done too, but would have been a new format.
 
 Two such histories that were both written in version 2 still can't be told from one. Which proxies vote or drain is not compared.

@@ -10,4 +10,4 @@
 
 **Test.** `ClosedPlacesTest.aChangeThatReachesTheLedgerAfterItsTimeIsNotTaken`.
 
-**Cost.** Version 3 of the ledger's entries has one more kind. A change that crosses the start of a slot is checked again. The `v-ops` tester, a model, saw `place add` refused for that in 2 of 12 runs during a replay, so the command now drafts it again for a later slot.
+**Cost.** Version 3 of the ledger's entries has one more kind. A change that crosses the start of a slot is checked again. The `v-ops` tester, a model, saw `place add` refused for that in 2 of 12 runs during a replay, so the command now drafts it again for a later slot (`ChangesTest`).

@@ -8,6 +8,6 @@
 
 **Fix.** A gateway [chooses its catalog](bug-ops-26-an-old-disk-backdates-changes.md) whenever it begins to follow a history, and that may be the one in its settings.
 
-The tester also saw once that `reopen` did not hand on its folder's revocations, as other commands do. It does now.
+The tester also saw once that `reopen` did not hand on its folder's revocations, as other commands do. It does now (`ChangesTest`).
 
 **Test.** `RestoreTest.aGatewayThatWasLeftRunningGoesBackToTheFirstCatalog`.

@@ -238,6 +238,12 @@ public final class AdminClient implements Closeable {
    * @return the nodes that do not answer, which learn of it when they are back
    */
   public List<String> awaitSpread(Catalog catalog, List<Role> roles) throws IOException {
+    return awaitSpread(catalog, roles, member -> false);
+  }
+
+  /** As {@link #awaitSpread(Catalog, List)}, but it does not wait for those that are excused. */
+  List<String> awaitSpread(Catalog catalog, List<Role> roles, Predicate<Member> excused)
+      throws IOException {
     List<Node> nodes = catalog.nodes().stream().filter(n -> roles.contains(n.role())).toList();
     List<Member> behind = new ArrayList<>();
     boolean spread =
@@ -247,12 +253,12 @@ public final class AdminClient implements Closeable {
               behind.clear();
               behind.addAll(ask(nodes));
               behind.removeIf(member -> version(member) >= catalog.version());
-              return behind.stream().allMatch(member -> member.answer() == null);
+              return behind.stream().allMatch(excused.or(member -> member.answer() == null));
             });
     if (!spread) {
       throw new IOException(
-          "the change is decided, but has not reached every node:\n"
-              + behind.stream().map(Member::describe).collect(Collectors.joining("\n")));
+          "the change is decided, but has not reached %s. 'throng status' says why; it arrives once that is mended"
+              .formatted(behind.stream().map(Member::name).collect(Collectors.joining(", "))));
     }
     signedCatalog.refresh(this);
     return behind.stream().map(Member::name).toList();

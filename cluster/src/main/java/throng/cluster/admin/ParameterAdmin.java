@@ -3,6 +3,7 @@ package throng.cluster.admin;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -46,7 +47,13 @@ public final class ParameterAdmin {
               draft.changes().add(edit.apply(last).startingAt(from));
               return draft;
             });
-    admin.awaitSpread(catalog, List.of(Role.PROXY, Role.GATEWAY));
+    // Gateways hear of it from storage, which may be full until a shorter retention makes room.
+    admin.awaitSpread(
+        catalog,
+        List.of(Role.PROXY, Role.GATEWAY),
+        member ->
+            member.node().role() == Role.GATEWAY
+                && admin.ask(catalog.nodes(Role.STORAGE)).stream().noneMatch(Member::ready));
     return newest(catalog);
   }
 

@@ -3,69 +3,30 @@ package throng.cluster.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.admin.ClusterStatus.State;
-import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
-import throng.model.ClockSource;
-import throng.model.Epochs;
 import throng.model.Node;
-import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.model.Role;
-import throng.net.CallException;
 import throng.net.Settings;
-import throng.net.node.NodeServer;
-import throng.net.node.NodeStatus;
-import throng.net.node.Service;
 import throng.protocol.AdminProtocol;
-import throng.protocol.AdminProtocol.Current;
-import throng.proxy.publishing.LedgerReconciler;
 
-/** An operator's commands, against nodes that only keep a catalog and say how they are. */
-class AdminClientTest {
-  private static final String NO_LEDGER = "the ledger is starting";
-
-  @TempDir Path dir;
-  private final List<NodeServer> servers = new ArrayList<>();
-  private LocalCluster cluster;
-  private volatile Catalog catalog;
-  private volatile boolean ledgerUp = true;
-  private volatile boolean awaitsReopen;
-  private volatile String failedDisk = "";
-
-  @BeforeEach
-  void create() throws IOException {
-    Parameters parameters = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
-    cluster = LocalCluster.create(dir, ClusterSpec.of(parameters).withNodes(3, 4, 2));
-    catalog = cluster.admin().knownCatalog();
-  }
-
-  @AfterEach
-  void close() {
-    cluster.close();
-    servers.forEach(NodeServer::close);
-  }
-
+/** An operator's commands on nodes, certificates and the cluster's status. */
+class AdminClientTest extends StubbedCluster {
   @Test
   void statusSaysWhatProxiesWaitForThoughTheyWithholdTheirNewerCatalog() throws IOException {
     catalog = CatalogDraft.after(catalog).build();
@@ -383,65 +344,5 @@ class AdminClientTest {
   private boolean accepted(Path folder) throws IOException {
     String hash = PartnerKey.hashOf(FolderResolver.partnerKey(folder));
     return catalog.keys().stream().anyMatch(key -> key.hash().equals(hash) && !key.revoked());
-  }
-
-  private void run(String... names) throws IOException {
-    for (String name : names) {
-      run(name, () -> catalog);
-    }
-  }
-
-  private void run(String name, Supplier<Catalog> shown) throws IOException {
-    servers.add(
-        NodeServer.start(
-            cluster.folder().node(name),
-            (context, credentials, http) -> {
-              context.router().answer(AdminProtocol.READ, request -> give(shown.get()));
-              context.router().answer(AdminProtocol.PROPOSE, this::decide);
-              return new Stub(name, shown);
-            }));
-    // A caller that was refused does not dial again for 50 ms. No real node starts so quickly.
-    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(60));
-  }
-
-  private Current decide(Catalog proposal) {
-    Current decided = give(proposal);
-    catalog = proposal;
-    return decided;
-  }
-
-  private Current give(Catalog shown) {
-    if (!ledgerUp) {
-      throw new CallException(CallException.Code.UNAVAILABLE, NO_LEDGER);
-    }
-    return new Current(shown, 0);
-  }
-
-  private final class Stub implements Service {
-    private final String name;
-    private final Supplier<Catalog> shown;
-
-    Stub(String name, Supplier<Catalog> shown) {
-      this.name = name;
-      this.shown = shown;
-    }
-
-    @Override
-    public NodeStatus status() {
-      List<String> problems = ledgerUp ? List.of() : List.of(NO_LEDGER);
-      if (awaitsReopen && name.startsWith("proxy")) {
-        problems = List.of(LedgerReconciler.REOPEN);
-      }
-      return new NodeStatus(
-          ledgerUp && !name.equals(failedDisk),
-          name.equals("proxy-1"),
-          Epochs.NONE,
-          shown.get().version(),
-          true,
-          problems);
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -1,0 +1,119 @@
+package throng.cluster.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import throng.cluster.admin.ClusterStatus.Member;
+import throng.model.Catalog;
+import throng.model.Node;
+import throng.model.RuleChange;
+import throng.net.CallException;
+
+/** Changes of the catalog while time runs fast, storage is full, or a restore is under way. */
+class ChangesTest extends StubbedCluster {
+  private static final long SLOTS_PER_HOUR = 12;
+
+  private final AtomicInteger proposals = new AtomicInteger();
+
+  @Test
+  void aChangeWhoseSlotHasBegunIsDraftedAgainForALaterOne() throws IOException {
+    run("proxy-1", "proxy-2");
+    onProposal =
+        proposal -> {
+          if (proposals.incrementAndGet() <= 2) {
+            firstFreeSlot += SLOTS_PER_HOUR;
+            throw tooLate();
+          }
+        };
+
+    RuleChange change = shortenRetention();
+
+    assertThat(cluster.parameters().epochs().slot(change.from())).isEqualTo(2 * SLOTS_PER_HOUR);
+    assertThat(Catalog.standing(catalog.changes())).containsExactly(change);
+  }
+
+  @Test
+  void aChangeThatIsRefusedWhileTimeStandsStillIsProposedOnce() throws IOException {
+    run("proxy-1", "proxy-2");
+    onProposal =
+        proposal -> {
+          proposals.incrementAndGet();
+          throw tooLate();
+        };
+
+    assertThatIllegalArgumentException().isThrownBy(this::shortenRetention);
+    assertThat(proposals).hasValue(1);
+  }
+
+  @Test
+  void aChangeThatIsAlwaysRefusedIsGivenUpThoughTimeRuns() throws IOException {
+    run("proxy-1", "proxy-2");
+    onProposal =
+        proposal -> {
+          firstFreeSlot++;
+          throw tooLate();
+        };
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(this::shortenRetention)
+        .withMessageContaining("future slot");
+  }
+
+  @Test
+  void retentionCanBeShortenedWhileStorageCanHandNothingOnToGateways() throws IOException {
+    Catalog stored = catalog;
+    failedDisk = "storage";
+    run("proxy-1", "proxy-2", "storage-1", "storage-2", "storage-3", "storage-4");
+    run("gateway-1", () -> stored);
+
+    RuleChange change = shortenRetention();
+
+    assertThat(Catalog.standing(catalog.changes())).containsExactly(change);
+  }
+
+  @Test
+  void reopenHandsOnARevocationThatOnlyTheOperatorsFolderStillHas() throws IOException {
+    Catalog restored = catalog;
+    run("proxy-1", "proxy-2", "proxy-3");
+    CertificateAdmin.revoke(dir, "feed");
+    catalog = restored;
+
+    try (AdminClient admin = AdminClient.open(dir)) {
+      assertThat(admin.reopen(7)).isEqualTo(7);
+    }
+
+    assertThat(catalog.revoked()).containsExactly("feed");
+  }
+
+  @Test
+  void upDoesNotWaitForReopen() throws IOException {
+    awaitsReopen = true;
+    run(catalog.nodes().stream().map(Node::name).toArray(String[]::new));
+    Polling.until(
+        Duration.ofMinutes(1), () -> cluster.status().nodes().stream().allMatch(Member::ready));
+    assertThat(cluster.status().obstaclesToStart()).isEmpty();
+    List<String> said = new ArrayList<>();
+    timesLeaderWasAsked.set(0);
+
+    cluster.awaitCalm(said::add);
+
+    assertThat(timesLeaderWasAsked).as("once to find it calm, and once to report").hasValue(2);
+    assertThat(said).anyMatch(line -> line.contains("throng reopen"));
+  }
+
+  private RuleChange shortenRetention() throws IOException {
+    return new ParameterAdmin(cluster.admin())
+        .set(
+            old -> new RuleChange(old.from(), old.bounds(), old.k(), old.carryMillis(), 3_600_000));
+  }
+
+  private static CallException tooLate() {
+    return new CallException(CallException.Code.INVALID, "it must start in a future slot");
+  }
+}

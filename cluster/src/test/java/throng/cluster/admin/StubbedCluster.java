@@ -1,0 +1,128 @@
+package throng.cluster.admin;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import throng.cluster.LocalCluster;
+import throng.cluster.folder.ClusterSpec;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.net.CallException;
+import throng.net.node.NodeServer;
+import throng.net.node.NodeStatus;
+import throng.net.node.Service;
+import throng.protocol.AdminProtocol;
+import throng.protocol.AdminProtocol.Current;
+import throng.proxy.publishing.LedgerReconciler;
+
+/** A cluster's folder, and nodes for it that only keep a catalog and say how they are. */
+abstract class StubbedCluster {
+  static final String NO_LEDGER = "the ledger is starting";
+
+  @TempDir Path dir;
+  private final List<NodeServer> servers = new ArrayList<>();
+  LocalCluster cluster;
+  volatile Catalog catalog;
+  volatile boolean ledgerUp = true;
+  volatile boolean awaitsReopen;
+
+  /** How the names begin of the nodes that are not ready for it. */
+  volatile String failedDisk = "";
+
+  volatile long firstFreeSlot;
+
+  /** Sees each proposal before it is decided, and may refuse it. */
+  volatile Consumer<Catalog> onProposal = proposal -> {};
+
+  final AtomicInteger timesLeaderWasAsked = new AtomicInteger();
+
+  @BeforeEach
+  void create() throws IOException {
+    Parameters parameters = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
+    cluster = LocalCluster.create(dir, ClusterSpec.of(parameters).withNodes(3, 4, 2));
+    catalog = cluster.admin().knownCatalog();
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+    servers.forEach(NodeServer::close);
+  }
+
+  void run(String... names) throws IOException {
+    for (String name : names) {
+      run(name, () -> catalog);
+    }
+  }
+
+  void run(String name, Supplier<Catalog> shown) throws IOException {
+    servers.add(
+        NodeServer.start(
+            cluster.folder().node(name),
+            (context, credentials, http) -> {
+              context.router().answer(AdminProtocol.READ, request -> give(shown.get()));
+              context.router().answer(AdminProtocol.PROPOSE, this::decide);
+              context.router().answer(AdminProtocol.REOPEN, fed -> fed);
+              return new Stub(name, shown);
+            }));
+    // A caller that was refused does not dial again for 50 ms. No real node starts so quickly.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(60));
+  }
+
+  private Current decide(Catalog proposal) {
+    onProposal.accept(proposal);
+    Current decided = give(proposal);
+    catalog = proposal;
+    return decided;
+  }
+
+  private Current give(Catalog shown) {
+    if (!ledgerUp) {
+      throw new CallException(CallException.Code.UNAVAILABLE, NO_LEDGER);
+    }
+    return new Current(shown, firstFreeSlot);
+  }
+
+  private final class Stub implements Service {
+    private final String name;
+    private final Supplier<Catalog> shown;
+
+    Stub(String name, Supplier<Catalog> shown) {
+      this.name = name;
+      this.shown = shown;
+    }
+
+    @Override
+    public NodeStatus status() {
+      boolean leader = name.equals("proxy-1");
+      if (leader) {
+        timesLeaderWasAsked.incrementAndGet();
+      }
+      List<String> problems = ledgerUp ? List.of() : List.of(NO_LEDGER);
+      if (awaitsReopen && name.startsWith("proxy")) {
+        problems = List.of(LedgerReconciler.REOPEN);
+      }
+      return new NodeStatus(
+          ledgerUp && (failedDisk.isEmpty() || !name.startsWith(failedDisk)),
+          leader,
+          Epochs.NONE,
+          shown.get().version(),
+          true,
+          problems);
+    }
+
+    @Override
+    public void close() {}
+  }
+}
