@@ -119,6 +119,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-36: an epoch without reports did not wait for the last holder of a table](bug-core-36-a-carried-epoch-did-not-wait.md)
 - [core-37: a second attempt made a gap of an epoch between two batches](bug-core-37-a-second-attempt-made-a-gap.md)
 - [core-38: an old report that came as its epoch closed was lost to one proxy's fault](bug-core-38-no-time-for-a-detour.md)
+- [core-40: after `carry` was raised, a phone's older report beat its newer one](bug-core-40-a-raised-carry-revives-older-reports.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -231,6 +232,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-13: widening the service area left a missing crowd in the wrong tile](bug-leak-13-widening-splits-a-dark-tile.md)
 - [leak-14: a name of many accents stalled a gateway for every key](bug-leak-14-a-name-of-accents-stalls-a-gateway.md)
 - [leak-15: one valid polygon ran a gateway out of memory](bug-leak-15-touching-holes-end-a-gateway.md)
+- [leak-20: polygons side by side were refused, far within the stated limit](bug-leak-20-adjacent-polygons-refused.md)
 
 ### Estimates, forecasts and the map
 
@@ -259,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-23: a crowd that replaced another at midnight was taken for it](bug-est-23-a-crowd-replaced-at-midnight.md)
 - [est-24: the mean of a place that is empty between trains was out of range](bug-est-24-a-mean-with-blanks-read-high.md)
 - [est-25: phones that were taken again after an overload were new visitors](bug-est-25-shed-phones-came-back-as-new-visitors.md)
+- [est-30: the map painted ground that was not yet served as empty](bug-est-30-the-map-paints-unserved-ground.md)
 
 ### Tests and the release
 
