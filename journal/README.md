@@ -261,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-23: a crowd that replaced another at midnight was taken for it](bug-est-23-a-crowd-replaced-at-midnight.md)
 - [est-24: the mean of a place that is empty between trains was out of range](bug-est-24-a-mean-with-blanks-read-high.md)
 - [est-25: phones that were taken again after an overload were new visitors](bug-est-25-shed-phones-came-back-as-new-visitors.md)
+- [est-26: a place with a `min_stay` forecast nobody while 3,000 stood in it](bug-est-26-a-crowd-yet-to-prove-its-stay.md)
 - [est-30: the map painted ground that was not yet served as empty](bug-est-30-the-map-paints-unserved-ground.md)
 
 ### Tests and the release

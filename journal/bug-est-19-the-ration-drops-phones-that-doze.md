@@ -1,18 +1,32 @@
 # est-19: a named place dropped phones that had dozed six times
 
-**Open: a fix was tried and undone.** **Found by** the `t-clients` tester, a model.
+**Partly fixed.** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** 1,000 people sat in a place, and each phone was silent for three minutes, six times. Then all reported again, and the place read `null` with a `max` of 151, at a coverage of 1, for hours.
 
 **Cause.** A silence of over four carries ended the visit, and each return spent one of the phone's six entries. With none left it was not present.
 
-**The attempt.** The more entries a phone had spent, the longer its visit outlasted silence: 4, 12, 28 and 60 minutes more from the third on. That kept the dozing crowd, and showed an observer no more entries and exits.
+**The first attempt.** The more entries a phone had spent, the longer its visit outlasted silence: 4, 12, 28 and 60 minutes more from the third on. That kept the dozing crowd, and showed an observer no more entries and exits.
 But the `v-est` tester, a model, then had such a crowd leave. The empty place read 986 (929 to 1,054) half an hour later, with a `min` of 920, even while the phones reported from outside the service area.
 Phones that are heard could be told apart, but not one that dozes from one that has switched off. So the fix published a guess, as a bound, and it was undone.
 
-**Other options that lost.** Giving the entry back after a silence, as after shedding, would show an observer such a phone coming and going without limit, which the ration is there to prevent.
+**Fix.** A phone that falls silent in a place with no entry left is present in its next stay there, and in the ladder, but makes no visit. So it is present only while it is heard, as any other.
+Each such return needs a silence inside the place, in which the phone also leaves its cell's counts. Where the numbers then contradict a window's `max`, that is raised.
+
+**Other options that lost.** Giving the entry back after a silence, as after shedding, would keep every bound. But `visits` would rise by hundreds a day for one phone, and show a lone night guard to anybody.
 Keeping a phone with no entry left until it has one would count a crowd that left in silence for up to four hours.
 
-**Not tried.** Publishing the rationed phones as a number of their own, under a holdback, so that `max` and the range could hold them. It needs a new format and a privacy study.
+**Cost.** An observer who knows every other visit is sure more often of 8 hours in nested places by a phone that dozes. From place counts alone, in 128 trials:
 
-**Tests.** `VisitsTest.aPhoneThatDozesIsPresentWheneverItReports` and `aPhoneThatComesInASeventhTimeIsPresent` are expected to fail. `aPhoneOnItsLastEntryOutlastsNoMoreSilenceThanAnother` fails with the attempt.
+| The phone has no position for | Before | After |
+|---|---|---|
+| 2.5 of every 10 minutes | 14% | 35% |
+| 13 of every 15 | 16% | 31% |
+| None, but walks in and out 60 times | 51% | 52% |
+
+**What is left.** Both parts are what the ration is for: a number that followed them would show one phone's comings and goings without limit.
+- A phone that walks in a seventh time is left out until it has an entry, or has been silent there. `VisitsTest.aPhoneThatComesInASeventhTimeIsPresent` is expected to fail.
+- Only a ladder counts the different phones that wake with no visit. If they wake in turn, a window's visitors are short after its last ladder, and its `max` can be too. `PlaceVisitorsTest.crowdsThatWakeInTurnWithNoVisitAreAllVisitors` is expected to fail.
+
+**Tests.** `VisitsTest.aPhoneThatDozesIsPresentWheneverItReports`, `wakingWithNoEntryLeftIsNoVisitButIsInTheLadder` and `onlyASilenceInThePlaceLetsAPhoneWithNoEntryLeftBePresent`, and `PlaceVisitorsTest.aCrowdThatWakesWithNoVisitIsWithinTheBounds`.
+`aPhoneOnItsLastEntryOutlastsNoMoreSilenceThanAnother` fails with the first attempt.

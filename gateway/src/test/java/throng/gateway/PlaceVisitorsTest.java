@@ -95,6 +95,40 @@ class PlaceVisitorsTest {
     assertThat(station.ask(59, 60).at("/people/estimate/high").asInt()).isLessThan(3500);
   }
 
+  /** The crowd has no visit left, and is awake in epochs 20 to 39. */
+  @ParameterizedTest
+  @CsvSource({"10, 25", "10, 35", "10, 50", "10, 65", "25, 50"})
+  void aCrowdThatWakesWithNoVisitIsWithinTheBounds(int from, int to) {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
+    station.wake("dozers", 1000, 20, 40).publish(0, 65);
+
+    JsonNode people = station.ask(from, to).get("people");
+
+    assertNear(people, 1300, 0.05);
+    assertThat(1300).isBetween(people.get("min").asInt(), people.get("max").asInt());
+  }
+
+  /** The ladder's stored number is within what the visits allow, but not with its holdback. */
+  @Test
+  void aLadderShowsCrowdsThatWokeInTurn() {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
+    station.wake("some", 340, 0, 15).wake("others", 340, 15, 30).publish(0, 35);
+
+    JsonNode people = station.ask(0, 35).get("people");
+
+    assertNear(people, 980, 0.05);
+    assertThat(people.get("max").asInt()).isGreaterThanOrEqualTo(980);
+  }
+
+  @Test
+  @ExpectedToFail("est-19: only a ladder counts phones that wake with no visit left")
+  void crowdsThatWakeInTurnWithNoVisitAreAllVisitors() {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
+    station.wake("some", 1000, 0, 15).wake("others", 1000, 15, 30).publish(0, 25);
+
+    assertHolds(station.ask(5, 25).get("people"), 2300);
+  }
+
   @Test
   void theEndOfABlankIsNoArrival() {
     StationCrowds station = new StationCrowds(1, 0).stay("staff", 110, 0, ALWAYS);

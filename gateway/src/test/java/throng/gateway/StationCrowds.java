@@ -30,7 +30,7 @@ final class StationCrowds {
   static final int ALWAYS = 1_000_000;
   static final int SLOT = 30;
 
-  private record Stay(String crowd, int phones, long first, long end) {}
+  private record Stay(String crowd, int phones, long first, long end, boolean isVisit) {}
 
   final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
   private final List<Stay> stays = new ArrayList<>();
@@ -64,7 +64,13 @@ final class StationCrowds {
 
   /** Stays of one crowd are of the same phones. */
   StationCrowds stay(String crowd, int itsPhones, long first, long end) {
-    stays.add(new Stay(crowd, itsPhones, first, end));
+    stays.add(new Stay(crowd, itsPhones, first, end, true));
+    return this;
+  }
+
+  /** A stay of phones that are back from a silence, and have no visit left. */
+  StationCrowds wake(String crowd, int itsPhones, long first, long end) {
+    stays.add(new Stay(crowd, itsPhones, first, end, false));
     return this;
   }
 
@@ -121,7 +127,12 @@ final class StationCrowds {
     long end = START + epoch + 1;
     long[] starts = end % SLOT == 0 ? VisitorLadder.starts(end / SLOT) : new long[0];
     long midnight = epoch - Math.floorMod(START + epoch, 8640);
-    int visits = stays.stream().filter(during(midnight, epoch)).mapToInt(Stay::phones).sum();
+    int visits =
+        stays.stream()
+            .filter(Stay::isVisit)
+            .filter(during(midnight, epoch))
+            .mapToInt(Stay::phones)
+            .sum();
     PlaceBlock.Entry entry =
         new PlaceBlock.Entry(
             place,
@@ -139,7 +150,7 @@ final class StationCrowds {
   private int visitors(long first, long last) {
     return stays.stream()
         .filter(during(first, last))
-        .map(stay -> new Stay(stay.crowd, stay.phones, 0, 0))
+        .map(stay -> new Stay(stay.crowd, stay.phones, 0, 0, true))
         .distinct()
         .mapToInt(Stay::phones)
         .sum();

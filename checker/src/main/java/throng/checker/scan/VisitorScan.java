@@ -57,6 +57,11 @@ final class VisitorScan {
     PlaceSample b = samples.lastEntry().getValue();
     double min = Math.max(a.entry().present(), b.entry().present());
     double max = a.present().max() + mayCome(a, b);
+    double byLadder = Double.POSITIVE_INFINITY;
+    Numbers seen =
+        samples.values().stream()
+            .map(PlaceSample::present)
+            .reduce(a.present(), (first, later) -> later.min() > first.min() ? later : first);
     double count = a.entry().present() + came(a, b);
     Optional<PlaceSample> latest =
         samples.descendingMap().values().stream()
@@ -73,10 +78,21 @@ final class VisitorScan {
       long between =
           earlier * (inner.getKey() - a.epoch()) / Math.max(1, inner.getKey() - outer.getKey());
       min = Math.max(min, inner.getValue());
-      max = Math.min(max, l.top(Kind.VISITORS, outer.getValue()) + mayCome(l, b));
+      byLadder = l.top(Kind.VISITORS, outer.getValue()) + mayCome(l, b);
+      if (inner.getValue() > seen.min()) {
+        seen =
+            new Numbers(inner.getValue(), inner.getValue(), l.top(Kind.VISITORS, inner.getValue()));
+      }
       count = (double) (inner.getValue() + between + came(l, b));
     }
+    boolean endsWithLadder = !b.entry().visitors().isEmpty();
+    max = a.epoch() == b.epoch() ? max : withWakers(max, seen);
+    max = Math.min(max, endsWithLadder ? byLadder : withWakers(byLadder, seen));
     return new Numbers(Math.max(min, Math.min(max, count)), min, max);
+  }
+
+  private static double withWakers(double bound, Numbers seen) {
+    return bound < (seen.min() + seen.max()) / 2 ? bound + seen.max() : bound;
   }
 
   private int came(PlaceSample x, PlaceSample y) {

@@ -35,6 +35,9 @@ import throng.protocol.EpochSummary;
  */
 record Forecaster(
     QuestionPlan plan, EpochSummary newest, Prediction predicted, ForecastInputs.Past past) {
+  /** Cells spread some of a place's crowd beyond its walls. */
+  private static final double PACKED = 1.25;
+
   Projection forecast() {
     return past.place() == null ? fromCells() : fromPlace(past.place());
   }
@@ -143,7 +146,7 @@ record Forecaster(
     Approximation inside =
         CellEstimator.estimate(plan.area(), predicted.at(newest.epoch()), newest).present();
     double more = Math.max(0, inside.value() - present.high());
-    return Math.max(0, inside.high() - present.value())
+    return Math.max(0, PACKED * inside.high() - present.value())
         * Course.belief(more, present.above() * present.above());
   }
 

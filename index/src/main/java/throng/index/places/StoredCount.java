@@ -13,6 +13,11 @@ record StoredCount(int stored, int k, HoldbackSpec spec) {
     return stored == 0;
   }
 
+  /** This one, unless the other's stored number is higher. */
+  StoredCount higher(StoredCount other) {
+    return other.stored > stored ? other : this;
+  }
+
   long most() {
     return Math.max(stored, k - 1L) + spec.most();
   }

@@ -41,15 +41,33 @@ final class VisitorWindow {
 
   PlaceAnswer answer(PlaceErrors errors) {
     long min = Math.max(first.present().stored(), last.present().stored());
-    long max = first.present().most() + flow.mostArrivals(first, last);
+    StoredCount peak =
+        history
+            .between(first.epoch(), last.epoch() + 1)
+            .map(PlaceSample::present)
+            .reduce(first.present(), StoredCount::higher);
     PlaceSample sample = newestLadder();
     if (sample == null) {
+      long max = mostAfter(first.present(), first, peak);
       return of(first.present().stored(), first, min, max, byVisits(), errors);
     }
     Ladder ladder = new Ladder(sample);
+    StoredCount seen = peak.higher(ladder.inner);
+    long max =
+        Math.min(mostAfter(first.present(), first, seen), mostAfter(ladder.outer, sample, seen));
     min = Math.max(min, ladder.inner.stored());
-    max = Math.min(max, ladder.outer.most() + flow.mostArrivals(sample, last));
     return of(ladder.storedVisitors(), sample, min, max, ladder.estimate(), errors);
+  }
+
+  /**
+   * Those of a number, and the most who came after its sample. Phones that wake with no visit left
+   * are in neither. If more seem to have been {@code seen} than that allows, all of those may be
+   * such.
+   */
+  private long mostAfter(StoredCount had, PlaceSample sample, StoredCount seen) {
+    long most = had.most() + flow.mostArrivals(sample, last);
+    boolean woke = sample.epoch() < last.epoch() && seen.stored() + seen.most() > 2 * most;
+    return woke ? most + seen.most() : most;
   }
 
   /** Takes the stored visitors up to a sample, after which only the visits tell who came. */

@@ -28,23 +28,24 @@ final class VisitCounter {
   }
 
   /**
-   * Whether the visit is counted. If so, {@link #leave} must end it. A phone that drives in after a
-   * whole slot elsewhere spends no ration: a bus or a taxi passes dozens of times a day, and it is
-   * its hours on the road that tell most about it.
+   * Whether the phone is now present. If so, {@link #leave} must end that. A phone that drives in
+   * after a whole slot elsewhere spends no ration: a bus or a taxi passes dozens of times a day,
+   * and it is its hours on the road that tell most about it. One that wakes with none left is
+   * present, as it is in its cell, but makes no visit: those would add up until they showed it.
    */
   boolean enter(long phone, int place, boolean driven) {
     long record = log.find(phone, place);
     boolean known = record != VisitorRecord.NONE;
     boolean free = driven && (!known || VisitorRecord.lastSlot(record, slot) < slot - 1);
-    long full =
-        Math.max(slot, known ? VisitorRecord.fullSlot(record) : slot) + (free ? 0 : REFILL_SLOTS);
-    if (full > slot + BURST * REFILL_SLOTS) {
+    boolean visits = free || hasEntry(record);
+    if (!visits && !VisitorRecord.isDozing(record)) {
       return false;
     }
+    long full = fullSlot(record) + (visits && !free ? REFILL_SLOTS : 0);
     change(phone, VisitorRecord.of(place, true, slot, full));
     int[] counts = added.row(place);
     counts[PlaceTally.PRESENT]++;
-    counts[PlaceTally.VISITS]++;
+    counts[PlaceTally.VISITS] += visits ? 1 : 0;
     if (!known || day(VisitorRecord.lastSlot(record, slot)) < day(slot)) {
       counts[PlaceTally.VISITORS]++;
     }
@@ -53,20 +54,39 @@ final class VisitCounter {
 
   /** Ends a visit, whose last epoch was that of the step before. */
   void leave(long phone, int place) {
-    end(phone, place, 0);
+    change(phone, ended(phone, place, 0));
   }
 
   /**
    * Ends a visit because its phone is shed. Its entry is given back, for when it is taken again.
    */
   void interrupt(long phone, int place) {
-    end(phone, place, REFILL_SLOTS);
+    change(phone, ended(phone, place, REFILL_SLOTS));
   }
 
-  private void end(long phone, int place, int refund) {
-    long full = VisitorRecord.fullSlot(log.find(phone, place)) - refund;
-    change(phone, VisitorRecord.of(place, false, previousSlot, full));
+  /** Ends a stay whose phone has long been silent. It was {@code present}, or had no entry. */
+  void doze(long phone, int place, boolean present) {
+    long record = present ? ended(phone, place, 0) : log.find(phone, place);
+    if (!hasEntry(record)) {
+      change(phone, VisitorRecord.dozing(record));
+    } else if (present) {
+      change(phone, record);
+    }
+  }
+
+  /** Takes a phone off those present, and gives its new record. */
+  private long ended(long phone, int place, int refund) {
     added.row(place)[PlaceTally.PRESENT]--;
+    long full = VisitorRecord.fullSlot(log.find(phone, place)) - refund;
+    return VisitorRecord.of(place, false, previousSlot, full);
+  }
+
+  private boolean hasEntry(long record) {
+    return fullSlot(record) + REFILL_SLOTS <= slot + BURST * REFILL_SLOTS;
+  }
+
+  private long fullSlot(long record) {
+    return record == VisitorRecord.NONE ? slot : Math.max(slot, VisitorRecord.fullSlot(record));
   }
 
   /** Old records are dropped once an hour. */

@@ -62,7 +62,9 @@ final class WatchedPhone {
     /** Nothing new. Silence proves no stay. */
     NONE,
     /** Overload keeps it out of this epoch's counts. */
-    SHED
+    SHED,
+    /** It was at rest, and has been silent for longer than a stay outlasts. */
+    ASLEEP
   }
 
   private final PlaceIndex index;
@@ -185,7 +187,7 @@ final class WatchedPhone {
     // A shed phone may well be reporting.
     silentSeconds += shed ? gapSeconds : elapsedSeconds;
     if (onTheMove() || silentSeconds > mostSilentSeconds) {
-      moveTo(0, Sign.NONE);
+      moveTo(0, onTheMove() ? Sign.NONE : Sign.ASLEEP);
       return false;
     }
     moveTo(newSlot ? index.at(longitude, latitude, slot) : places, shed ? Sign.SHED : Sign.NONE);
@@ -223,6 +225,8 @@ final class WatchedPhone {
       if (first(after) == place) {
         stays |= (long) continued(place, stay, sign) << (STAY_BITS * kept++);
         after >>>= PlaceLocator.ID_BITS;
+      } else if (sign == Sign.ASLEEP && stay >= RATIONED) {
+        counter.doze(phone, place, stay == COUNTED);
       } else if (stay == COUNTED) {
         counter.leave(phone, place);
       }

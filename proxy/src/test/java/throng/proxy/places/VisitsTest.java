@@ -83,7 +83,6 @@ class VisitsTest {
   }
 
   @Test
-  @ExpectedToFail("est-19: a phone that has dozed six times is left out for up to four hours")
   void aPhoneThatDozesIsPresentWheneverItReports() {
     for (int doze = 0; doze < 30; doze++) {
       assertThat(report(100, false).present(1)).as("after %d silences", doze).isOne();
@@ -92,6 +91,45 @@ class VisitsTest {
       }
     }
     assertThat(report(5000, false).present(1)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void wakingWithNoEntryLeftIsNoVisitButIsInTheLadder(long minStayMillis) {
+    index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, minStayMillis)));
+    for (int doze = 0; doze < 30; doze++) {
+      for (int i = 0; i < 20; i++) {
+        silence();
+      }
+      assertThat(visits.tally().present(1)).isZero();
+      for (int i = 0; i < 10; i++) {
+        report(100, false);
+      }
+      assertThat(visits.tally().present(1)).isOne();
+    }
+    while (EPOCHS.slot(epoch + 1) == EPOCHS.slot(epoch)) {
+      report(100, false);
+    }
+
+    assertThat(visits.tally().visits(1)).isEqualTo(6);
+    assertThat(visits.tally().visitors(1, VisitorLadder.starts(EPOCHS.slot(epoch + 1)).length))
+        .containsOnly(1);
+  }
+
+  @Test
+  void onlyASilenceInThePlaceLetsAPhoneWithNoEntryLeftBePresent() {
+    for (int entry = 0; entry < 6; entry++) {
+      report(100, false);
+      report(5000, false);
+    }
+    for (int round = 0; round < 3; round++) {
+      assertThat(report(100, false).present(1)).isZero();
+      for (int i = 0; i < 13; i++) {
+        silence();
+      }
+      assertThat(report(100, false).present(1)).isOne();
+      assertThat(report(5000, false).present(1)).isZero();
+    }
   }
 
   @Test

@@ -26,6 +26,7 @@ final class NestedPlaces {
   private static final int FIRST_START = 1500;
   private static final int STARTS = 1500;
   private static final int RESIDENTS = 400;
+  private static final int DOZE_CYCLE = 60;
 
   /**
    * A visitor comes from {@link Squares#HALF_SIDE} to the east, which takes so many steps on foot.
@@ -41,7 +42,9 @@ final class NestedPlaces {
     /** Away for long enough that its entries are not rationed. */
     TAXI(60, 24, 1),
     /** Against two different visitors. All others are against none. */
-    RETURN(30, 2, ON_FOOT);
+    RETURN(30, 2, ON_FOOT),
+    /** It has no position for the last quarter of every ten minutes, which ends its stay. */
+    DOZING(2880, 1, ON_FOOT);
 
     final int steps;
     private final int times;
@@ -131,7 +134,8 @@ final class NestedPlaces {
       long name = 2L * nest + (!asClaimed && spell >= 2 ? 1 : 0);
       RoughPhones.Standing standing =
           phones.standing(visitor.phone, since % Visit.NIGHT.steps, fix);
-      if (standing.positioned()) {
+      boolean asleep = visit == Visit.DOZING && since % DOZE_CYCLE >= DOZE_CYCLE * 3 / 4;
+      if (standing.positioned() && !asleep) {
         double gone = Math.min(1, (double) (since % visit.steps) / visit.way);
         double out = spell % 2 == 0 ? 1 - gone : gone;
         scan.see(

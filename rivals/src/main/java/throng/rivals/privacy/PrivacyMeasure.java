@@ -37,6 +37,7 @@ enum PrivacyMeasure {
   NESTED_OR_HOME("Sure of 8 hours in nested places, against 8 hours at a known home"),
   PACING("Sure of going in and out of nested places 60 times in 8 hours, from place counts"),
   TAXI("The same, driving in 24 times"),
+  DOZING("The same, of staying there with 48 silences"),
   OWN_PHONES("Sure of an 8-hour stay, with 600 phones of its own around the address"),
   HABIT_WEEK("Sure of a habit of 8 hours at an address, after 7 days"),
   HABIT_MONTH("The same, after 30 days");

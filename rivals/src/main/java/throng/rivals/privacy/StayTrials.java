@@ -64,6 +64,7 @@ final class StayTrials {
     scores.addSure(PrivacyMeasure.VISITOR, of(Visit.MINUTES, nests));
     scores.addSure(PrivacyMeasure.RETURN, of(Visit.RETURN, nests));
     scores.addSure(PrivacyMeasure.PACING, of(Visit.PACING, nests));
+    scores.addSure(PrivacyMeasure.DOZING, of(Visit.DOZING, nests));
     scores.addSure(PrivacyMeasure.TAXI, of(Visit.TAXI, nests));
 
     // That the phone was not at the other address is evidence too. It is from another run's tile.
