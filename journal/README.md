@@ -233,6 +233,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-14: a name of many accents stalled a gateway for every key](bug-leak-14-a-name-of-accents-stalls-a-gateway.md)
 - [leak-15: one valid polygon ran a gateway out of memory](bug-leak-15-touching-holes-end-a-gateway.md)
 - [leak-20: polygons side by side were refused, far within the stated limit](bug-leak-20-adjacent-polygons-refused.md)
+- [leak-21: a key with a very long name got tokens that no gateway took](bug-leak-21-a-long-name-spoils-tokens.md)
 
 ### Estimates, forecasts and the map
 
@@ -263,6 +264,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-25: phones that were taken again after an overload were new visitors](bug-est-25-shed-phones-came-back-as-new-visitors.md)
 - [est-26: a place with a `min_stay` forecast nobody while 3,000 stood in it](bug-est-26-a-crowd-yet-to-prove-its-stay.md)
 - [est-30: the map painted ground that was not yet served as empty](bug-est-30-the-map-paints-unserved-ground.md)
+- [est-31: a client that refused CSV got CSV](bug-est-31-refused-csv-was-sent.md)
 
 ### Tests and the release
 

@@ -143,6 +143,7 @@ class CommandsIT {
     String url = throng.ok("status", "--dir", DIR, "--json").json().get("url").asText();
     throng.ok("count", "--url", url, "--key", key, Crowd.CIRCLE);
     throng.refused("key", "create", "harborline", "--dir", DIR);
+    assertThat(throng.refused("key", "create", "n".repeat(101), "--dir", DIR)).contains("100");
     throng.ok("key", "revoke", "harborline", "--dir", DIR);
     assertThat(throng.refused("count", "--url", url, "--key", key, Crowd.CIRCLE))
         .contains("HTTP 40");

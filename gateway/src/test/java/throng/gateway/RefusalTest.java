@@ -145,6 +145,7 @@ class RefusalTest {
           /v1/count | text/csv, application/json        | text/csv
           /v1/count | application/json, text/csv        | application/json
           /v1/count | */*, text/csv; charset=utf-8      | text/csv
+          /v1/count | text/csv;q=0                      | application/json
           /v1/count | text/csv;q=0, */*                 | application/json
           /v1/count | text/html, *; q=.2, */*; q=.2     | application/json
           /v1/count | text/plain                        | application/json

@@ -10,6 +10,9 @@ import throng.model.Role;
 
 /** Partners' API keys. The cluster keeps only their hashes. */
 public final class KeyAdmin {
+  /** A CAMARA token holds its key's name, and gateways read no long token. */
+  private static final int MAX_NAME_LENGTH = 100;
+
   public static final double DEFAULT_REQUESTS_PER_SECOND = 100;
   public static final double DEFAULT_COST_PER_SECOND = 2_000;
 
@@ -60,6 +63,10 @@ public final class KeyAdmin {
     }
     if (name.isBlank() || name.chars().anyMatch(Character::isISOControl)) {
       throw new IllegalArgumentException("a key's name must be one line of text");
+    }
+    if (name.length() > MAX_NAME_LENGTH) {
+      throw new IllegalArgumentException(
+          "a key's name may have at most " + MAX_NAME_LENGTH + " characters");
     }
     if (name.startsWith(OPERATOR_PREFIX)) {
       throw new IllegalArgumentException("only 'cert add' makes keys named " + OPERATOR_PREFIX);

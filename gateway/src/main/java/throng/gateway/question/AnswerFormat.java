@@ -20,7 +20,8 @@ public enum AnswerFormat {
   /** How much a client wants a form. At equal quality, the one that it names first wins. */
   private record Preference(double quality, int position) {
     boolean beats(Preference other) {
-      return quality > other.quality || (quality == other.quality && position < other.position);
+      return quality > other.quality
+          || (quality > 0 && quality == other.quality && position < other.position);
     }
   }
 
