@@ -16,9 +16,9 @@
 | One harmless hole in a client's first minute turned the rule off for good: 6,857 of 8,500 read coverage 1. | `Usual.from` moves up at a hole, and so counts the even epochs. A field of its own would have been a new format. | `RepeatedTroublesTest.aHarmlessHoleInAClientsFirstMinuteHidesNoLaterOne` |
 | The library was left out. A feed that closes in mid-epoch leaves the same hole, and the proxies hear of its closing only after that epoch. | A trouble that is only a hole ends when the feed turns out to have closed. | `ShortSilenceTest.soAreThoseOfALibraryFeed` |
 
-**Cost.** A few rows of each source are read twice. A feed that lags by seconds and closes reads low for one epoch, by those of its phones that run out in it.
+**Cost.** A few rows of each source are read twice.
 
 **What stays.** A silence under a tenth of an epoch is not seen. Nor is one of a source whose times often have holes, as with batches, or whose stragglers fill them.
 
-If a library feed's hole runs to the epoch's end, phones that run out in that very epoch are missed only from the next. At the defaults those are phones that report less often than every 25 s.
+Phones that run out in the very epoch of a library feed's hole are missed only from the next, since it may be closing. Where the hole lies says nothing if the feed lags. At the defaults those are phones that report less often than every 25 s.
 The feed would have to say at once that it has ended, which is a new field on the wire. `ShortSilenceTest.evenThoseThatRunOutInTheEpochInWhichItBegins` is expected to fail.

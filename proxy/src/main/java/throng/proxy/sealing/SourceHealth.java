@@ -181,7 +181,8 @@ final class SourceHealth {
 
   /** The share of its silent phones that is missing, while it is failing. */
   double missingShare() {
-    if (mayJustHaveClosed() && !wasHurt()) {
+    boolean wasWell = before.usual().through() == draft.epoch() - 1;
+    if (mayBeClosing && (wasWell || (endsInAHole() && !wasHurt()))) {
       return 0;
     }
     // A lost report keeps out one phone at most, so any more have switched off.
@@ -252,13 +253,8 @@ final class SourceHealth {
       return lossy || hurt;
     }
     // Closing must not prolong another trouble. If it has not closed, the next epoch shows that.
-    boolean again = interrupted && (onlyHoles() || !mayJustHaveClosed());
+    boolean again = interrupted && (onlyHoles() || !(mayBeClosing && endsInAHole()));
     return lossy || longSilent() || (again && (!wasHurt() || wellLately()));
-  }
-
-  /** Whether its hole runs to the epoch's end. */
-  private boolean mayJustHaveClosed() {
-    return mayBeClosing && count.tenths() <= SourceCount.ALL_TENTHS >> 1;
   }
 
   /** If not, its silences and holes are a habit, as of a source that sends in batches. */
@@ -313,6 +309,10 @@ final class SourceHealth {
 
   private boolean even() {
     return count.tenths() == SourceCount.ALL_TENTHS;
+  }
+
+  private boolean endsInAHole() {
+    return count.tenths() <= SourceCount.ALL_TENTHS >> 1;
   }
 
   private boolean longSilent() {

@@ -40,11 +40,18 @@ class ShortSilenceTest extends TwoTowns {
     assertTrueThroughout();
   }
 
-  @Test
-  void aFeedThatClosesInMidEpochLacksNobody() {
-    start(cluster.feed("east"));
-    east.periodMillis = 30_000;
-    run(62_000);
+  @ParameterizedTest
+  @CsvSource({"0, 30000, 2000", "5000, 20000, 16000"})
+  void aFeedThatClosesInMidEpochLacksNobody(int lagMillis, int periodMillis, int closeMillis) {
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    east = new Town(cluster, Town.EAST, PHONES, cluster.feed("east"));
+    east.periodMillis = periodMillis;
+    east.lagMillis = lagMillis;
+    run(100_000 - cluster.world.nowMillis() % 10_000);
+    // These run out in the epoch in which it closes.
+    east.phones = PHONES * 4 / 5;
+    run(closeMillis);
+    before = released().size();
     east.feed.finish();
     east.feed = null;
     run(60_000);
