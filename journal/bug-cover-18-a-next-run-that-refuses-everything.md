@@ -13,6 +13,7 @@ The ledger's recent decisions show those feeds. After that, the refusing source'
 |---|---|
 | Notices for those reports | A position that is hours old is a guess, and an `invalid` row has no phone. |
 | Any source that refuses many reports and has next to no phones | The first fix. The `v-cover` tester, a model, showed that one JSON request of 100 reports of yesterday made coverage unknown everywhere for 40 s. A stale mirror did so for good. |
+| Trust any source's `peak` | The same tester saw that a mirror which turns stale then keeps coverage unknown for good. `aMirrorThatTurnsStaleChangesNothing` failed with it. |
 | Ask that the city's total has fallen | A large city's drift hides a small town, or passes for one. |
 
 **Tests.** `OtherRunsCoverageTest.aNextRunThatRefusesEveryReportMakesItUnknown` and `StaleReportsTest`, whose `oneRequestOfYesterdaysReportsChangesNothing` failed with the first fix.

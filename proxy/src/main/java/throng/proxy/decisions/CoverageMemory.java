@@ -100,9 +100,15 @@ public record CoverageMemory(
           id, certificate, first, heard, trouble, usual, phonesNow, peak, closed, Epochs.NONE);
     }
 
-    public Source withPeak(long most) {
+    /** Whether it refuses reports that may be of a closed feed's phones. */
+    public boolean followsClosedFeed() {
+      return trouble.unnamed == Trouble.ANY_NUMBER;
+    }
+
+    public Source asFollowingClosedFeed(long due) {
+      Trouble any = new Trouble(trouble.owed, trouble.lost, Trouble.ANY_NUMBER, trouble.hurt);
       return new Source(
-          id, certificate, first, heard, trouble, usual, phones, most, closed, forgottenIn);
+          id, certificate, first, heard, any, usual, phones, due, closed, forgottenIn);
     }
 
     public Source asForgottenIn(long epoch) {
@@ -146,7 +152,8 @@ public record CoverageMemory(
    *
    * @param owed for how many more epochs of reports its silent phones may be missing
    * @param lost the most reports that it has lost since it began to fail, or {@link #ANY_NUMBER}
-   * @param unnamed the most phones that it keeps out by refusing reports without a notice
+   * @param unnamed the most phones that it keeps out by refusing reports without a notice, or
+   *     {@link #ANY_NUMBER}
    * @param hurt whether the trouble has really silenced phones
    */
   public record Trouble(int owed, int lost, int unnamed, boolean hurt) {

@@ -242,13 +242,11 @@ final class MissingPhones {
 
   private void miss(SourceHealth health) {
     Source source = health.next(sources);
-    if (refusing.containsKey(source.id())) {
-      source = source.withPeak(refusing.get(source.id()));
+    boolean betweenBatches = !known() && health.dead() && health.before().followsClosedFeed();
+    boolean keepsOut = betweenBatches || refusing.containsKey(source.id());
+    if (keepsOut) {
+      source = source.asFollowingClosedFeed(refusing.getOrDefault(source.id(), source.peak()));
     }
-    // Its peak is all that remembers them, also between two of its batches.
-    boolean keepsOut =
-        refusing.containsKey(source.id())
-            || (!known() && health.dead() && health.before().phones() == 0 && source.peak() > 0);
     if (source.forgotten() && health.dead() && !keepsOut) {
       boolean lacking = forgotten.lackedBy(SourceHealth::dead, SLACK);
       if (!lacking && health.phones() == 0) {

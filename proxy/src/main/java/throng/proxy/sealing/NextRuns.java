@@ -35,7 +35,8 @@ final class NextRuns {
     long ofClosed = leftWithClosedFeeds(all, draft);
     boolean request = !source.saysWhatItSent() && rows * PHONES_PER_ROW < ofClosed;
     long have = phones(openSince(source.before().first(), all, draft));
-    long due = Math.max(have + (request ? 0 : ofClosed), source.before().peak());
+    long earlier = source.before().followsClosedFeed() ? source.before().peak() : 0;
+    long due = Math.max(have + (request ? 0 : ofClosed), earlier);
     return due - have >= Math.max(few, (double) rows / ROWS_PER_PHONE)
         ? OptionalLong.of(due)
         : OptionalLong.empty();

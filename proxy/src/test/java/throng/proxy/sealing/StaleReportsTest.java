@@ -42,6 +42,33 @@ class StaleReportsTest extends TwoTowns {
   }
 
   @Test
+  void soDoesOneWhoseTownIsPartlyOnAnotherFeed() {
+    start(cluster.feed("east"));
+    Town shared = new Town(cluster, Town.EAST, PHONES / 2, west.feed);
+    shared.periodMillis = 10_000;
+    east.feed.finish();
+    Town.run(40_000, west, shared);
+    east.feed = cluster.feed("again");
+    east.lagMillis = 200_000;
+    Town.run(60_000, west, east, shared);
+
+    assertTrue(newest());
+  }
+
+  @Test
+  void aMirrorThatTurnsStaleChangesNothing() {
+    start(cluster.feed("east"));
+    run(30_000);
+    Town mirror = new Town(cluster, Town.EAST, PHONES / 2, cluster.feed("mirror"));
+    mirror.lagMillis = -100;
+    Town.run(60_000, west, east, mirror);
+    mirror.lagMillis = 2 * HOUR_MILLIS;
+    Town.run(90_000, west, east, mirror);
+
+    assertThat(afterFault()).allMatch(each -> each.coverage() == 1);
+  }
+
+  @Test
   void oneRequestOfYesterdaysReportsChangesNothing() {
     start(cluster.feed("east"));
     cluster.sendCrowd(cluster.mute("stale"), 100, cluster.world.nowMillis() - 24 * HOUR_MILLIS);
