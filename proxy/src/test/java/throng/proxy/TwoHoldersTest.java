@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Report;
@@ -14,8 +15,8 @@ import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /**
- * A distant feed's last parcels reach one proxy as the epoch freezes, and not its standby. That
- * proxy is killed as soon as the epoch is decided. {@code -Dseeds=N} tries more.
+ * A shard's two holders don't have the same, and one is killed as soon as the epoch is decided.
+ * {@code -Dseeds=N} tries more.
  */
 class TwoHoldersTest {
   private static final long START = World.START_MILLIS + 10_000;
@@ -26,6 +27,7 @@ class TwoHoldersTest {
   /** Each reports in every other epoch, so half of an epoch's phones are carried. */
   private static final int PHONES = 4000;
 
+  /** A distant feed's last parcels reach one proxy as the epoch freezes, and not its standby. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noAcknowledgedPhoneIsLost(boolean followersCutApart) {
@@ -37,19 +39,65 @@ class TwoHoldersTest {
         .isEmpty();
   }
 
-  /** Gives what went wrong. */
-  private static Optional<String> run(int seed, boolean followersCutApart) {
-    ProxyCluster cluster = ProxyCluster.inRacks(seed, "   ", Long.MAX_VALUE);
+  /** The follower that it can't use has the only other copy of some tables. */
+  @ParameterizedTest
+  @CsvSource({"abc, true", "abc, false", "abcab, true", "abcab, false"})
+  void norWhenALeaderWithOneBadLinkSealsAndDies(String racks, boolean cut) {
+    assertThat(
+            IntStream.range(0, SEEDS / 4)
+                .parallel()
+                .mapToObj(seed -> runWithLeader(seed, racks, cut))
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
+  private static Optional<String> runWithLeader(int seed, String racks, boolean cut) {
+    ProxyCluster cluster = ProxyCluster.inRacks(seed, racks, Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = load(cluster);
+    world.runFor(START + STRUCK * 10_000L + 5000 + seed * 613 % 6000 - world.nowMillis());
+    SimMachine<?> leader = world.machine(cluster.ledger.leader());
+    String follower =
+        cluster.proxies.stream()
+            .filter(proxy -> !proxy.node().rack().equals(leader.node().rack()))
+            .findFirst()
+            .orElseThrow()
+            .name();
+    if (cut) {
+      world.cut(leader.name(), follower);
+      world.cut(follower, leader.name());
+    } else {
+      world.delay(leader.name(), follower, 200);
+    }
+    world.runUntil(() -> cluster.archive.hasBlocksOf(START / 10_000 + STRUCK), 20_000);
+    world.runFor(seed % 3 * 400L);
+    if (seed % 2 == 0) {
+      leader.crash();
+    } else {
+      world.heal();
+      leader.restart();
+    }
+    return losses(seed, cluster, feed);
+  }
+
+  private static Feed load(ProxyCluster cluster) {
     World world = cluster.world;
     Feed feed = cluster.feed("feed");
     cluster.proxies.forEach(proxy -> world.delay(proxy.name(), 25));
-    world.delay("feed", 110 + seed * 37 % 80);
     for (int i = 0; i < EPOCHS * PHONES / 2; i++) {
       long time = START + i * 20_000L / PHONES;
       Report report = new Report("p" + i % PHONES, time, 45.0005, 10.0005, 0, 0);
       long lateness = world.random().nextInt(1500);
       world.schedule(time + lateness - world.nowMillis(), () -> cluster.send(feed, report));
     }
+    return feed;
+  }
+
+  private static Optional<String> run(int seed, boolean followersCutApart) {
+    ProxyCluster cluster = ProxyCluster.inRacks(seed, "   ", Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = load(cluster);
+    world.delay("feed", 110 + seed * 37 % 80);
     world.runFor(START + STRUCK * 10_000L + 9000 - world.nowMillis());
     List<SimMachine<ProxyService>> followers =
         cluster.proxies.stream()
@@ -61,6 +109,12 @@ class TwoHoldersTest {
     }
     world.runUntil(() -> cluster.archive.hasBlocksOf(START / 10_000 + STRUCK), 20_000);
     followers.get(seed % 2).crash();
+    return losses(seed, cluster, feed);
+  }
+
+  /** Gives what went wrong. */
+  private static Optional<String> losses(int seed, ProxyCluster cluster, Feed feed) {
+    World world = cluster.world;
     world.runFor(START + EPOCHS * 10_000L + 2000 - world.nowMillis());
     cluster.finish(feed);
 

@@ -8,7 +8,10 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.client.wire.Shards;
+import throng.model.Rules;
 import throng.client.wire.Batch;
 import throng.client.wire.Parcel;
 import throng.client.wire.Receipt;
@@ -40,6 +43,7 @@ import throng.proxy.wire.ProxyProtocol.United;
  */
 public final class ReportHolder {
   private static final int MAX_EPOCHS = 128;
+  private static final List<Integer> ALL_SHARDS = IntStream.range(0, Shards.COUNT).boxed().toList();
 
   /** A process that stands still this long may miss all of an epoch's grace. */
   private static final long STALL_MILLIS = 1000;
@@ -203,15 +207,27 @@ public final class ReportHolder {
         && decision.manifest().totals() instanceof EpochTotals.V2 totals) {
       unmeasuredShare = OptionalInt.of(totals.coverage().admitted());
       Tallier tallier = open(decision.epoch());
-      Map<Integer, CompletableFuture<RowOutcomes>> outcomes =
-          tallier.apply(decision, totals.rules());
-      if (tallier.reports().rows() > 0) {
-        rulings.add(decision, tallier.reports().openedAt(), outcomes);
-      }
+      make(tallier, decision, totals.rules(), ALL_SHARDS);
+      fetcher.follow(decision);
+      tallier
+          .reports()
+          .retaining(
+              () ->
+                  fetcher.fetchBases(
+                      shard -> tallier.stoodByWithParcels(shard, decision.shards().get(shard)),
+                      shard -> make(tallier, decision, totals.rules(), List.of(shard))));
+    } else {
+      fetcher.follow(decision);
     }
-    fetcher.follow(decision);
     sources.onDecided(decision);
     forgetThrough(decision.epoch());
+  }
+
+  private void make(Tallier tallier, Decision decision, Rules rules, List<Integer> shards) {
+    Map<Integer, CompletableFuture<RowOutcomes>> outcomes = tallier.apply(decision, rules, shards);
+    if (tallier.reports().rows() > 0) {
+      rulings.add(decision, tallier.reports().openedAt(), outcomes);
+    }
   }
 
   /**

@@ -102,10 +102,16 @@ public final class RulingStore {
 
   /**
    * The shards that this proxy tallied are ruled on first: the others may still be being scanned.
+   * More of the same decision may follow.
    */
   void add(
       Decision decision, long openedAt, Map<Integer, CompletableFuture<RowOutcomes>> outcomes) {
-    Ruled epoch = new Ruled(decision.manifest().id().digest(), openedAt, loop.elapsedMillis());
+    Digest manifest = decision.manifest().id().digest();
+    Ruled earlier = ruled.get(decision.epoch());
+    Ruled epoch =
+        earlier != null && manifest.equals(earlier.manifest)
+            ? earlier
+            : new Ruled(manifest, openedAt, loop.elapsedMillis());
     for (boolean tallied : List.of(true, false)) {
       Map<Integer, CompletableFuture<RowOutcomes>> some =
           Map.copyOf(

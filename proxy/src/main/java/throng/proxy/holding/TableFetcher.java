@@ -5,7 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,10 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
 /**
  * Copies the phone tables that this proxy should have and lacks, one at a time, and serves its own.
  * It should have a shard's if the last decision names it, or if feeds send that shard to it.
+ *
+ * <p>The sealer may have passed over a sound holder, to which only its own link is bad. That holder
+ * keeps its old table, and the new standby makes the next from that and the parcels. So neither the
+ * table nor the verdicts depend on the tallier alone.
  */
 final class TableFetcher {
   /** A megabyte, so that copies of new reports don't wait long behind it. */
@@ -45,6 +52,10 @@ final class TableFetcher {
   /** For each shard, a table that every other proxy has said that it lacks. */
   private final long[] lost = new long[Shards.COUNT];
 
+  /** The shards whose old table is yet to be fetched, for this proxy to make the new one. */
+  private final Set<Integer> making = new HashSet<>();
+
+  private @Nullable Decision before;
   private @Nullable Decision decision;
   private boolean fetching;
   private int turn;
@@ -60,12 +71,62 @@ final class TableFetcher {
 
   /** Takes the newest decision, once this proxy has made what it can of it. */
   void follow(Decision newest) {
+    before = decision;
     decision = newest;
+    making.clear();
     for (int shard = 0; shard < Shards.COUNT; shard++) {
-      if (tables.find(shard, newest.shards().get(shard).table()).isEmpty()) {
+      Decision.Shard decided = newest.shards().get(shard);
+      boolean spare =
+          isSentTo(self, peers.shards(), shard) && tables.find(shard, decided.base()).isPresent();
+      if (!spare && tables.find(shard, decided.table()).isEmpty()) {
         tables.put(shard, null);
       }
     }
+  }
+
+  /**
+   * Fetches the old tables of the shards that lack only that, one at a time, from the holders that
+   * the newest decision passed over. Each is put in the store for {@code make} to replace.
+   */
+  CompletableFuture<?> fetchBases(IntPredicate hasParcels, IntConsumer make) {
+    Decision last = before;
+    Decision newest = decision;
+    CompletableFuture<?> steps = completedFuture(null);
+    for (int shard = 0; last != null && newest != null && shard < Shards.COUNT; shard++) {
+      Decision.Shard decided = newest.shards().get(shard);
+      Optional<String> source =
+          last.shards().get(shard).holders().stream()
+              .filter(name -> !decided.holders().contains(name))
+              .findFirst();
+      if (source.isPresent() && lacks(shard) && hasParcels.test(shard)) {
+        making.add(shard);
+        TableRequest request = new TableRequest(last.epoch(), shard, decided.base(), 0);
+        steps = steps.thenCompose(done -> fetchBase(newest, source.get(), request, make));
+      }
+    }
+    return steps;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private CompletableFuture<?> fetchBase(
+      Decision decided, String source, TableRequest request, IntConsumer make) {
+    int shard = request.shard();
+    boolean worthAsking = decided == decision && !peers.slow().contains(source);
+    CompletableFuture<Optional<PhoneTable>> copied =
+        worthAsking ? copy(source, request) : completedFuture(Optional.empty());
+    CompletableFuture<?> used =
+        copied.thenAccept(
+            table -> {
+              if (table.isPresent() && decided == decision && making.remove(shard)) {
+                tables.put(shard, new TableRef(request.table(), completedFuture(table.get())));
+                make.accept(shard);
+              } else {
+                table.ifPresent(PhoneTable::free);
+              }
+            });
+    return peers
+        .unlessSlow(List.of(source), used)
+        .handle((done, failure) -> decided == decision && making.remove(shard));
   }
 
   /** How many tables it has yet to fetch. */
@@ -77,7 +138,7 @@ final class TableFetcher {
     Decision newest = decision;
     for (int tried = 0; tried < Shards.COUNT && !fetching && newest != null; tried++) {
       int shard = turn++ & (Shards.COUNT - 1);
-      if (lacks(shard)) {
+      if (lacks(shard) && !making.contains(shard)) {
         fetching = true;
         Decision.Shard wanted = newest.shards().get(shard);
         Set<String> sources = new LinkedHashSet<>(wanted.holders());
@@ -127,18 +188,27 @@ final class TableFetcher {
       return completedFuture(allDenied);
     }
     List<String> rest = sources.subList(1, sources.size());
-    BufferPool.Arena arena = pool.arena();
-    return copy(sources.get(0), request, new ArrayList<>(), new Visits.Copy(), arena)
+    return copy(sources.get(0), request)
         .handle(
             (table, failure) -> {
               if (failure != null || table.isEmpty()) {
-                arena.release();
                 return fetch(request, rest, allDenied && failure == null);
               }
               keep(request, table.get());
               return completedFuture(true);
             })
         .thenCompose(next -> next);
+  }
+
+  private CompletableFuture<Optional<PhoneTable>> copy(String source, TableRequest request) {
+    BufferPool.Arena arena = pool.arena();
+    return copy(source, request, new ArrayList<>(), new Visits.Copy(), arena)
+        .whenComplete(
+            (table, failure) -> {
+              if (failure != null || table.isEmpty()) {
+                arena.release();
+              }
+            });
   }
 
   private CompletableFuture<Optional<PhoneTable>> copy(
@@ -181,6 +251,9 @@ final class TableFetcher {
     if (ref == null) {
       if (decision == null || decision.epoch() < request.epoch()) {
         throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is behind the ledger");
+      }
+      if (making.contains(request.shard())) {
+        throw new CallException(CallException.Code.UNAVAILABLE, "that table is yet to be made");
       }
       return completedFuture(new TablePart(false, 0, List.of(), List.of(), true));
     }

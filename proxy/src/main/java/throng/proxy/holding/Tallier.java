@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import throng.client.wire.Shards;
 import throng.model.Rules;
 import throng.net.CallException;
 import throng.proxy.decisions.Decision;
@@ -75,13 +74,14 @@ final class Tallier {
   }
 
   /**
-   * Puts each table that this proxy has made, or can make, into the store.
+   * Puts each of some shards' tables that this proxy has made, or can make, into the store.
    *
    * @return for those shards, what became of their rows
    */
-  Map<Integer, CompletableFuture<RowOutcomes>> apply(Decision decision, Rules rules) {
+  Map<Integer, CompletableFuture<RowOutcomes>> apply(
+      Decision decision, Rules rules, List<Integer> shards) {
     List<Job> jobs = new ArrayList<>();
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard : shards) {
       if (!scans.containsKey(decision.shards().get(shard).table())) {
         reproduce(shard, decision.shards().get(shard)).ifPresent(jobs::add);
       }
@@ -103,7 +103,7 @@ final class Tallier {
         .forEach(batch -> start(terms, batch, false));
 
     Map<Integer, CompletableFuture<RowOutcomes>> outcomes = new HashMap<>();
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard : shards) {
       Scan scan = scans.remove(decision.shards().get(shard).table());
       if (scan != null) {
         tables.put(shard, scan.table);
@@ -111,6 +111,12 @@ final class Tallier {
       }
     }
     return outcomes;
+  }
+
+  /** Whether this proxy stood by for a shard, and has the very parcels that were decided. */
+  boolean stoodByWithParcels(int shard, Decision.Shard decided) {
+    return decided.holders().contains(self)
+        && reports.shards().get(shard).asOf(decided.parcels()).isPresent();
   }
 
   /** Lets go of the reports, and of the tables that no decision took. */

@@ -188,10 +188,7 @@ public final class PeerClient {
   }
 
   private Set<String> slow(Predicate<Peer> test) {
-    return others().stream()
-        .filter(node -> up(node) && test.test(peer(node)))
-        .map(Node::name)
-        .collect(ImmutableSet.toImmutableSet());
+    return names(others().stream().filter(node -> up(node) && test.test(peer(node))));
   }
 
   /** Has the others pass this proxy over for a moment, before they can have found it slow. */
@@ -216,18 +213,27 @@ public final class PeerClient {
    * that could lead reaches more.
    */
   public boolean outreached() {
-    Set<String> down = down();
-    return shards.sites().span(down)
-        && inContact()
-            .filter(node -> up(node) && node.voter() && !node.draining())
-            .anyMatch(node -> peer(node).toldDown < down.size());
+    return shards.sites().span(down())
+        && reachingMore().anyMatch(node -> node.voter() && !node.draining());
+  }
+
+  /** The others that are up, and all of them if some proxy reaches more than this one. */
+  public Set<String> maybeSound() {
+    boolean all = reachingMore().findAny().isPresent();
+    return names(others().stream().filter(node -> all || up(node)));
+  }
+
+  private Stream<Node> reachingMore() {
+    int down = down().size();
+    return inContact().filter(node -> up(node) && peer(node).toldDown < down);
+  }
+
+  private static Set<String> names(Stream<Node> nodes) {
+    return nodes.map(Node::name).collect(ImmutableSet.toImmutableSet());
   }
 
   private Set<String> down() {
-    return others().stream()
-        .filter(node -> !up(node))
-        .map(Node::name)
-        .collect(ImmutableSet.toImmutableSet());
+    return names(others().stream().filter(node -> !up(node)));
   }
 
   /** The proxies that are up in other sites, and so may hold a second copy. */

@@ -243,7 +243,8 @@ public final class Sealer {
 
   private TallyPlan plan(Attempts current, EpochDraft draft, Map<String, Inventory> inventories) {
     return new TallyPlan(draft, peers.shards(), inventories, current.shunned(), current.tasks)
-        .through(current.relay);
+        .through(current.relay)
+        .besides(peers.maybeSound());
   }
 
   /** Makes a gap of every undecided epoch up to one. */

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -40,6 +41,7 @@ final class TallyPlan {
   private final long epoch;
   private final Set<String> answered;
   private ImmutableSetMultimap<Integer, String> relayed = ImmutableSetMultimap.of();
+  private Set<String> passedOver = Set.of();
   private final Map<Integer, Task> earlierTasks = new HashMap<>();
 
   /** For each shard, the proxies that answered, best first. */
@@ -172,7 +174,15 @@ final class TallyPlan {
         1,
         duty ->
             !duty.sources().isEmpty()
-                && (duty.base() == Decision.NONE || candidates.get(duty.shard()).get(1).hasTable));
+                && (duty.base() == Decision.NONE
+                    || candidates.get(duty.shard()).get(1).hasTable
+                    || !Collections.disjoint(state.shard(duty.shard()).holders(), passedOver)));
+  }
+
+  /** Names the proxies that may be sound, so that a new standby could get their tables later. */
+  TallyPlan besides(Set<String> maybeSound) {
+    passedOver = Sets.difference(maybeSound, answered).immutableCopy();
+    return this;
   }
 
   private Optional<Task> earlierTask(int shard, String proxy) {
