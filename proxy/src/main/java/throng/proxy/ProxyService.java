@@ -248,10 +248,10 @@ public final class ProxyService implements Service {
     }
     LedgerRisks.ofDisk(context.data()).ifPresent(problems::add);
     disk.flatMap(DiskProbe::problem).ifPresent(problems::add);
+    if (!storage.unreachable().isEmpty()) {
+      problems.add("can't reach " + String.join(", ", storage.unreachable()) + " in time");
+    }
     if (leading) {
-      if (!storage.unreachable().isEmpty()) {
-        problems.add("can't reach " + String.join(", ", storage.unreachable()) + " in time");
-      }
       LedgerRisks.ofVoters(ledgerClient.ledger().voters(), catalog).ifPresent(problems::add);
       FeedSilenceDetector.problem(context.settings().parameters(), ledgerClient.now())
           .ifPresent(problems::add);

@@ -10,7 +10,7 @@ import throng.testkit.SimMachine;
 
 class CutOffServerTest {
   @Test
-  void theLeaderNamesAStorageServerThatItCannotReachUntilItAnswers() {
+  void eachVoterNamesAStorageServerThatItCannotReachUntilItAnswers() {
     ProxyCluster cluster = ProxyCluster.inRacks(1, "   ", Long.MAX_VALUE);
     cluster.world.runUntil(cluster::healthy, 30_000);
     SimMachine<?> server = cluster.storage.get(2);
@@ -20,15 +20,35 @@ class CutOffServerTest {
     assertThat(cluster.healthy()).isTrue();
     cluster.world.runFor(16_000);
     assertThat(cluster.proxies)
+        .map(proxy -> proxy.service().status().problems())
+        .containsOnly(List.of("can't reach " + server.name() + " in time"));
+
+    cluster.world.heal();
+    cluster.world.runUntil(cluster::healthy, 4000);
+  }
+
+  /** The leader and another server may fail together. */
+  @Test
+  void evenIfTheLeaderReachesIt() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "   ", Long.MAX_VALUE);
+    cluster.world.runUntil(cluster::healthy, 30_000);
+    String server = cluster.storage.get(2).name();
+
+    cluster.proxies.stream()
+        .filter(proxy -> !proxy.service().status().leader())
+        .forEach(follower -> cluster.world.cut(follower.name(), server));
+    cluster.world.runFor(15_000);
+    assertThat(cluster.proxies)
         .flatMap(proxy -> proxy.service().status().problems())
-        .containsExactly("can't reach " + server.name() + " in time");
+        .hasSize(2)
+        .containsOnly("can't reach " + server + " in time");
 
     cluster.world.heal();
     cluster.world.runUntil(cluster::healthy, 4000);
   }
 
   @ParameterizedTest
-  @CsvSource({"200, 0", "400, 1", "900, 1"})
+  @CsvSource({"200, 0", "400, 3", "900, 3"})
   void andOneThatAnswersTooSlowlyToPublishInTime(int millis, int problems) {
     ProxyCluster cluster = ProxyCluster.inRacks(1, "   ", Long.MAX_VALUE);
     cluster.world.runUntil(cluster::healthy, 30_000);

@@ -171,6 +171,20 @@ class SlowNodeTest {
     cluster.world.runUntil(cluster::healthy, 11_000);
   }
 
+  /** It is not passed over, but after the leader's loss each step would wait for it. */
+  @ParameterizedTest
+  @CsvSource({"80, true", "120, false", "140, false"})
+  void soIsOneThatIsTooSlowToStandInForAnother(int millis, boolean well) {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    String slow = follower(cluster, "");
+    cluster.world.delay(slow, millis);
+    cluster.world.runFor(10_000);
+    assertThat(cluster.healthy()).isEqualTo(well);
+
+    cluster.world.delay(slow, 0);
+    cluster.world.runUntil(cluster::healthy, 2000);
+  }
+
   private interface Fault {
     BiConsumer<ProxyCluster, String> of(int size);
   }

@@ -182,7 +182,7 @@ public final class PeerClient {
     return slow(peer -> peer.saysSlow || peer.slowness.slow());
   }
 
-  /** Those of them that have been so for over ten seconds. */
+  /** The others that are up, and have long been too slow to rely on. */
   public Set<String> lastinglySlow() {
     return slow(peer -> peer.slowness.lasting());
   }

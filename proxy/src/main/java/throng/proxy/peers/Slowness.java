@@ -8,6 +8,11 @@ final class Slowness {
   /** Sealing and verdicts take about eight round trips to a holder, and have 4 s. */
   static final long LAG_MILLIS = 300;
 
+  /** With this share of a lag, an election and a dozen round trips through it are too slow. */
+  private static final double TOO_FAR = 2.0 / 3;
+
+  private static final int TOO_FAR_TICKS = 25;
+
   /** When all are slow the cause is load or distance, and passing one over would not help. */
   private static final int TIMES_SLOWER = 3;
 
@@ -25,6 +30,7 @@ final class Slowness {
   private boolean lagging;
   private int owedTicks;
   private int slowTicks;
+  private int farTicks;
 
   boolean slow() {
     return lagging || remembered();
@@ -35,14 +41,19 @@ final class Slowness {
     return owedTicks > FORGIVEN_TICKS;
   }
 
-  /** Whether it has been slow for longer than one lag is remembered. */
+  /**
+   * Whether it has been slow for longer than one lag is remembered, or steadily too slow to stand
+   * in for another.
+   */
   boolean lasting() {
-    return slowTicks > LASTING_TICKS;
+    return slowTicks > LASTING_TICKS || farTicks > TOO_FAR_TICKS;
   }
 
   /** Takes the peer's round trip, that of most peers, and the least that counts as a lag. */
   void tick(long lagMillis, long usualMillis, long limitMillis) {
-    lagging = lagMillis >= limitMillis && lagMillis > TIMES_SLOWER * usualMillis;
+    boolean slower = lagMillis > TIMES_SLOWER * usualMillis;
+    lagging = slower && lagMillis >= limitMillis;
+    farTicks = slower && lagMillis >= TOO_FAR * limitMillis ? farTicks + 1 : 0;
     owedTicks =
         lagging
             ? Math.min(owedTicks + REMEMBERED_TICKS, LASTING_TICKS)

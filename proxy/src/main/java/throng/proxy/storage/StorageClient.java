@@ -39,7 +39,7 @@ public final class StorageClient {
     return suspects.contains(server.name());
   }
 
-  /** The servers that have not answered this proxy in time for some seconds, while it leads. */
+  /** The servers that have not answered this proxy in time for some seconds, if it may lead. */
   public List<String> unreachable() {
     return reach.unreachable();
   }

@@ -1,5 +1,6 @@
 package throng.proxy.storage;
 
+import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,12 +14,13 @@ import throng.protocol.PublishProtocol;
 import throng.proxy.decisions.LedgerClient;
 
 /**
- * The storage servers that the leader can't reach in time. Such a server copies all from its peers
- * and is well itself, but is no help to a majority. After a failed or slow call it is asked until
- * it answers quickly.
+ * The storage servers that a proxy which may lead can't reach in time. Such a server copies all
+ * from its peers and is well itself, but is no help to this proxy's majority. Each is asked every
+ * round, and every tick after a failed or slow call.
  */
 final class StorageReach {
-  private static final long RECHECK_MILLIS = 500;
+  private static final long TICK_MILLIS = 500;
+  private static final int TICKS_A_ROUND = 4;
   private static final long LASTING_MILLIS = 5000;
 
   /** Publishing takes three round trips, which must leave time to count a report within 15 s. */
@@ -27,18 +29,17 @@ final class StorageReach {
   private final NodeContext context;
   private final LedgerClient ledgerClient;
   private final Map<String, Long> failingSince = new HashMap<>();
-  private final Set<String> rechecking = new HashSet<>();
+  private final Set<String> asking = new HashSet<>();
+  private long ticks;
 
   StorageReach(NodeContext context, LedgerClient ledgerClient) {
     this.context = context;
     this.ledgerClient = ledgerClient;
+    context.loop().repeat(TICK_MILLIS, this::tick);
   }
 
   void failed(Node server) {
     failingSince.putIfAbsent(server.name(), context.loop().elapsedMillis());
-    if (rechecking.add(server.name())) {
-      context.loop().schedule(RECHECK_MILLIS, () -> recheck(server.name()));
-    }
   }
 
   void answered(Node server, long askedAt) {
@@ -58,20 +59,28 @@ final class StorageReach {
         .toList();
   }
 
-  private void recheck(String name) {
-    Node server = ledgerClient.catalog().node(name).orElse(null);
-    if (server == null || !failingSince.containsKey(name) || !ledgerClient.ledger().leading()) {
-      failingSince.remove(name);
-      rechecking.remove(name);
-      return;
+  private void tick() {
+    List<Node> servers = ledgerClient.catalog().nodes(Role.STORAGE);
+    boolean mayLead =
+        ledgerClient.ledger().leading()
+            || ledgerClient.catalog().node(context.self().name()).filter(Node::voter).isPresent();
+    failingSince.keySet().retainAll(mayLead ? Lists.transform(servers, Node::name) : List.of());
+    boolean all = mayLead && ++ticks % TICKS_A_ROUND == 0;
+    for (Node server : servers) {
+      if ((all || failingSince.containsKey(server.name())) && asking.add(server.name())) {
+        ask(server);
+      }
     }
+  }
+
+  private void ask(Node server) {
     long askedAt = context.loop().elapsedMillis();
     context
         .network()
         .call(server, PublishProtocol.CLOCK, Empty.VALUE, PublishProtocol.CALL_MILLIS)
         .whenComplete(
             (time, failure) -> {
-              rechecking.remove(name);
+              asking.remove(server.name());
               if (failure == null) {
                 answered(server, askedAt);
               } else {
