@@ -56,6 +56,9 @@ public interface Ledger extends AutoCloseable {
    */
   Set<String> voters();
 
+  /** The others that this member has failed to reach for some seconds, if it and they vote. */
+  Set<String> unreachableVoters();
+
   /** If this member leads, it soon hands the lead to another voter that is up. */
   void standAside();
 

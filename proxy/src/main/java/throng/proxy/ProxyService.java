@@ -213,6 +213,8 @@ public final class ProxyService implements Service {
     if (!alone && !peers.unreachable().isEmpty()) {
       problems.add("can't reach " + String.join(", ", peers.unreachable()));
     }
+    LedgerRisks.ofLinks(ledgerClient.ledger().unreachableVoters(), peers::up)
+        .ifPresent(problems::add);
     if (!peers.lastinglySlow().isEmpty()) {
       problems.add("has slow links to " + String.join(", ", peers.lastinglySlow()));
     }

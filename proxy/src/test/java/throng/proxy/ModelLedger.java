@@ -202,6 +202,11 @@ public final class ModelLedger {
     }
 
     @Override
+    public Set<String> unreachableVoters() {
+      return Set.of();
+    }
+
+    @Override
     public void standAside() {
       if (equals(leader)) {
         leader =

@@ -16,7 +16,7 @@ import throng.ledger.gate.MemberStatus;
 import throng.model.Input;
 import throng.model.Json;
 
-/** The two calls that members make beside Raft's, on the same port. */
+/** The calls that members make beside Raft's, on the same port. */
 final class MemberService {
   static final String NAME = "throng.Ledger";
 
@@ -25,6 +25,9 @@ final class MemberService {
 
   /** Takes an entry for the leader, and answers with nothing once that is committed. */
   static final MethodDescriptor<byte[], byte[]> APPEND = method("Append");
+
+  /** Does nothing, and needs no disk. */
+  static final MethodDescriptor<byte[], byte[]> PING = method("Ping");
 
   private MemberService() {}
 
@@ -39,6 +42,7 @@ final class MemberService {
     return ServerServiceDefinition.builder(NAME)
         .addMethod(ASK, handler(ask))
         .addMethod(APPEND, handler(entry -> submit.apply(entry).thenApply(done -> new byte[0])))
+        .addMethod(PING, handler(CompletableFuture::completedFuture))
         .build();
   }
 

@@ -40,6 +40,7 @@ public final class RatisLedger implements Ledger {
   private final EntryApplier applier;
   private final AppendForwarder forwarder;
   private final MembershipReconciler membership;
+  private final VoterReach reach;
   private final Thread keeper = new Thread(this::keep, "ledger");
   private final CountDownLatch closing = new CountDownLatch(1);
   private volatile @Nullable RaftMember member;
@@ -53,6 +54,7 @@ public final class RatisLedger implements Ledger {
     this.folder = new LedgerFiles(folder);
     this.forwarder = new AppendForwarder(settings.name(), this::member, peers);
     this.membership = new MembershipReconciler(settings.name(), peers);
+    this.reach = new VoterReach(settings.name(), peers);
   }
 
   /**
@@ -119,6 +121,11 @@ public final class RatisLedger implements Ledger {
   }
 
   @Override
+  public Set<String> unreachableVoters() {
+    return reach.unreachable();
+  }
+
+  @Override
   public void standAside() {
     membership.standAside();
   }
@@ -178,6 +185,7 @@ public final class RatisLedger implements Ledger {
         }
         report(started.tend());
         membership.tend(started);
+        reach.tend(started.configuration().voters().keySet());
       } while (!closedWithin(TICK));
       return null;
     } catch (IOException | RuntimeException e) {

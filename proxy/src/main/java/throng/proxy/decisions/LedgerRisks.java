@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Role;
@@ -31,6 +32,16 @@ public final class LedgerRisks {
     } catch (IOException e) {
       return Optional.of("can't tell how much of its disk is free: " + e);
     }
+  }
+
+  /** Leaves out the proxies that are down altogether, since those are named already. */
+  public static Optional<String> ofLinks(Set<String> unreachableVoters, Predicate<String> up) {
+    List<String> blocked = unreachableVoters.stream().filter(up).toList();
+    return blocked.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "can't reach the ledger's port of %s, which an election needs"
+                .formatted(String.join(", ", blocked)));
   }
 
   /** Compares the voters that the leader knows, if it knows any yet, with the catalog's. */
