@@ -22,3 +22,7 @@ At most 512 such epochs are kept, oldest first. Past that, and for a parcel that
 ## Tests
 
 `LargeAndOldVerdictsTest`.
+
+## Costs
+
+A proxy keeps the verdicts of up to 512 more epochs, and a feed with many verdicts makes a call for each page. Neither was measured.

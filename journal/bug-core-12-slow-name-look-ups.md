@@ -8,4 +8,6 @@ Every attempt to dial looked its name up on one of the node's eight worker threa
 
 `NameResolver` has threads of its own, and at most one look-up under way for each name. The only other look-up in a server is of its own address, once, before it starts.
 
-`NameResolverTest` shows both halves. It costs a thread for each name that is being looked up. A node whose name can't be looked up is still unreachable once its link closes.
+`NameResolverTest` shows both halves. A node whose name can't be looked up is still unreachable once its link closes.
+
+**Cost.** A thread for each name that is being looked up. It was not measured.

@@ -1,11 +1,24 @@
 # core-16: Four failures that were not shown again
 
-**Found by** earlier benchmarks and fault runs. The testers, who are models, did not show them on version 2's last commit. **All four are open.** Only the third can be made to happen at will: `DamageTest.aServerWithAFlippedBitIsNotWell` is expected to fail.
-No fix of it is possible short of reading every file for each `status`, since a bit may flip just after any read. The block still has two sound copies, so the next fault within the budget loses nothing. The other three were not tried.
+**Found by** earlier benchmarks and fault runs. The testers, who are models, did not show them on version 2's last commit. **The third is partly fixed, and the others are open.**
 
 | What | Seen | What is known |
 |---|---|---|
-| 15.3 s from sending to counting | 100 million phones, with the leader and a storage server killed | The scan takes most of it. [Paged pulls](bug-core-2-a-distant-follower-makes-counts-late.md) remove round trips after a kill; that was not measured at this size. An earlier attempt at this release also found that a returning proxy made such epochs late, and evened out the tallies. That is speed work, and was not taken over. |
-| No settled leader for 40 s | All members killed, at a load average of 240 | Slow starts and TLS handshakes. |
-| "All is well" with a damaged copy | Damage in a file that nothing reads | The scrubber reads 250 kB/s, so 8 GB take nine hours. |
-| A cold gateway 4 to 6 s behind | Started before the cluster had data, then 1,000 counts a second | It had nothing to [rehearse](cold-gateway.md) on. |
+| 15.3 s from sending to counting | 100 million phones, with the leader and a storage server killed | The scan takes most of it. [Paged pulls](bug-core-2-a-distant-follower-makes-counts-late.md) remove round trips after a kill; that was not measured at this size, for want of cores. With 4 million phones the same faults gave 13.2 s. An earlier attempt at this release also found that a returning proxy made such epochs late, and evened out the tallies. That is speed work, and was not taken over. |
+| No settled leader for 40 s | All members killed, at a load average of 240 | Slow starts and TLS handshakes. That is beyond the fault budget, and the cluster went on by itself. It was not tried again. |
+| "All is well" with a damaged copy | Damage in a file that nothing reads | The scrubber reads 250 kB/s, so 8 GB take nine hours. See below. |
+| A cold gateway 4 to 6 s behind | Started before the cluster had data, then 1,000 counts a second | It had nothing to [rehearse](cold-gateway.md) on. It was not tried again. |
+
+## Damage that nothing reads
+
+**Fix.** Damage that comes through the file system, such as a stray write or a copy that was cut short, changes the file's time. A server looks at its finished files' times as it starts and every 30 s,
+and the scrubber reads those that have changed before any other (`WriteTimes`). At a start, that is a file which is newer than its folder.
+
+**What is left.** `status` still passes until that read. And a disk that changes bytes by itself changes no time, so that waits for its turn. `DamageTest.aServerWithAFlippedBitIsNotWell` is expected to fail.
+No fix of that is possible short of reading every file for each `status`, since a bit may flip just after any read. The block still has two sound copies, so the next fault within the budget loses nothing.
+
+**Options that lost.** Reading everything after each start, and being unwell until then, would hold up each step of a rolling restart for as long as its disk takes to read, and find nothing that flips later.
+
+**Test.** `DamageTest.aFileThatAnotherProgramWroteToIsHealedLongBeforeItsTurn`, with the server up and down. Both failed before.
+
+**Cost.** A `stat` of each file every 30 s, about 28,000 for 92 days, and their times in memory. Each new file is read back once more, within the scrubber's rate. Neither was measured.

@@ -17,6 +17,13 @@ A second fix read the feeds' rhythm from the ledger, and waived the 99% until th
 A carry runs from a report's time, so phones that were in the last batch run out too. Telling them from those that it left out would take each report's epoch of arrival, which the phone tables do not keep.
 The rhythm (`Batches`) now only keeps a source from failing in an epoch that has the 99%.
 
+**No rule that decides as the epoch closes can be right.** Send batches of 1,000 and then 970 phones. If the third has 940, the 30 had switched off, and the epoch before it should read 970 at coverage 1.
+If the third has all 1,000, they were on, and that answer is 3% short. Until the third batch comes, the proxies have the same reports in both cases, so each report's epoch of arrival would not tell them apart either.
+Calling the 30 missing, or the coverage unknown, breaks a promise in the first case. The gap is the one outcome that gives no wrong number in either. `CarryTest.phonesThatMissOneBatchAreNeverLeftOutUnseen` is the second case.
+
+That leaves holding the epoch back until the next batch has closed, and looking at who came back. It was worked through, and not built. Today's tallies can't give that number, so the proxies' calls would need a new field.
+The batch's own epoch would then wait for two more tallies and a decision, where a leader's fault already leaves about a second of the 15.
+
 **Tests.** Six in `CarryTest`. `StorageAudit` now checks epochs without reports too.
 
 **Cost.** When every feed stops, counts go on from carried reports for 20 s before the gap begins, as they always did when only some feeds stopped.

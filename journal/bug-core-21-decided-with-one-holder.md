@@ -13,7 +13,7 @@ and the holders fetch from it (`Relay`). Only if that fails is one end passed ov
 
 **Options that lost.** Leaving out the parcels that only one holder has is not safe, since their second copy may have been on a proxy that is down. Keeping the old table until the new one is copied saves the carried phones, and not the epoch's own.
 
-**What is left.** When a proxy is passed over as slow, or is down, its shards have one holder until their tables are copied. That is a fault already, and `status --check` fails until then.
+**What is left.** When a proxy is passed over as slow, or is down, its shards have one holder until their tables are copied. That is a fault already, and `status --check` fails until then. If only the sealer's link to it is bad, [the standby makes them](bug-core-39-a-leader-with-one-bad-link.md).
 
 **Test.** `TwoHoldersTest`. With the link cut, 4 of its 40 seeds lost phones before the relay.
 

@@ -11,3 +11,5 @@ A removal could still give a proxy the place that another had earlier in the epo
 Among eight proxies, two ranges meet only after 128 revocations within one epoch.
 
 **Test.** `RequestNumbersTest`.
+
+**Cost.** A proxy that can't tell the time refuses JSON. Nothing was measured.

@@ -7,8 +7,8 @@
 **Cause.** The server copies everything from its peers, so it is well itself. Proxies and gateways complained only once they had lost the majority.
 
 **Fix.** The leader names a server that has not answered it for 5 s, and asks it again twice a second meanwhile (`StorageReach`). A gateway names one that has been silent for 8 s. Both stay ready.
-Followers need not look: while the leader reaches a server, another server's failure leaves it a majority, and its own failure costs no server.
+At first followers did not look, [which was a mistake](bug-core-41-followers-were-not-asked.md).
 
 **Tests.** `CutOffServerTest`, of the proxy and of the gateway.
 
-**Cost.** A server that is down now shows in several nodes' problems. With nothing to publish, the leader asks one server every 2 s, so it may take that long for each server to notice.
+**Cost.** A server that is down now shows in several nodes' problems.

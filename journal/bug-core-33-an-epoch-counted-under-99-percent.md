@@ -10,3 +10,5 @@ that are carried, while those are 99% of the last epoch's. The check went on cal
 **Fix.** The share of phones is checked up to the last epoch in which the feeds sent, as it was before core-19. Later epochs are still held to exactly the phones that they must carry.
 
 **Test.** Two in `CoverageCheckTest`: the same short epoch fails while the feeds send, and passes after they have closed.
+
+**Cost.** None to the product, since only the checker changed.

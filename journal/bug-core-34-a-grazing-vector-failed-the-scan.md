@@ -10,3 +10,5 @@ The scan itself gives 0.0078 people for the servers' 512 corners, 0.0053 for its
 **Fix.** The scan allows 2%, or what its margin of 7 cm at each end of an edge lets in, if that is more. For vectors that cross an edge it is far less than 2%.
 
 **Test.** `ScanTest.aVectorThatGrazesACircleMayEnterItsPolygonOtherwise`.
+
+**Cost.** None to the product. The checker allows more for a vector that grazes a circle.

@@ -7,3 +7,5 @@
 **Fix.** Only voters count.
 
 **Test.** `SlowDiskTest.listenersWithQuickDisksDoNotMakeALeaderSlow`.
+
+**Cost.** None is expected, and none was measured.

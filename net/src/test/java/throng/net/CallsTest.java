@@ -151,6 +151,8 @@ class CallsTest extends AbstractNetTest {
     Relay relay = fixture.keep(new Relay(busy.node()));
     Network network = fixture.endpoint("g1", Role.GATEWAY, relay.routes()).network();
     echo(network, busy.node(), 1).join();
+    // Each connection has its own threads in the relay, so a new one could overtake the answer.
+    relay.cutNew();
     int before = relay.connections();
     CountDownLatch resume = fixture.pause(busy);
 
@@ -158,6 +160,7 @@ class CallsTest extends AbstractNetTest {
     eventually(() -> relay.connections() > before);
     resume.countDown();
     assertThat(waiting.join()).hasSize(5);
+    assertThat(echo(network, busy.node(), 6).join()).as("on the same link").hasSize(6);
   }
 
   @Test

@@ -23,6 +23,9 @@ final class Relay implements AutoCloseable {
   /** Connections numbered up to this lose every byte, for good. */
   private volatile int swallowed;
 
+  /** So do those numbered above this. */
+  private volatile int lastPassed = Integer.MAX_VALUE;
+
   private volatile long delayMillis;
 
   Relay(Node target) throws IOException {
@@ -40,6 +43,11 @@ final class Relay implements AutoCloseable {
 
   void cut() {
     swallowed = Integer.MAX_VALUE;
+  }
+
+  /** Only the connections that it has go on working. */
+  void cutNew() {
+    lastPassed = accepted.get();
   }
 
   /** Only new connections work again. */
@@ -67,7 +75,7 @@ final class Relay implements AutoCloseable {
     byte[] buffer = new byte[16 << 10];
     for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
       Thread.sleep(delayMillis);
-      if (number > swallowed) {
+      if (number > swallowed && number <= lastPassed) {
         to.getOutputStream().write(buffer, 0, length);
       }
     }

@@ -90,6 +90,18 @@ class CarryTest {
         .containsExactly(1000, 1000, 1000, 970, 970, 940, 940);
   }
 
+  /** Until the third batch, the proxies have just what they have when those phones switch off. */
+  @Test
+  void phonesThatMissOneBatchAreNeverLeftOutUnseen() {
+    ProxyCluster cluster = afterBatches(1000, 970, 1000);
+
+    assertThat(released(cluster))
+        .filteredOn(manifest -> manifest.coverage() == 1)
+        .extracting(cluster.archive::weight)
+        .isNotEmpty()
+        .containsOnly(1000);
+  }
+
   @Test
   void aSteadyFeedThatPausesOnceAndThenEndsIsNotTakenForBatches() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
@@ -162,14 +174,18 @@ class CarryTest {
     assertThat(weights(cluster)).containsExactly(1000, 1000);
   }
 
-  /** A batch every 20 s, as by JSON, each with 3% fewer phones. */
   private static ProxyCluster afterShrinkingBatches() {
+    return afterBatches(1000, 970, 940, 910);
+  }
+
+  /** A batch of so many phones every 20 s, as by JSON. */
+  private static ProxyCluster afterBatches(int... phones) {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.mute("a");
     cluster.world.runFor(12_500 - cluster.world.nowMillis() % 10_000);
-    for (int batch = 0; batch < 4; batch++) {
-      cluster.sendCrowd(feed, 1000 - 30 * batch, cluster.world.nowMillis());
-      cluster.world.runFor(batch < 3 ? 20_000 : 12_000);
+    for (int batch = 0; batch < phones.length; batch++) {
+      cluster.sendCrowd(feed, phones[batch], cluster.world.nowMillis());
+      cluster.world.runFor(batch < phones.length - 1 ? 20_000 : 12_000);
     }
     return cluster;
   }

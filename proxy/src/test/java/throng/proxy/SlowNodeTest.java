@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -185,6 +186,26 @@ class SlowNodeTest {
     cluster.world.runUntil(cluster::healthy, 2000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "core-41: a follower's link that is too thin for a failover passes for well",
+      withExceptions = AssertionError.class)
+  void aFollowerThatIsTooThinToStandInIsAProblem() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    Feed feed = cluster.feed("feed");
+    cluster.world.throttle(follower(cluster, ""), LOAD_BYTES_PER_SECOND);
+    cluster.world.schedule(
+        25_000,
+        () -> {
+          if (cluster.healthy()) {
+            cluster.world.machine(cluster.ledger.leader()).crash();
+          }
+        });
+    load(cluster, feed);
+
+    assertThat(slowest(cluster)).isLessThanOrEqualTo(IN_TIME_MILLIS);
+  }
+
   private interface Fault {
     BiConsumer<ProxyCluster, String> of(int size);
   }
@@ -217,8 +238,7 @@ class SlowNodeTest {
 
     load(cluster, feed);
 
-    long slowest =
-        cluster.sent.stream().mapToLong(each -> each.answeredAt - each.sentAt).max().orElseThrow();
+    long slowest = slowest(cluster);
     List<String> failures = new ArrayList<>();
     if (slowest > IN_TIME_MILLIS
         || !List.of(Verdict.COUNTED).containsAll(cluster.totals().keySet())) {
@@ -227,6 +247,13 @@ class SlowNodeTest {
               .formatted(seed, size, onset, cluster.totals(), slowest));
     }
     return failures;
+  }
+
+  private static long slowest(ProxyCluster cluster) {
+    return cluster.sent.stream()
+        .mapToLong(each -> each.answeredAt - each.sentAt)
+        .max()
+        .orElseThrow();
   }
 
   /** Five epochs of steady reports, and their verdicts. */

@@ -55,6 +55,7 @@ import throng.storage.repair.StartupCatchUp;
 import throng.storage.store.FolderAudit;
 import throng.storage.store.LocalStore;
 import throng.storage.store.Scrubber;
+import throng.storage.store.WriteTimes;
 import throng.storage.writes.WriteHandler;
 
 /**
@@ -89,6 +90,7 @@ public final class StorageService implements Service {
     this.context = context;
     frames = new ReferenceFrames(context.settings().parameters());
     metrics = StorageMetrics.register(context.metrics(), context.data());
+    WriteTimes writeTimes = new WriteTimes(context.data());
     store =
         LocalStore.open(
             context, device, frames, new DamageListener(context.loop(), metrics.damagedFiles()));
@@ -96,7 +98,7 @@ public final class StorageService implements Service {
     writes =
         new WriteHandler(
             context.loop(), frames, context.publisherKey(), store, metrics, this::isConfirmed);
-    scrubber = new Scrubber(context.loop(), store);
+    scrubber = new Scrubber(context.loop(), store, writeTimes);
     audit = new FolderAudit(context.loop(), store, scrubber);
     upgrade = new SegmentUpgrade(context.loop(), store.blockStore(), scrubber);
     forks = new ForkResolver(context, store, writes);

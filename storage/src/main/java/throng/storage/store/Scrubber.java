@@ -5,9 +5,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,13 +19,17 @@ import throng.storage.common.BoundedExecutor;
 import throng.storage.common.StorageErrors;
 import throng.storage.disk.DamageListener;
 
-/** Reads files back to find damage: all of them slowly in turn, and any one at once if asked. */
+/**
+ * Reads files back to find damage: all of them slowly in turn, first those that have just been
+ * written, and any one at once if asked.
+ */
 public final class Scrubber {
   /** 8 GB, a server's share of 92 days of 4 million phones, take about nine hours. */
   private static final long BYTES_PER_MILLI = 250;
 
   private static final long BETWEEN_FILES_MILLIS = 100;
   private static final long BETWEEN_PASSES_MILLIS = 20_000;
+  private static final long BETWEEN_LOOKS_MILLIS = 30_000;
 
   /**
    * How to check one file.
@@ -41,12 +47,15 @@ public final class Scrubber {
   private final LocalStore store;
   private final BoundedExecutor workers;
   private final Deque<StoredFile> pass = new ArrayDeque<>();
+  private final WriteTimes writeTimes;
+  private final Set<StoredFile> written = new LinkedHashSet<>();
   private final Map<StoredFile, CompletableFuture<Long>> urgent = new HashMap<>();
 
   /** The files whose last check met an error that may pass. */
   private final Map<StoredFile, Throwable> unreadable = new LinkedHashMap<>();
 
-  public Scrubber(Loop loop, LocalStore store) {
+  public Scrubber(Loop loop, LocalStore store, WriteTimes writeTimes) {
+    this.writeTimes = writeTimes;
     this.loop = loop;
     this.store = store;
     this.workers = new BoundedExecutor(loop, 1);
@@ -54,6 +63,7 @@ public final class Scrubber {
 
   public void start() {
     loop.schedule(BETWEEN_PASSES_MILLIS, this::startPass);
+    findWritten();
   }
 
   public Optional<String> problem() {
@@ -105,6 +115,18 @@ public final class Scrubber {
     return checking;
   }
 
+  private void findWritten() {
+    List<StoredFile> files =
+        StoredFile.inUse(store).stream().filter(StoredFile::isFinished).toList();
+    loop.when(
+        loop.offload(() -> writeTimes.written(files, store.disk().folder())),
+        found -> {
+          written.addAll(found);
+          loop.schedule(BETWEEN_LOOKS_MILLIS, this::findWritten);
+        },
+        failure -> loop.schedule(BETWEEN_LOOKS_MILLIS, this::findWritten));
+  }
+
   private void startPass() {
     pass.addAll(StoredFile.inUse(store));
     checkNext();
@@ -112,9 +134,11 @@ public final class Scrubber {
 
   private void checkNext() {
     if (pass.isEmpty()) {
-      start();
+      loop.schedule(BETWEEN_PASSES_MILLIS, this::startPass);
     } else {
-      loop.when(run(pass.remove()), this::restAfter, refused -> restAfter(0));
+      StoredFile file = written.isEmpty() ? pass.remove() : written.iterator().next();
+      written.remove(file);
+      loop.when(run(file), this::restAfter, refused -> restAfter(0));
     }
   }
 

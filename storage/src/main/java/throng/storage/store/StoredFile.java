@@ -41,6 +41,11 @@ public record StoredFile(Kind kind, long span, int partition) {
     return kind == Kind.MANIFEST_LOG || kind == Kind.BLOCK_LOG;
   }
 
+  /** Whether the server writes it once, and never again. */
+  boolean isFinished() {
+    return kind == Kind.MANIFESTS || kind == Kind.SEGMENT;
+  }
+
   Path path(StorageFiles folder) {
     return switch (kind) {
       case CATALOG -> folder.catalog();

@@ -32,10 +32,10 @@ class SlowDiskTest {
         };
     try (loop) {
       DiskWriter disk = new DiskWriter(loop, new StorageFiles(home), device);
-      loop.repeat(100, disk::retry);
       onLoop(() -> disk.append(home.resolve("log"), new byte[1])).join();
       assertThat(onLoop(disk::slowness)).isEmpty();
 
+      loop.repeat(100, disk::retry);
       while (onLoop(disk::slowness).isEmpty()) {
         Thread.sleep(50);
       }

@@ -66,6 +66,33 @@ class DamageTest {
     checkWholeOnItsOwn();
   }
 
+  @ParameterizedTest(name = "while the server is down: {0}")
+  @ValueSource(booleans = {true, false})
+  void aFileThatAnotherProgramWroteToIsHealedLongBeforeItsTurn(boolean down) throws IOException {
+    Path file = StorageCluster.files(server, ".segment").get(0);
+    for (int hour = 0; hour < 60; hour++) {
+      cluster.skip(SPAN - 1);
+      cluster.publish(1);
+    }
+    cluster.world.runFor(30_000);
+    server.crash();
+    if (!down) {
+      server.start();
+      cluster.world.runFor(25_000);
+    }
+    byte[] sound = Files.readAllBytes(file);
+    byte[] bytes = sound.clone();
+    bytes[bytes.length - 20] ^= 4;
+    Files.write(file, bytes);
+    if (down) {
+      server.start();
+    }
+
+    cluster.world.runFor(30_000);
+
+    assertThat(file).hasBinaryContent(sound);
+  }
+
   @Test
   @ExpectedToFail(
       value = "core-16: damage shows only once its file is read",
