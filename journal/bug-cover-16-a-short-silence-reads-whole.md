@@ -18,7 +18,9 @@
 
 **Cost.** A few rows of each source are read twice.
 
-**What stays.** A silence under a tenth of an epoch is not seen. Nor is one of a source whose times often have holes, as with batches, or whose stragglers fill them.
+**What stays.** A silence under a tenth of an epoch is not seen. Nor is one of a source whose times often have holes, as with batches or under 150 reports an epoch, or whose stragglers fill them.
 
 Phones that run out in the very epoch of a library feed's hole are missed only from the next, since it may be closing. Where the hole lies says nothing if the feed lags. At the defaults those are phones that report less often than every 25 s.
 The feed would have to say at once that it has ended, which is a new field on the wire. `ShortSilenceTest.evenThoseThatRunOutInTheEpochInWhichItBegins` is expected to fail.
+
+**A hole by chance.** `FaultSimulationTest` found a feed of 30 reports an epoch that left a tenth empty by chance, and then closed. Its phones were missing, with no fault. Holes now count only for a source with 150 reports an epoch.

@@ -43,6 +43,9 @@ final class SourceHealth {
   /** That number for a steady and even source whose phones they have silenced. */
   private static final int HURTFUL_HABIT = 12;
 
+  /** So many reports leave a tenth of an epoch empty by chance once in a million epochs. */
+  private static final int ENOUGH_FOR_EVEN = 150;
+
   private final EpochDraft draft;
   private final Source before;
   private final SourceCount count;
@@ -293,7 +296,7 @@ final class SourceHealth {
     }
     // A source may have begun in the middle of its first epochs.
     boolean even = was.even() || epoch - from <= 1 || from < justSteady - draft.carryEpochs();
-    return new Usual(uncounted(), from, epoch, refused, even);
+    return new Usual(uncounted(), from, epoch, refused, even && count.rows() >= ENOUGH_FOR_EVEN);
   }
 
   /** Whether its silent phones are missing, given what {@link #next} made of it. */
