@@ -119,7 +119,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-36: an epoch without reports did not wait for the last holder of a table](bug-core-36-a-carried-epoch-did-not-wait.md)
 - [core-37: a second attempt made a gap of an epoch between two batches](bug-core-37-a-second-attempt-made-a-gap.md)
 - [core-38: an old report that came as its epoch closed was lost to one proxy's fault](bug-core-38-no-time-for-a-detour.md)
+- [core-39: a leader that lost one link, sealed and died took acknowledged phones with it](bug-core-39-a-leader-with-one-bad-link.md)
 - [core-40: after `carry` was raised, a phone's older report beat its newer one](bug-core-40-a-raised-carry-revives-older-reports.md)
+- [core-41: "All is well" while a follower could not have taken over](bug-core-41-followers-were-not-asked.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -278,3 +280,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-8: a stub started before its caller would dial again](bug-test-8-a-stub-started-within-a-refusal.md)
 - [test-9: a proxy that had stood still for a moment turned JSON away](bug-test-9-a-stall-turned-json-away.md)
 - [test-10: a test deleted a folder while its node wrote in it](bug-test-10-a-folder-deleted-while-it-was-written.md)
+- [test-11: a test's relay let a new link overtake an answer](bug-test-11-a-new-link-overtook-an-answer.md)
