@@ -6,7 +6,7 @@
 
 **Cause.** A manifest had one ratio of present to missing for each district. Its patches only said where the district's crowds were.
 
-**Fix.** `CoverageCloak` sorts a district's patches by their noisy share of missing phones, and cuts the list where the shares differ by more than noise would make them, into four parts at most.
+**First fix.** `CoverageCloak` sorts a district's patches by their noisy share of missing phones, and cuts the list where the shares differ by more than noise would make them, into four parts at most.
 Each part is listed as a district of its own, with the same number. The stored format already allowed that, and the formula adds such entries up rightly, so no reader changed.
 Patches with missing phones are now listed ahead of fuller ones without.
 
@@ -15,7 +15,43 @@ cut a uniform loss in two wherever it lay near a band's edge, and each part hide
 
 **Test.** `TownCoverageTest.aDeadFeedShowsInItsOwnTownAndNotInTheOther`. The class's other cases hold each town to its own truth.
 
-**Cost.** During a partial outage storage learns which part a patch is in, which is one more noisy view of it. A loss is still spread over a tile, and over a district's unlisted phones.
+## Within a tile
 
-**What stays.** The proxies know each missing phone's cell, so this is a limit of the format, and no finer one was built. Each finer patch would hide up to 100 phones of its own, and be one more noisy view of a place.
-`CoverageLimitsTest.aLossShowsInItsOwnPartOfATile` is expected to fail.
+That left a loss spread over its tile, and over a district's unlisted tiles. A model then measured it, with Halvern's phones at 17:25 and four outages of each shape. The areas were 1,200 squares of 8,000 to 64,000 phones, half of them around a lost phone.
+
+| Phones | Lost | Off by over 0.02, before | At worst | Now | At worst | `null` |
+|---|---|---|---|---|---|---|
+| 400,000 | One side of a line | 36% | 0.21 | 0 | 0.019 | 39% |
+| | 3 km around a phone | 39% | 0.26 | 0.3% | 0.028 | 46% |
+| | 500 m around one | 8% | 0.05 | 0 | 0.010 | 6% |
+| | Every other phone | 0 | 0.015 | 0 | 0.014 | 0 |
+| | The same, ten minutes on | 0 | 0.015 | 0 | 0.018 | 9% |
+
+**Fix.** A manifest that lists a loss has version 4.
+
+| Step | Class |
+|---|---|
+| Tiles are chosen by how much the losses around them differ, and there is room for 1,024. In a country, the fullest tiles had taken every place. | `Contrasts`, `CoverageCloak` |
+| The sealer asks the holders for those tiles' cells, and splits a tile where that puts 20 phones right. | `CoverageBuilder`, `CellCensus`, `TileSplitter` |
+| Pieces are grouped by their shares before the cuts. The cuts alone took a few mixed pieces among hundreds for noise, so that more pieces made it worse: 44% off, against 22%. | `Parts` |
+| An area whose coverage would depend on where in its patches the phones stand has none. | `CoverageDoubt` |
+
+**Privacy.** A region is listed only with k phones and a holdback. Its deviation is twice a tile's, so the four levels together show as much as one more number. A phone in a listed tile is in no quarter's number and no rest's, so
+none is in more noise's worth than one in an unlisted tile was already. What a split leaves over, and the counted phones of *nowhere*, are differences of other numbers. Every choice goes by noisy numbers. No observer has measured this.
+
+| Lost | Why |
+|---|---|
+| Finer patches with no `null` | Up to 17% of the areas were still off. A patch needs about 200 phones, and 160 are 0.02 of 8,000. |
+| `null` with no finer patches | Only cells can tell an even loss from an uneven one, so every area that cuts a tile would have had none. |
+| A limit of 0.015 on the doubt | A quarter fewer nulls, and 2% wrong around a dead town. |
+| The area's own count for its counted phones | It errs by 2 to 3% by itself, also where the loss is even and a ratio is exact. |
+
+**Tests.** `PlaceOfLossTest.aLossShowsInItsOwnPartOfATile`, which was expected to fail before; `CoverageCloakTest`, `CoverageAnswerTest`, and the fixture `version-4`.
+The checker works out the doubt by itself. It accepts either answer within a tenth of the limit, since a gateway measures circles in another way, and fails a `null` where nobody was kept out.
+
+**Cost.** The nulls above, each of which takes the estimate too, for as long as the outage lasts. While phones are missing, sealing takes one more call and up to 0.3 s, and a manifest up to 6 kB in Halvern.
+Gateways allow for that, so a long question that is not cached asks for summaries two hours at a time, where it was 18.
+
+**What stays, and can't be fixed.** Two crowds in one cell, of which one is lost, give storage the same as one crowd that lost half. Telling them apart would name less than the minimum area, and `null` for both
+would take every area's coverage in an even loss. `PlaceOfLossTest.aLossShowsInItsOwnPartOfACell` is expected to fail. A corner of about 200 phones that fared otherwise than its tile is within the holdback's noise in the same way.
+A missing phone is also placed where it last was, however the crowd has moved since.

@@ -10,7 +10,17 @@
 
 **Test.** `SilentPhonesTest.aPhoneWhoseLastFixesWerePoorIsMissedWhereItLastWas`.
 
-**Cost.** Such a position stays in two proxies' memory for as long as a missing phone's does. A phone that has had no good fix for an hour is still in no area's coverage.
+**Cost.** Such a position stays in two proxies' memory for as long as a missing phone's does.
 
-**What stays.** Nobody knows where that phone is, and it is in no region's count either: only the total lacks it. Keeping an exact position for longer would make it a guess.
-`SilentPhonesTest.aPhoneWithNoGoodFixForAnHourIsMissed` is expected to fail.
+## With no position at all
+
+A phone that has had no good fix for an hour, or ever, is counted in the total alone. When its feed died the total fell, at a coverage of 1. The counted ones were left out too, so a loss of half read 0.33.
+
+**Fix.** The table remembers such a phone like any other. Manifests of version 4 list these phones as one more district, which only the whole service area holds. The missing have a holdback of their own. The counted are the stored total less the other districts'.
+
+**Tests.** `SilentPhonesTest.aPhoneWithNoGoodFixForAnHourIsMissed`, which was expected to fail before, and three cases of `PlaceOfLossTest`.
+
+**Cost.** Such a phone's hash stays in two proxies' memory for up to an hour of its source's failure.
+
+**What stays, and can't be fixed.** A smaller area's coverage is that of the phones with a position, which are those that its `min` bounds. The proxies get the same reports wherever the others are, so any share of them would be a guess.
+`null` for every area would let one feed with 160 such phones take every estimate in a country, though no region lost a phone. `PlaceOfLossTest.phonesWithNoPositionAreMissingFromTheirTown` is expected to fail.

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,8 @@ import throng.city.City;
 import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
+import throng.client.Feed;
+import throng.client.Report;
 import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.folder.ClusterSpec;
@@ -37,10 +40,13 @@ class FixtureWriter {
   private static final int PHONES = 5_000;
   private static final int CONVOY = 300;
   private static final int VISITORS = 400;
+  private static final int FAIR = 4_000;
   private static final LaunchOptions EARLY_SNAPSHOTS =
       new LaunchOptions(List.of("-Dthrong.ledger.snapshotAfterBytes=50000"), List.of());
 
-  /** The hour turns at 17:00. The last circle lies in the convoy's way. */
+  /**
+   * The hour turns at 17:00. One circle lies in the convoy's way, and the last three at the fair.
+   */
   private static final String QUESTIONS =
       """
       [{"area": %1$s, "from": "2027-01-05T16:55:00Z"},
@@ -50,9 +56,14 @@ class FixtureWriter {
        {"place": "Café Square", "from": "2027-01-05T16:50:00Z", "to": "2027-01-05T17:00:00Z"},
        {"area": %1$s, "from": "now", "to": "+15m"},
        {"area": {"type": "Circle", "center": [9.84, 44.85], "radius": 900},
-        "from": "now", "to": "+6m", "step": "2m", "forecast": false}]
+        "from": "now", "to": "+6m", "step": "2m", "forecast": false},
+       {"area": {"type": "Circle", "center": [10.2004, 45.1022], "radius": 150}, "from": %2$s},
+       {"area": {"type": "Circle", "center": [10.2004, 45.1004], "radius": 200}, "from": %2$s},
+       {"area": {"type": "Circle", "center": [10.2004, 45.1004], "radius": 99000}, "from": %2$s}]
       """
-          .formatted("{\"type\": \"Circle\", \"center\": [10.0, 45.0], \"radius\": 3000}");
+          .formatted(
+              "{\"type\": \"Circle\", \"center\": [10.0, 45.0], \"radius\": 3000}",
+              "\"2027-01-05T17:00:40Z\"");
 
   private final Simulation city =
       new Simulation(City.HALVERN, Scenario.RUSH, 1, PHONES, Fixture.FROM.toEpochMilli());
@@ -80,7 +91,8 @@ class FixtureWriter {
         cluster.start(progress -> {});
         String key = throng.ok("key", "create", "--dir", dir, "test-only").out().strip();
         Files.writeString(fixture.testKey("partner.key"), key + "\n");
-        throng.ok("feed", "--dir", dir, Crowd.write(home, rows(3, 6)));
+        feedAFairAndDie(dir, 3);
+        throng.ok("feed", "--dir", dir, Crowd.write(home, rows(4, 6)));
         fixture.saveDump(SavedDataIT.dump(throng, dir));
         Files.writeString(fixture.placesDump(), SavedDataIT.dump(throng, dir, "--places"));
         saveAnswers(cluster.partner(), fixture.answers());
@@ -95,6 +107,23 @@ class FixtureWriter {
     words.addAll(List.of(fixture.archive().toString(), "operator/settings.json"));
     files(dir).filter(file -> file.matches("nodes/[^/]+/data")).forEach(words::add);
     Fixture.tar(dir, words.toArray(String[]::new));
+  }
+
+  /** Its phones are missing from later epochs. A quarter of them have no position. */
+  private static void feedAFairAndDie(Path dir, int n) throws Exception {
+    CountDownLatch answered = new CountDownLatch(FAIR);
+    long time = Crowd.epoch(n).toEpochMilli();
+    Feed feed =
+        Feed.connect(dir.resolve("feed"), (tag, epoch, verdict, sent, at) -> answered.countDown());
+    for (int phone = 0; phone < FAIR; phone++) {
+      feed.send(
+          phone,
+          new Report("fair" + phone, time, 45.1022, 10.2004, 0, 0, phone % 4 == 0 ? 5e3 : 5));
+    }
+    feed.advanceTo(PARAMETERS.epochs().at(time) + 1);
+    answered.await();
+    feed.abandon();
+    feed.close();
   }
 
   private static void saveAnswers(GatewayClient partner, Path file) throws IOException {

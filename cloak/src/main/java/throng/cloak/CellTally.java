@@ -2,6 +2,8 @@ package throng.cloak;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -141,6 +143,15 @@ public record CellTally(byte[] bytes) {
         users += cursor.users;
       }
       tiles.merge(tile, users, Integer::sum);
+    }
+  }
+
+  /** Adds its users in some tiles to those of their cells. */
+  public void addCellsTo(Long2IntOpenHashMap cells, Grid grid, IntSet tiles) {
+    for (Cursor cursor = new Cursor(this); cursor.key != Cursor.END; cursor.advance()) {
+      if (tiles.contains(tile(grid, cursor.key))) {
+        cells.addTo(cursor.key >>> Motions.BITS, cursor.users);
+      }
     }
   }
 

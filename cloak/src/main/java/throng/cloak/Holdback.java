@@ -18,7 +18,8 @@ public final class Holdback {
     PLACE_VISITS,
     PLACE_LADDER,
     COVERAGE_PRESENT,
-    COVERAGE_MISSING
+    COVERAGE_MISSING,
+    COVERAGE_INNER
   }
 
   private final SecretKeySpec key;

@@ -70,6 +70,7 @@ public final class FakePublisher {
 
   int admitted = EpochCoverage.WHOLE;
   public List<EpochCoverage.District> districts = List.of();
+  public boolean fine;
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
 
@@ -239,7 +240,7 @@ public final class FakePublisher {
           epoch, head(), List.copyOf(blocks.values()), totals, expiredBefore);
     }
     EpochCoverage coverage =
-        new EpochCoverage(admitted, EpochCoverage.WHOLE * wholeShards / SHARDS, districts);
+        new EpochCoverage(admitted, EpochCoverage.WHOLE * wholeShards / SHARDS, districts, fine);
     int weight = rest == null ? 0 : rest.weight();
     return Manifest.of(
         epoch,

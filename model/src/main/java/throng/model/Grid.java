@@ -24,6 +24,12 @@ import java.util.stream.LongStream;
 public final class Grid {
   public static final double UNITS_PER_DEGREE = 1e7;
 
+  /** The district of the phones that have no position. Its box is the service area. */
+  public static final int NOWHERE = Integer.MAX_VALUE;
+
+  /** Patches from this number on lie within a tile. */
+  public static final long INNER_PATCHES = 1L << Integer.SIZE;
+
   /** From version 2, metres become degrees anew in each strip of latitude this high. */
   private static final double STRIP_DEGREES = 0.5;
 
@@ -337,7 +343,9 @@ public final class Grid {
 
   /** The served part of a district. */
   public Box districtBox(int district) {
-    return servedTileBox(cornerTile(district, 0)).union(servedTileBox(cornerTile(district, 1)));
+    return district == NOWHERE
+        ? extent()
+        : servedTileBox(cornerTile(district, 0)).union(servedTileBox(cornerTile(district, 1)));
   }
 
   /** The patch that is one tile. */
@@ -355,9 +363,17 @@ public final class Grid {
     return patch / 2;
   }
 
-  /** The served part of a patch, which is a tile or a square of them. */
-  public Box patchBox(int patch) {
-    int tile = tileOfPatch(patch);
+  /** The patch that is a region within a tile. */
+  public static long innerPatch(long region) {
+    return INNER_PATCHES + region;
+  }
+
+  /** The served part of a patch, which is a tile, a square of them, or a region within one. */
+  public Box patchBox(long patch) {
+    if (patch >= INNER_PATCHES) {
+      return servedBox(patch - INNER_PATCHES);
+    }
+    int tile = tileOfPatch((int) patch);
     int last = patch == tilePatch(tile) ? tile : band(tile).quarterCorner(tile, 1);
     return servedTileBox(tile).union(servedTileBox(last));
   }

@@ -29,7 +29,10 @@ public record Manifest(
     long expiredBefore,
     Headcount headcount,
     Encoding encoding) {
-  private static final Format FORMAT = new Format("manifest", "THMA", 1, 3);
+  private static final Format FORMAT = new Format("manifest", "THMA", 1, 4);
+
+  /** The version of a manifest whose coverage is {@linkplain EpochCoverage#fine fine}. */
+  private static final int FINE = 4;
 
   /** Bytes that are never changed, with their digest. */
   public static final class Encoding {
@@ -61,7 +64,7 @@ public record Manifest(
     blocks = ImmutableSortedMap.copyOf(blocks);
   }
 
-  /** A new manifest. Its format has the version of its rules, which older releases can't read. */
+  /** A new manifest. Its format has the lowest version that has its rules and its coverage. */
   public static Manifest of(
       long epoch,
       ManifestId parent,
@@ -90,7 +93,8 @@ public record Manifest(
     out.unsigned(totals.secretVersion()).unsigned(totals.restWeight());
     totals.coverage().write(out.unsigned(totals.releasingTiles()));
     headcount.write(out.signed(expiredBefore));
-    return decode(FORMAT.wrap(out.toByteArray(), Math.max(2, totals.rules().version())));
+    int version = totals.coverage().fine() ? FINE : Math.max(2, totals.rules().version());
+    return decode(FORMAT.wrap(out.toByteArray(), version));
   }
 
   public ManifestId id() {
@@ -153,7 +157,11 @@ public record Manifest(
     } else {
       totals =
           new EpochTotals.V2(
-              Rules.read(in), number(in), number(in), number(in), EpochCoverage.read(in));
+              Rules.read(in),
+              number(in),
+              number(in),
+              number(in),
+              EpochCoverage.read(in, version >= FINE));
       expiredBefore = in.signed();
     }
     Headcount headcount = version == 1 ? Headcount.NONE : Headcount.read(in);

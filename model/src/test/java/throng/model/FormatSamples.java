@@ -38,7 +38,7 @@ final class FormatSamples {
                         number(random),
                         number(random),
                         random
-                            .ints(random.nextInt(3), 0, 9_000_000)
+                            .longs(random.nextInt(3), 0, 2 * Grid.INNER_PATCHES)
                             .mapToObj(patch -> new EpochCoverage.Patch(patch, number(random)))
                             .toList()))
             .toList();
@@ -48,7 +48,8 @@ final class FormatSamples {
             random.nextInt(3),
             number(random),
             number(random),
-            new EpochCoverage(random.nextInt(10_001), random.nextInt(10_001), districts));
+            new EpochCoverage(
+                random.nextInt(10_001), random.nextInt(10_001), districts, random.nextBoolean()));
     Manifest manifest =
         Manifest.of(
             epoch(random),

@@ -33,6 +33,7 @@ final class SummaryCodec {
   private static final int NEW_FRAME = 32;
 
   private static final int PLACES = 64;
+  private static final int FINE_COVERAGE = 128;
 
   private static final Interner<List<Integer>> PARTITION_LISTS = Interners.newWeakInterner();
 
@@ -99,7 +100,8 @@ final class SummaryCodec {
     }
     EpochTotals.V2 second = (EpochTotals.V2) totals;
     return (second.rules().equals(rules) && second.secretVersion() == secretVersion ? 0 : NEW_FRAME)
-        | (second.coverage().equals(coverage) ? 0 : NEW_COVERAGE);
+        | (second.coverage().equals(coverage) ? 0 : NEW_COVERAGE)
+        | (second.coverage().fine() ? FINE_COVERAGE : 0);
   }
 
   private void put(EpochTotals.V1 totals, int flags, Output out) {
@@ -131,7 +133,7 @@ final class SummaryCodec {
   }
 
   private EpochSummary get(Input in) {
-    int flags = in.upTo(2 * PLACES - 1);
+    int flags = in.upTo(2 * FINE_COVERAGE - 1);
     int weight = number(in);
     epoch += has(flags, SKIPS) ? in.signed() : 1;
     if (has(flags, NEW_PARTITIONS)) {
@@ -167,7 +169,7 @@ final class SummaryCodec {
       rules = Rules.read(in);
     }
     if (has(flags, NEW_COVERAGE)) {
-      coverage = EpochCoverage.read(in);
+      coverage = EpochCoverage.read(in, has(flags, FINE_COVERAGE));
     }
     return new EpochTotals.V2(given(rules), secretVersion, weight, number(in), coverage);
   }

@@ -11,7 +11,6 @@ import throng.client.Feed;
 import throng.client.Report;
 import throng.client.wire.Shards;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage.Patch;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.testkit.SimMachine;
@@ -61,7 +60,7 @@ class LonePhoneTest {
         .hasSizeGreaterThan(5)
         .flatMap(manifest -> ProxyCluster.coverage(manifest).districts())
         .flatMap(district -> district.patches())
-        .map(Patch::patch)
+        .map(patch -> patch.outer(grid))
         .doesNotContainAnyElementsOf(farms);
   }
 

@@ -17,6 +17,7 @@ import throng.checker.evidence.TimeInterval;
 import throng.checker.load.Population;
 import throng.checker.scan.Scan;
 import throng.checker.scan.ScanArea;
+import throng.checker.scan.ScanCoverage;
 import throng.checker.scan.StoredObjects;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -31,8 +32,7 @@ public final class CoverageCheck {
 
   private static final double DOUBT = 0.02;
 
-  /** In a smaller area, the holdback may hide more than the doubt. */
-  static final int FEWEST_PHONES = 8_000;
+  static final int FEWEST_PHONES = ScanCoverage.FEWEST_PHONES;
 
   private static final double LEAST_SHARE_COUNTED = 0.99;
 
@@ -82,8 +82,8 @@ public final class CoverageCheck {
               Scan scan = new Scan(history, area.getValue());
               List<String> wrong = new ArrayList<>();
               for (long epoch : phones.keySet()) {
-                double coverage = scan.coverage(epoch);
-                if (!Double.isNaN(coverage)) {
+                ScanCoverage coverage = scan.coverageAndDoubt(epoch);
+                if (!Double.isNaN(coverage.value())) {
                   flaw(area.getValue(), epoch, coverage).ifPresent(wrong::add);
                 }
               }
@@ -106,7 +106,7 @@ public final class CoverageCheck {
         .collect(Collectors.toSet());
   }
 
-  private Optional<String> flaw(ScanArea area, long epoch, double coverage) {
+  private Optional<String> flaw(ScanArea area, long epoch, ScanCoverage scanned) {
     EpochPhones rows = Objects.requireNonNull(phones.get(epoch));
     Tally in = new Tally();
     Tally out = new Tally();
@@ -124,10 +124,14 @@ public final class CoverageCheck {
         in.keptOut + out.keptOut == 0 && (missing <= 0 || in.unknown + out.unknown == 0);
     double lowest = (double) (in.all - most) / in.all;
     double highest = (double) (in.all - fewest) / in.all;
+    // One that is withheld is not held to the truth. But it is under 1, so somebody must be
+    // missing.
+    double coverage = scanned.stated();
+    findings.count("coverages_withheld", Double.isNaN(coverage) ? 1 : 0);
     boolean wrong =
         in.all >= FEWEST_PHONES && (coverage < lowest - DOUBT || coverage > highest + DOUBT);
     findings.count("coverages_checked_under_1", in.all >= FEWEST_PHONES && coverage < 1 ? 1 : 0);
-    return wrong || (nobody && coverage < 1 && !recent(times.carryAtRisk(), epoch))
+    return wrong || (nobody && scanned.value() < 1 && !recent(times.carryAtRisk(), epoch))
         ? Optional.of(
             "%.4f for %.4f to %.4f in epoch %d".formatted(coverage, lowest, highest, epoch))
         : Optional.empty();

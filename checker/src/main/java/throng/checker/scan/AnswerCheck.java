@@ -69,7 +69,13 @@ public final class AnswerCheck {
       double other = high.numbers().get(i).number();
       double doubt = path.equals("/people/count") ? low.inflowDoubt(!most.equals(least)) : 0;
       JsonNode said = answer.at(path);
-      if (!agrees(said, Math.min(number, other) - doubt, Math.max(number, other) + doubt)) {
+      List<Expectation.Expected> both = List.of(low.numbers().get(i), high.numbers().get(i));
+      if (said.isNull() && both.stream().anyMatch(Expectation.Expected::mayBeWithheld)) {
+        continue;
+      }
+      if (both.stream().noneMatch(Expectation.Expected::mayBeStated)) {
+        differences.add("%s is %s, and the scan finds it too doubtful".formatted(path, said));
+      } else if (!agrees(said, Math.min(number, other) - doubt, Math.max(number, other) + doubt)) {
         differences.add("%s is %s, and the scan finds %s".formatted(path, said, number));
       }
     }

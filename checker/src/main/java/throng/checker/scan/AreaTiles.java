@@ -1,12 +1,16 @@
 package throng.checker.scan;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import throng.checker.scan.ScanArea.Overlap;
 import throng.model.Box;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
+import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Rules;
 
@@ -26,6 +30,9 @@ final class AreaTiles {
 
   /** The most that one tile adds to the rest object. */
   private final long leftOver;
+
+  /** A patch, or a district's other phones: the area's share of it, and the share that it lost. */
+  private record Ground(double phones, double share, double lost) {}
 
   AreaTiles(Parameters parameters, Frame frame, ScanArea area) {
     this.frame = frame;
@@ -84,38 +91,64 @@ final class AreaTiles {
     return restWeight == 0 && releasing.isEmpty() ? k - 1 : (int) most(restWeight, blank);
   }
 
-  double coverage(EpochTotals totals) {
-    if (!(totals instanceof EpochTotals.V2 current)) {
-      return totals.overallCoverage();
+  ScanCoverage coverage(EpochTotals totals) {
+    if (!(totals instanceof EpochTotals.V2 current) || current.coverage().reached() == 0) {
+      return new ScanCoverage(totals.overallCoverage(), 0);
     }
     double present = 0;
     double missing = 0;
+    List<Ground> met = new ArrayList<>();
     for (EpochCoverage.District each : current.coverage().districts()) {
-      double weight = weight(each);
+      double weight = weight(each, met);
       present += weight * each.present();
       missing += weight * each.missing();
     }
     double admitted = (double) current.coverage().admitted() / EpochCoverage.WHOLE;
     double reached = (double) current.coverage().reached() / EpochCoverage.WHOLE;
-    if (reached == 0) {
-      return Double.NaN;
+    return missing == 0
+        ? new ScanCoverage(admitted * reached, 0)
+        : new ScanCoverage(
+            admitted * reached * present / (present + missing),
+            current.coverage().fine() ? doubt(met, missing, present + missing) : 0);
+  }
+
+  private static double doubt(List<Ground> met, double missing, double all) {
+    met.removeIf(each -> each.share == 0);
+    DoubleSummaryStatistics losses = met.stream().mapToDouble(Ground::lost).summaryStatistics();
+    double sum = 0;
+    for (Ground each : met) {
+      double mixed = (each.lost - losses.getMin()) * (losses.getMax() - each.lost);
+      sum +=
+          Math.pow(each.phones, 2)
+              * each.share
+              * (1 - each.share)
+              * (Math.pow(each.lost - missing / all, 2) + mixed);
     }
-    return admitted * reached * (missing == 0 ? 1 : present / (present + missing));
+    return Math.sqrt(sum) / Math.max(ScanCoverage.FEWEST_PHONES, all);
   }
 
   /** The area's share of a district's phones: by its listed tiles, and by area for the others. */
-  private double weight(EpochCoverage.District district) {
+  private double weight(EpochCoverage.District district, List<Ground> met) {
+    if (district.district() == Grid.NOWHERE) {
+      return ofServiceArea.all() ? 1 : 0;
+    }
     double share = share(frame.grid().districtBox(district.district()));
     if (share == 0 || share == 1) {
       return share;
     }
     double listed = 0;
     double inArea = 0;
+    double lost = district.missing() / Math.max(1.0, district.present() + district.missing());
     for (EpochCoverage.Patch patch : district.patches()) {
-      listed += patch.phones();
-      inArea += share(frame.grid().patchBox(patch.patch())) * patch.phones();
+      Ground ground = new Ground(patch.phones(), share(frame.grid().patchBox(patch.patch())), lost);
+      listed += ground.phones;
+      inArea += ground.share * ground.phones;
+      met.add(ground);
     }
     double all = Math.max(district.present() + district.missing(), listed);
+    if (all - listed > all / 10) {
+      met.add(new Ground(all - listed, share, lost));
+    }
     return (share * Math.max(1, all - listed) + inArea) / Math.max(1, all);
   }
 

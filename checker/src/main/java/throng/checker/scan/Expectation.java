@@ -21,7 +21,7 @@ import throng.protocol.EpochSummary;
 /** What one answer should say, by a {@link Scan}. */
 final class Expectation {
   /** A number by its JSON pointer; NaN where the answer should have none. */
-  record Expected(String path, double number) {}
+  record Expected(String path, double number, boolean mayBeWithheld, boolean mayBeStated) {}
 
   /** The polygon that stands for a circle has other edges, and so another flow across them. */
   private static final double CIRCLE_INFLOW_DOUBT = 0.02;
@@ -253,12 +253,14 @@ final class Expectation {
         path + "/withheld_at_most",
         LongStream.of(used).mapToDouble(this::withheldAtMost).max().orElse(Double.NaN));
     if (history.hasManifests()) {
-      expectNumber(
-          path + "/coverage",
+      ScanCoverage lowest =
           LongStream.of(used)
-              .mapToDouble(epoch -> scan.coverage(Math.min(epoch, window.newest())))
-              .min()
-              .orElse(Double.NaN));
+              .mapToObj(epoch -> scan.coverageAndDoubt(Math.min(epoch, window.newest())))
+              .reduce(ScanCoverage::and)
+              .orElse(ScanCoverage.NONE);
+      numbers.add(
+          new Expected(
+              path + "/coverage", lowest.value(), lowest.mayBeWithheld(), lowest.mayBeStated()));
     }
     // A share is too small for the rounding that counts are allowed, so it is checked as epochs.
     JsonNode share = answer.at(path + "/data_share");
@@ -284,7 +286,7 @@ final class Expectation {
   }
 
   private void expectNumber(String path, double number) {
-    numbers.add(new Expected(path, number));
+    numbers.add(new Expected(path, number, false, true));
   }
 
   private void check(String name, Object said, Object expected) {

@@ -101,10 +101,14 @@ public final class Scan {
 
   /** A stored epoch's coverage; NaN if it is unknown, for a gap, or without its manifest. */
   public double coverage(long epoch) {
+    return coverageAndDoubt(epoch).stated();
+  }
+
+  public ScanCoverage coverageAndDoubt(long epoch) {
     Sums stored = sums(epoch);
     EpochSummary manifest = history.manifest(epoch);
     return stored == null || manifest == null
-        ? Double.NaN
+        ? ScanCoverage.NONE
         : stored.cut.tiles.coverage(manifest.totals());
   }
 

@@ -22,6 +22,9 @@ import throng.checker.scan.ScanArea;
 import throng.checker.scan.StoredObjects;
 import throng.city.Scenario;
 import throng.model.EpochCoverage;
+import throng.model.EpochCoverage.District;
+import throng.model.EpochCoverage.Patch;
+import throng.model.Grid;
 import throng.model.Json;
 
 /** An epoch of 10,000 phones in one cell, which is the area, and some in the next. */
@@ -69,6 +72,26 @@ class CoverageCheckTest {
 
     run.times.addBeyondBudget(TimeInterval.ALWAYS);
     assertThat(broken(10_000, 0.9999)).isEmpty();
+  }
+
+  @Test
+  void anAreasCoverageMayBeWithheldOnlyIfSomebodyWasKeptOut() {
+    Grid grid = run.parameters.grid(run.parameters.initialRules());
+    Reading middle = run.at(0, 0, 0);
+    long cell = grid.nearestCell((int) grid.x(middle.longitude()), (int) grid.y(middle.latitude()));
+    int district = grid.district(grid.tileOfCell(cell));
+    List<Patch> crowd = List.of(new Patch(Grid.innerPatch(grid.regionOfCell(cell, 0)), 5_000));
+    List<District> parts =
+        List.of(new District(district, 5_000, 0, crowd), new District(district, 0, 5_000, crowd));
+    int whole = EpochCoverage.WHOLE;
+    run.send(10_000, 0, 0, COUNTED);
+    assertThat(broken(10_000, new EpochCoverage(whole, whole, parts, true)))
+        .containsExactly(Promise.P3);
+
+    run.send(500, 0, 0, UNAVAILABLE);
+    assertThat(broken(10_000, new EpochCoverage(whole, whole, parts, true))).isEmpty();
+    assertThat(broken(10_000, new EpochCoverage(whole, whole, parts, false)))
+        .containsExactly(Promise.P3);
   }
 
   @Test
@@ -146,7 +169,11 @@ class CoverageCheckTest {
 
   private Set<Promise> broken(int weight, double coverage) {
     int reached = (int) Math.round(coverage * EpochCoverage.WHOLE);
-    run.publish(0, weight, new EpochCoverage(EpochCoverage.WHOLE, reached, List.of()));
+    return broken(weight, new EpochCoverage(EpochCoverage.WHOLE, reached, List.of()));
+  }
+
+  private Set<Promise> broken(int weight, EpochCoverage coverage) {
+    run.publish(0, weight, coverage);
     Reading middle = run.at(0, 0, 0);
     Map<String, Object> circle =
         Map.of(

@@ -27,7 +27,7 @@ public final class AreaCover {
   private final Grid grid;
   private final TileRuns whole = new TileRuns();
   private final Supplier<Int2DoubleMap> districtShares = Suppliers.memoize(this::measureDistricts);
-  private final Map<Integer, Double> measuredPatches = new ConcurrentHashMap<>();
+  private final Map<Long, Double> measuredPatches = new ConcurrentHashMap<>();
   private final Int2ObjectSortedMap<PartitionCover> byPartition = new Int2ObjectAVLTreeMap<>();
   private final List<Integer> partitions;
   private int overlappedTiles;
@@ -54,12 +54,13 @@ public final class AreaCover {
   }
 
   /** The same, of a patch. */
-  double shareOfPatch(int patch) {
+  double shareOfPatch(long patch) {
     return measuredPatches.computeIfAbsent(patch, unused -> measure(grid.patchBox(patch)));
   }
 
   private Int2DoubleMap measureDistricts() {
     Int2DoubleMap shares = new Int2DoubleOpenHashMap();
+    shares.put(Grid.NOWHERE, measure(grid.extent()));
     Rectangle around = area.shape().envelope();
     for (int row = grid.tileRowAt(around.south()); row <= grid.tileRowAt(around.north()); row++) {
       // A row's districts are numbered in order.

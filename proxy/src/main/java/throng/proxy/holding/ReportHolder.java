@@ -28,8 +28,11 @@ import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.CellCensus;
+import throng.proxy.phones.EpochScanner;
 import throng.proxy.phones.RowOutcomes;
 import throng.proxy.shedding.LoadShedder;
+import throng.proxy.wire.CellProtocol;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Freeze;
 import throng.proxy.wire.ProxyProtocol.Inventory;
@@ -111,6 +114,13 @@ public final class ReportHolder {
         ProxyProtocol.UNITE,
         task -> frozen(task.terms().epoch()).reports().unite(task).thenApply(United::new));
     router.answer(ProxyProtocol.FETCH_TALLIES, request -> existing(request.epoch()).fetch(request));
+    router.on(
+        CellProtocol.FETCH_CELLS,
+        request -> {
+          List<EpochScanner.Output> scans =
+              request.names().stream().map(existing(request.epoch())::output).toList();
+          return loop.offload(() -> CellCensus.answer(request, scans));
+        });
   }
 
   /** To be called several times a second. */

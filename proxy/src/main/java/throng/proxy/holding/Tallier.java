@@ -63,14 +63,19 @@ final class Tallier {
   Tallies fetch(TallyRequest request) {
     List<PartitionTally> found = new ArrayList<>();
     for (long name : request.names()) {
-      CompletableFuture<EpochScanner.Output> task = tasks.get(name);
-      if (task == null || !task.isDone()) {
-        throw unavailable("no such tally is here");
-      }
-      Maps.filterKeys(task.join().tallies(), request.partitions()::contains)
+      Maps.filterKeys(output(name).tallies(), request.partitions()::contains)
           .forEach((partition, bytes) -> found.add(new PartitionTally(partition, bytes)));
     }
     return new Tallies(found);
+  }
+
+  /** An earlier tally. */
+  EpochScanner.Output output(long name) {
+    CompletableFuture<EpochScanner.Output> task = tasks.get(name);
+    if (task == null || !task.isDone()) {
+      throw unavailable("no such tally is here");
+    }
+    return task.join();
   }
 
   /**

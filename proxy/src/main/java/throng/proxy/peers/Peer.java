@@ -29,6 +29,9 @@ final class Peer {
   /** Whether it finds itself slow. */
   boolean saysSlow;
 
+  /** Whether its release is from before version 4 of the manifests. */
+  boolean older;
+
   /** A peer is taken to be up until it has had the time to say so. */
   Peer(Loop loop) {
     heartbeats = new RoundTrips(loop, PeerClient.HEARTBEAT_MILLIS);

@@ -247,6 +247,11 @@ public final class PeerClient {
     return others().stream().filter(node -> pulsedAt - peer(node).toldAt < CONTACT_MILLIS);
   }
 
+  /** Whether some proxy, when it was last heard, could not read manifests of version 4. */
+  public boolean anyOlder() {
+    return others().stream().anyMatch(node -> peer(node).older);
+  }
+
   /** Names this run of this proxy. */
   public long boot() {
     return boot;
@@ -387,6 +392,7 @@ public final class PeerClient {
             peer -> {
               peer.toldAt = loop.elapsedMillis();
               peer.toldDown = heartbeat.down();
+              peer.older = !heartbeat.fine();
               peer.toldRoundTripMillis = heartbeat.roundTripMillis();
               Set<String> slow = Objects.requireNonNullElse(heartbeat.slow(), Set.of());
               peer.toldSlow = slow.contains(context.self().name());
@@ -414,7 +420,8 @@ public final class PeerClient {
         roundTripMillis(),
         Sets.union(slow(peer -> peer.slowness.remembered()), itself).immutableCopy(),
         down().size(),
-        shedder.shares());
+        shedder.shares(),
+        true);
   }
 
   private Optional<Node> find(String name) {

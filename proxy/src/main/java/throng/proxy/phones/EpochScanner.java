@@ -38,7 +38,10 @@ public final class EpochScanner {
    * @param tallies by partition, of cells or of places; none unless they were asked for
    */
   public record Output(
-      List<Scanned> shards, List<SourceCount> sources, Map<Integer, byte[]> tallies) {}
+      List<Scanned> shards,
+      List<SourceCount> sources,
+      Map<Integer, byte[]> tallies,
+      CellCensus cells) {}
 
   public EpochScanner(BufferPool pool) {
     this.pool = pool;
@@ -51,7 +54,8 @@ public final class EpochScanner {
     }
     LongArrayList keys = scratch.keys;
     keys.clear();
-    SourceCounts sources = new SourceCounts();
+    CellCensus census = new CellCensus(context.geography().grid());
+    SourceCounts sources = new SourceCounts(census);
     List<Scanned> shards = new ArrayList<>();
     for (Input input : inputs) {
       List<HeldParcel> parcels = input.parcels.stream().sorted(ORDER).toList();
@@ -75,6 +79,6 @@ public final class EpochScanner {
       }
     }
     idle.push(scratch);
-    return new Output(shards, sources.toList(), tallies);
+    return new Output(shards, sources.toList(), tallies, census);
   }
 }

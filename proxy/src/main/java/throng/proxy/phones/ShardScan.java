@@ -33,6 +33,9 @@ final class ShardScan {
   /** The position of a phone that has left. No service area holds it, however it is widened. */
   private static final long LEFT = pack(Rows.NO_POSITION, 0);
 
+  /** The position of a phone that has had none for an hour. It is only in the total. */
+  private static final long NOWHERE = pack(Rows.NO_POSITION, 1);
+
   /** In place of a position's time: it has had no position for an hour. */
   private static final int NO_FIX = Integer.MIN_VALUE;
 
@@ -236,6 +239,7 @@ final class ShardScan {
   private void settle(long rank, Phone phone, long[] reports) {
     long motion = pack(phone.source, phone.velocity);
     int fixTime = phone.fixTime;
+    long last = fixTime == NO_FIX ? NOWHERE : phone.position;
     if (fixTime >= window.oldest()) {
       sources.addPhone(phone.source);
       boolean inside = locate(rank, phone.position, phone.velocity, fixTime, phone.winner);
@@ -251,10 +255,10 @@ final class ShardScan {
       boolean stays = phone.known && (fixTime != SILENT || isFailing(phone.source));
       int owner = stays ? phone.source : high(reports[phone.notice + MOTION]);
       keepOut(rank, reports[phone.notice + POSITION], owner, phone.newest, phone.noticed);
-    } else if (fixTime != NO_FIX && phone.noticed > 0) {
-      keepOut(rank, phone.position, phone.source, phone.newest, phone.noticed);
-    } else if (fixTime != NO_FIX && (fixTime != SILENT || isFailing(phone.source))) {
-      miss(rank, phone.position, phone.source, phone.heardTime);
+    } else if (phone.known && phone.noticed > 0) {
+      keepOut(rank, last, phone.source, phone.newest, phone.noticed);
+    } else if (phone.known && (fixTime != SILENT || isFailing(phone.source))) {
+      miss(rank, last, phone.source, phone.heardTime);
     } else {
       keepTime(rank, phone.newest);
     }
@@ -318,10 +322,10 @@ final class ShardScan {
   /** Misses a phone that is known to be on, however its source fares. */
   private void keepOut(long rank, long position, int source, int heardTime, int noticed) {
     long cell = grid.cellAt((int) position, high(position));
-    if (cell < 0) {
+    if (cell < 0 && position != NOWHERE) {
       keepTime(rank, heardTime);
     } else {
-      sources.addRefusedPhone(source, grid.tileOfCell(cell));
+      sources.addRefusedPhone(source, cell);
       next.add(rank, position, pack(source, 0), times(SILENT, heardTime, noticed));
     }
   }
@@ -332,11 +336,11 @@ final class ShardScan {
    */
   private void miss(long rank, long position, int source, int heardTime) {
     long cell = grid.cellAt((int) position, high(position));
-    if (cell < 0) {
+    if (cell < 0 && position != NOWHERE) {
       keepTime(rank, heardTime);
       return;
     }
-    sources.addAbsentPhone(source, grid.tileOfCell(cell));
+    sources.addAbsentPhone(source, cell);
     if (heardTime < -MISSING_MILLIS) {
       sources.addExpiredPhone(source);
     } else {

@@ -10,6 +10,7 @@ import throng.proxy.wire.ProxyProtocol.SourceCount;
 /** What a scan finds of each source, from which the sealer tells whose phones are missing. */
 final class SourceCounts {
   private final Int2ObjectMap<Counts> bySource = new Int2ObjectOpenHashMap<>();
+  private final CellCensus cells;
 
   private static final class Counts {
     long rows;
@@ -18,8 +19,15 @@ final class SourceCounts {
     long phones;
     long newPhones;
     long expired;
+    long absentNowhere;
+    long refusedNowhere;
     final Int2IntOpenHashMap absent = new Int2IntOpenHashMap(0);
     final Int2IntOpenHashMap refused = new Int2IntOpenHashMap(0);
+  }
+
+  /** Also notes the silent phones' cells in {@code cells}. */
+  SourceCounts(CellCensus cells) {
+    this.cells = cells;
   }
 
   void addRows(HeldParcel parcel, int epochMillis) {
@@ -37,8 +45,13 @@ final class SourceCounts {
     of(source).notices++;
   }
 
-  void addRefusedPhone(int source, int tile) {
-    of(source).refused.addTo(tile, 1);
+  /** The cell is negative for a phone with no position. */
+  void addRefusedPhone(int source, long cell) {
+    if (cell < 0) {
+      of(source).refusedNowhere++;
+    } else {
+      of(source).refused.addTo(cells.addRefused(cell), 1);
+    }
   }
 
   void addPhone(int source) {
@@ -53,8 +66,13 @@ final class SourceCounts {
     of(source).newPhones++;
   }
 
-  void addAbsentPhone(int source, int tile) {
-    of(source).absent.addTo(tile, 1);
+  /** The cell is negative for a phone with no position. */
+  void addAbsentPhone(int source, long cell) {
+    if (cell < 0) {
+      of(source).absentNowhere++;
+    } else {
+      of(source).absent.addTo(cells.addAbsent(source, cell), 1);
+    }
   }
 
   List<SourceCount> toList() {
@@ -71,7 +89,9 @@ final class SourceCounts {
                   counts.newPhones,
                   counts.expired,
                   counts.absent,
-                  counts.refused);
+                  counts.refused,
+                  counts.absentNowhere,
+                  counts.refusedNowhere);
             })
         .toList();
   }

@@ -70,6 +70,13 @@ final class DarkTiles {
     return missingByTile;
   }
 
+  /** The tiles of the dark ground. */
+  Set<Integer> tiles() {
+    return dark.keySet().stream()
+        .flatMap(each -> each.tiles(grid).stream())
+        .collect(Collectors.toSet());
+  }
+
   CoverageMemory memory() {
     return memory;
   }

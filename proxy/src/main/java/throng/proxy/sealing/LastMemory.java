@@ -44,7 +44,8 @@ final class LastMemory {
     Map<Integer, Integer> missing = new HashMap<>();
     for (District part : totals.coverage().districts()) {
       if (part.missing() > part.present()) {
-        part.patches().forEach(patch -> missing.put(patch.patch(), patch.phones()));
+        part.patches()
+            .forEach(patch -> missing.merge(patch.outer(grid), patch.phones(), Integer::sum));
       }
     }
     SortedMap<Ground, DarkTile> dark =

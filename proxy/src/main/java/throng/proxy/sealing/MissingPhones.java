@@ -49,6 +49,8 @@ final class MissingPhones {
   private final List<Source> next = new ArrayList<>();
   private final ImmutableIntArray.Builder failing = ImmutableIntArray.builder();
   private final SortedMap<Integer, Double> byTile = new TreeMap<>();
+  private final Map<Integer, Double> shares = new TreeMap<>();
+  private double nowhere;
   private long unknownThrough;
   private final Map<Integer, Map<Integer, Integer>> beingReplaced = new TreeMap<>();
   private final Map<Integer, DarkTile> expiring = new TreeMap<>();
@@ -96,6 +98,7 @@ final class MissingPhones {
     sources.forEach(this::miss);
     for (SourceCount count : tallied.sources()) {
       count.refused().forEach((tile, phones) -> byTile.merge(tile, (double) phones, Double::sum));
+      nowhere += (double) count.refusedNowhere();
     }
   }
 
@@ -120,9 +123,19 @@ final class MissingPhones {
     return byTile;
   }
 
+  /** Those that have no position. */
+  double nowhere() {
+    return nowhere;
+  }
+
+  /** For each failing source, the share of its silent phones that is missing. */
+  Map<Integer, Double> shares() {
+    return shares;
+  }
+
   /** Whether the epoch may have missing phones, whether or not a table remembers them. */
   boolean anyMissing() {
-    return !byTile.isEmpty() || !givenUp.isEmpty() || !before.dark().isEmpty();
+    return !byTile.isEmpty() || nowhere > 0 || !givenUp.isEmpty() || !before.dark().isEmpty();
   }
 
   /** The certificates of the sources whose forgotten phones are no longer waited for. */
@@ -275,6 +288,8 @@ final class MissingPhones {
       }
       failing.add(source.id());
       double share = health.missingShare();
+      shares.put(source.id(), share);
+      nowhere += share * (double) count.absentNowhere();
       count.absent().forEach((tile, phones) -> byTile.merge(tile, phones * share, Double::sum));
       if (count.expired() > 0) {
         Set<Integer> own = Set.of(source.certificate());

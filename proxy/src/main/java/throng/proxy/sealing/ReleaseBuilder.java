@@ -20,6 +20,7 @@ import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
 import throng.model.Partitions;
+import throng.net.loop.Loop;
 import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -40,8 +41,10 @@ final class ReleaseBuilder {
   private final TalliedEpoch tallied;
   private final MissingPhones missing;
   private final TileNoise noise;
+  private final CoverageBuilder coverage;
 
   ReleaseBuilder(
+      Loop loop,
       PeerClient peers,
       EpochDraft draft,
       Geography geography,
@@ -53,6 +56,7 @@ final class ReleaseBuilder {
     this.geography = geography;
     this.tallied = tallied;
     this.missing = missing;
+    coverage = new CoverageBuilder(loop, peers, draft, geography.grid(), tallied, missing);
     noise =
         new TileNoise(
             secret.holdback(draft.rules()), geography.grid(), draft.rules().k(), draft.epoch());
@@ -104,28 +108,31 @@ final class ReleaseBuilder {
           cloak(proxy, List.of(heaviest), true)
               .thenAccept(again -> blocks.put(heaviest, again.blocks().get(0)));
     }
-    return takenBack.thenApply(done -> release(blocks, rest.weight(), tiles));
+    DarkTiles dark = new DarkTiles(draft, geography.grid(), noise, missing, tiles);
+    return takenBack
+        .thenCompose(done -> coverage.build(noise, tiles, dark, stored(blocks, rest.weight())))
+        .thenApply(covered -> release(blocks, rest.weight(), covered, dark));
+  }
+
+  /** Not the phones that were tallied, since fewer than k in all are not stored. */
+  private static long stored(Map<Integer, CloakedBlock> blocks, int restWeight) {
+    return restWeight + blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
   }
 
   private Release release(
-      SortedMap<Integer, CloakedBlock> blocks, int restWeight, Map<Integer, Integer> tiles) {
-    DarkTiles dark = new DarkTiles(draft, geography.grid(), noise, missing, tiles);
-    EpochCoverage covered =
-        missing.known()
-            ? new CoverageCloak(geography.grid(), noise)
-                .apply(draft.admitted(), tiles, dark.missingByTile())
-            : EpochCoverage.unknown(draft.admitted());
+      SortedMap<Integer, CloakedBlock> blocks,
+      int restWeight,
+      EpochCoverage covered,
+      DarkTiles dark) {
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
-    // Not the phones that were tallied, since fewer than k in all are not stored.
-    long stored = restWeight + blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
     Manifest manifest =
         draft.manifest(
             digests,
             new EpochTotals.V2(
                 draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, covered),
-            draft.lastHeadcount().next(draft.epoch(), stored, covered));
+            draft.lastHeadcount().next(draft.epoch(), stored(blocks, restWeight), covered));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()

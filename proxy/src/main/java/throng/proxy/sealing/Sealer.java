@@ -300,7 +300,8 @@ public final class Sealer {
                   new MissingPhones(
                       draft, memory, survey.inventories(), tallied, survey.reach(unheard));
               ReleaseBuilder builder =
-                  new ReleaseBuilder(peers, draft, geography.join(), tallied, missing, secret);
+                  new ReleaseBuilder(
+                      loop, peers, draft, geography.join(), tallied, missing, secret);
               return current
                   .relyingOn(talliers, builder.build(cloakers(current, tallied)))
                   .thenCompose(release -> decide(draft.before(), release));

@@ -19,20 +19,37 @@ final class TileNoise {
   /** The second part of a district, and so on. */
   private static final int FURTHER_PARTS = 6;
 
+  /** No tile has this key, since no grid has so many rows. */
+  private static final long NO_TILE = Long.MAX_VALUE;
+
   private final Grid grid;
   private final int k;
   private final SmoothNoise present;
   private final SmoothNoise missing;
+
+  /** A phone is in a region of each level, so together those show as much as one other number. */
+  private final SmoothNoise inner;
 
   TileNoise(Holdback holdback, Grid grid, int k, long epoch) {
     this.grid = grid;
     this.k = k;
     present = holdback.noise(Holdback.Stream.COVERAGE_PRESENT, HoldbackSpec.STILL, epoch);
     missing = holdback.noise(Holdback.Stream.COVERAGE_MISSING, HoldbackSpec.STILL, epoch);
+    HoldbackSpec ofLevel = HoldbackSpec.STILL.scaled(Math.sqrt(grid.topLevel()));
+    inner = holdback.noise(Holdback.Stream.COVERAGE_INNER, ofLevel, epoch);
+  }
+
+  int k() {
+    return k;
   }
 
   double sd() {
     return present.spec().sd();
+  }
+
+  /** Of the numbers of a region within a tile. */
+  double innerSd() {
+    return inner.spec().sd();
   }
 
   /** The counted phones of a part of a district, as storage may see them. */
@@ -42,6 +59,11 @@ final class TileNoise {
 
   int shownMissing(int district, int part, double phones) {
     return shown(phones, missing, grid.globalDistrict(district), districtPart(part));
+  }
+
+  /** The missing phones that have no position. */
+  int shownNowhere(double phones) {
+    return shown(phones, missing, NO_TILE, DISTRICT);
   }
 
   /** A patch's phones, counted or missing. */
@@ -71,6 +93,20 @@ final class TileNoise {
 
   double missingOfRest(int district, double phones) {
     return noisy(phones, missing, grid.globalDistrict(district), REST);
+  }
+
+  /** The phones, counted or missing, of a region within a tile. */
+  int shownRegion(long region, double phones) {
+    return shown(phones, inner, grid.globalTile(grid.tile(region)), 2 * node(region));
+  }
+
+  /** Its missing phones, to decide by. */
+  double missingOfRegion(long region, double phones) {
+    return noisy(phones, inner, grid.globalTile(grid.tile(region)), 2 * node(region) + 1);
+  }
+
+  private int node(long region) {
+    return (int) (region % grid.regionsPerTile());
   }
 
   private long key(int patch) {

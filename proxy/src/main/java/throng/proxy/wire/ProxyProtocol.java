@@ -41,6 +41,7 @@ public final class ProxyProtocol {
    *     just stood aside for being so; an older release does not say
    * @param down how many of the others it can't reach
    * @param admitted the share of phones that each epoch takes, where that is not all
+   * @param fine whether it reads manifests of version 4; an older release does not say
    */
   public record Heartbeat(
       String proxy,
@@ -51,7 +52,8 @@ public final class ProxyProtocol {
       long roundTripMillis,
       @Nullable Set<String> slow,
       int down,
-      Map<Long, Integer> admitted) {}
+      Map<Long, Integer> admitted,
+      boolean fine) {}
 
   public static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       cbor(110, "pulse", Heartbeat.class, Heartbeat.class).asControl();
@@ -164,6 +166,8 @@ public final class ProxyProtocol {
    * @param expired the missing phones that the table gave up, after an hour
    * @param absent by tile, the phones that last came through it and have fallen silent
    * @param refused by tile, those that would be counted if their reports were not too late
+   * @param absentNowhere the silent phones that have no position; an older release does not say
+   * @param refusedNowhere the same, of those that are too late
    */
   public record SourceCount(
       int source,
@@ -174,7 +178,9 @@ public final class ProxyProtocol {
       long newPhones,
       long expired,
       Map<Integer, Integer> absent,
-      Map<Integer, Integer> refused) {
+      Map<Integer, Integer> refused,
+      long absentNowhere,
+      long refusedNowhere) {
     public static final int ALL_TENTHS = (1 << 10) - 1;
 
     public static SourceCount sum(int source, List<SourceCount> parts) {
@@ -193,15 +199,17 @@ public final class ProxyProtocol {
           parts.stream().mapToLong(SourceCount::newPhones).sum(),
           parts.stream().mapToLong(SourceCount::expired).sum(),
           absent,
-          refused);
+          refused,
+          parts.stream().mapToLong(SourceCount::absentNowhere).sum(),
+          parts.stream().mapToLong(SourceCount::refusedNowhere).sum());
     }
 
     public long refusedPhones() {
-      return refused.values().stream().mapToLong(Integer::longValue).sum();
+      return refusedNowhere + refused.values().stream().mapToLong(Integer::longValue).sum();
     }
 
     public long absentPhones() {
-      return absent.values().stream().mapToLong(Integer::longValue).sum();
+      return absentNowhere + absent.values().stream().mapToLong(Integer::longValue).sum();
     }
   }
 

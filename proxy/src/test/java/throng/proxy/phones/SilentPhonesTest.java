@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
@@ -58,9 +57,6 @@ class SilentPhonesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-8: a position is kept for an hour at most",
-      withExceptions = AssertionError.class)
   void aPhoneWithNoGoodFixForAnHourIsMissed() {
     scan(LATITUDE);
     LongStream.range(0, 370).forEach(each -> scan(Rows.NO_POSITION));

@@ -84,20 +84,6 @@ class CoverageLimitsTest extends TwoTowns {
 
   @Test
   @ExpectedToFail(
-      value = "cover-4: a loss is spread over its tile",
-      withExceptions = AssertionError.class)
-  void aLossShowsInItsOwnPartOfATile() {
-    west = new Town(cluster, Town.EAST - 0.002, PHONES, cluster.feed("west"));
-    east = new Town(cluster, Town.EAST, PHONES, cluster.feed("east"));
-    run(40_000);
-    killEast();
-    run(50_000);
-
-    assertThat(east.coverageOfCell(newest())).isLessThan(DOUBT);
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "cover-9: phones that are refused from the start are never missed",
       withExceptions = AssertionError.class)
   void phonesWhoseClocksAreAheadFromTheStartAreMissing() {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.model.Box;
+import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Manifest;
@@ -71,10 +72,13 @@ final class Town {
     Grid grid = cluster.parameters.grid(((EpochTotals.V2) manifest.totals()).rules());
     long cell = grid.nearestCell((int) grid.x(longitude), (int) grid.y(LATITUDE));
     Box area = grid.servedBox(grid.regionOfCell(cell, wholeTile ? grid.topLevel() : 0));
-    return ProxyCluster.coverage(manifest)
-        .of(
-            district -> share(area, grid.districtBox(district)),
-            patch -> share(area, grid.patchBox(patch)));
+    return coverage(ProxyCluster.coverage(manifest), grid, area);
+  }
+
+  static double coverage(EpochCoverage coverage, Grid grid, Box area) {
+    return coverage.of(
+        district -> share(area, grid.districtBox(district)),
+        patch -> share(area, grid.patchBox(patch)));
   }
 
   private void report() {

@@ -1,0 +1,174 @@
+package throng.proxy.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import throng.cloak.Holdback;
+import throng.model.Bounds;
+import throng.model.Box;
+import throng.model.ClockSource;
+import throng.model.EpochCoverage;
+import throng.model.EpochCoverage.Patch;
+import throng.model.Grid;
+import throng.model.Parameters;
+
+/** Losses of several shapes, under the default k and holdback, held to each area's truth. */
+class CoverageCloakTest {
+  private static final int K = 20;
+
+  /** About a metre, in the grid's units. */
+  private static final int METRE = 110;
+
+  private final Random random = new Random(1);
+  private final List<Phone> phones = new ArrayList<>();
+  private Grid grid = grid(new Bounds(9.62, 44.73, 10.38, 45.27));
+  private final int middle = 30_000 * METRE;
+
+  private record Phone(int x, int y) {
+    boolean in(Box box) {
+      return x >= box.west() && x < box.east() && y >= box.south() && y < box.north();
+    }
+  }
+
+  @Test
+  void anAreaAtTheEdgeOfALossIsRightOrHasNoCoverage() {
+    town(middle, middle, 2000, 200_000);
+    Predicate<Phone> lost = phone -> phone.x + phone.y / 3 > middle + middle / 3;
+    EpochCoverage coverage = cloak(lost);
+    List<Double> errors = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      Box area = square(near(middle, 1500), near(middle, 1500), 1200 + random.nextInt(3000));
+      double said = Town.coverage(coverage, grid, area);
+      if (!Double.isNaN(said) && phones.stream().filter(each -> each.in(area)).count() >= 8000) {
+        errors.add(Math.abs(said - truth(area, lost)));
+      }
+    }
+
+    assertThat(errors).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
+  }
+
+  @Test
+  void aLossThatIsTheSameEverywhereWithholdsNoAreasCoverage() {
+    town(middle, middle, 2000, 200_000);
+    town(middle, middle, 30, 20_000);
+    Predicate<Phone> lost = phone -> (phone.x + phone.y) % 3 == 0;
+    EpochCoverage coverage = cloak(lost);
+    for (int i = 0; i < 200; i++) {
+      Box area = square(near(middle, 1000), near(middle, 1000), 1500 + random.nextInt(3000));
+
+      assertThat(Town.coverage(coverage, grid, area)).isCloseTo(truth(area, lost), within(0.02));
+    }
+  }
+
+  @Test
+  void aLiveCrowdInATilesCornerOutweighsTheEmptyGroundOfADeadTile() {
+    Box tile = grid.tileBox(grid.nearestTile(middle, middle));
+    town(tile.east() - 200 * METRE, tile.south() + 200 * METRE, 30, 9000);
+    town(tile.east() + 1400 * METRE, tile.north() - 200 * METRE, 30, 9000);
+    Box area = square(tile.east() + 100 * METRE, tile.south() + 300 * METRE, 1400);
+
+    assertThat(Town.coverage(cloak(phone -> phone.x > tile.east()), grid, area))
+        .isGreaterThan(0.98);
+  }
+
+  @Test
+  void aThinDeadTownShowsInACountryWithMoreFullTilesThanCanBeListed() {
+    grid = grid(new Bounds(5, 44, 9, 47));
+    Map<Integer, Integer> present = new HashMap<>();
+    for (int tile = grid.tiles() - 5000; tile < grid.tiles(); tile++) {
+      present.put(tile, 50_000);
+    }
+    int first = Grid.tileOfPatch(grid.quarterPatch(grid.nearestTile(middle, middle)));
+    present.put(first + 1, 8000);
+    CoverageCloak cloak = new CoverageCloak(grid, noise(), present, Map.of(first, 8000.0));
+    EpochCoverage coverage = fine(cloak.byTiles());
+
+    assertThat(Town.coverage(coverage, grid, grid.tileBox(first))).isLessThan(0.02);
+    assertThat(Town.coverage(coverage, grid, grid.tileBox(first + 1))).isGreaterThan(0.98);
+    assertThat(patches(coverage)).hasSizeLessThanOrEqualTo(EpochCoverage.maxPatches(grid));
+  }
+
+  @Test
+  void everyPatchHasKPhonesAndThereAreNoMoreThanMayBeListed() {
+    town(middle, middle, 2000, 600_000);
+    EpochCoverage coverage = cloak(phone -> (phone.x / 50_000 + phone.y / 50_000) % 2 == 0);
+    Map<Long, Integer> byPatch = new HashMap<>();
+    for (Phone phone : phones) {
+      long cell = grid.nearestCell(phone.x, phone.y);
+      byPatch.merge((long) grid.quarterPatch(grid.tileOfCell(cell)), 1, Integer::sum);
+      byPatch.merge((long) Grid.tilePatch(grid.tileOfCell(cell)), 1, Integer::sum);
+      for (int level = 0; level < grid.topLevel(); level++) {
+        byPatch.merge(Grid.innerPatch(grid.regionOfCell(cell, level)), 1, Integer::sum);
+      }
+    }
+
+    assertThat(patches(coverage))
+        .hasSizeBetween(EpochCoverage.MAX_BY_SPLITS, EpochCoverage.maxPatches(grid))
+        .allMatch(patch -> patch.phones() >= K && byPatch.getOrDefault(patch.patch(), 0) >= K);
+  }
+
+  private void town(int x, int y, int metres, int people) {
+    for (int i = 0; i < people; i++) {
+      phones.add(new Phone(near(x, metres), near(y, metres)));
+    }
+  }
+
+  private int near(int units, int metres) {
+    return units + (int) (random.nextGaussian() * metres * METRE);
+  }
+
+  private EpochCoverage cloak(Predicate<Phone> lost) {
+    Map<Integer, Integer> present = new HashMap<>();
+    Map<Integer, Double> missing = new HashMap<>();
+    NavigableMap<Long, Phones> cells = new TreeMap<>();
+    for (Phone phone : phones) {
+      long cell = grid.nearestCell(phone.x, phone.y);
+      int gone = lost.test(phone) ? 1 : 0;
+      present.merge(grid.tileOfCell(cell), 1 - gone, Integer::sum);
+      missing.merge(grid.tileOfCell(cell), (double) gone, Double::sum);
+      cells.merge(cell, new Phones(1 - gone, gone), Phones::plus);
+    }
+    CoverageCloak cloak = new CoverageCloak(grid, noise(), present, missing);
+    return fine(cloak.byCells(Set.copyOf(cloak.tiles()), cells));
+  }
+
+  private double truth(Box area, Predicate<Phone> lost) {
+    return phones.stream()
+        .filter(phone -> phone.in(area))
+        .mapToInt(phone -> lost.test(phone) ? 0 : 1)
+        .average()
+        .orElseThrow();
+  }
+
+  private TileNoise noise() {
+    return new TileNoise(new Holdback(new byte[] {1}, 1), grid, K, 1000);
+  }
+
+  private static EpochCoverage fine(List<EpochCoverage.District> districts) {
+    return new EpochCoverage(EpochCoverage.WHOLE, EpochCoverage.WHOLE, districts, true);
+  }
+
+  private static List<Patch> patches(EpochCoverage coverage) {
+    return coverage.districts().stream().flatMap(each -> each.patches().stream()).toList();
+  }
+
+  private static Box square(int x, int y, int metres) {
+    int half = metres * METRE / 2;
+    return new Box(x - half, y - half, x + half, y + half);
+  }
+
+  private static Grid grid(Bounds bounds) {
+    Parameters parameters = Parameters.defaults(bounds, ClockSource.WALL);
+    return parameters.grid(parameters.initialRules());
+  }
+}
