@@ -265,6 +265,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-24: the mean of a place that is empty between trains was out of range](bug-est-24-a-mean-with-blanks-read-high.md)
 - [est-25: phones that were taken again after an overload were new visitors](bug-est-25-shed-phones-came-back-as-new-visitors.md)
 - [est-26: a place with a `min_stay` forecast nobody while 3,000 stood in it](bug-est-26-a-crowd-yet-to-prove-its-stay.md)
+- [est-27: after a fault, a place with a `min_stay` read half its seated crowd](bug-est-27-a-fault-ends-stays.md)
 - [est-30: the map painted ground that was not yet served as empty](bug-est-30-the-map-paints-unserved-ground.md)
 - [est-31: a client that refused CSV got CSV](bug-est-31-refused-csv-was-sent.md)
 

@@ -75,10 +75,12 @@ record StoredEpochReader(
   }
 
   private CompletableFuture<Void> readPlace(Area area, PlaceHours hours, long from, long to) {
+    int span = readers.follower().frames().epochsPerSpan();
+    long start = hours.place().minStayMillis() == 0 ? from : from - Math.floorMod(from, span);
     return readers
         .places()
-        .read(hours, from, to, timeouts)
-        .thenCompose(summaries -> worker.compute(() -> PlaceRun.split(hours, summaries)))
+        .read(hours, start, to, timeouts)
+        .thenCompose(summaries -> worker.compute(() -> PlaceRun.split(hours, summaries, from)))
         .thenCompose(
             runs -> {
               CompletableFuture<Void> read = completedFuture(null);
@@ -91,7 +93,9 @@ record StoredEpochReader(
 
   private CompletableFuture<Void> readRun(Area area, PlaceHours hours, PlaceRun run) {
     return run.counted()
-        ? worker.run(() -> builder.add(readers.follower().frames(), area, hours, run.present()))
+        ? worker.run(
+            () ->
+                builder.add(readers.follower().frames(), area, hours, run.earlier(), run.present()))
         : readCells(area, run.first(), run.end());
   }
 }

@@ -130,6 +130,38 @@ class PlaceVisitorsTest {
   }
 
   @Test
+  void thoseWhoCameInAnOutageMayHaveYetToProveTheirStay() {
+    StationCrowds station =
+        new StationCrowds(1, 120_000).stay("heard", 1500, 0, ALWAYS).stay("lost", 1500, 42, ALWAYS);
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS / 2;
+    station.publish(0, 30);
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS;
+    station.publish(30, 60);
+
+    for (String field : List.of("people", "peak", "mean")) {
+      assertHolds(station.ask(35, 36).get(field), 3000);
+      assertHolds(station.ask(32, 41).get(field), 3000);
+      assertThat(station.ask(50, 60).at("/" + field + "/estimate/high").asInt()).isLessThan(3500);
+    }
+  }
+
+  @Test
+  void afterLostMemoryNobodyKnowsWhoHasYetToProveTheirStay() {
+    StationCrowds station =
+        new StationCrowds(1, 120_000).stay("kept", 2000, 0, ALWAYS).stay("lost", 1000, 0, 30);
+    station.stay("lost", 1000, 42, ALWAYS).publish(0, 30);
+    station.since = 30;
+    station.publish(30, 60);
+
+    for (String field : List.of("people", "peak", "mean")) {
+      assertThat(station.ask(35, 36).get(field).get("estimate").isNull()).isTrue();
+      assertThat(station.ask(32, 41).get(field).get("estimate").isNull()).isTrue();
+      assertHolds(station.ask(25, 55).get(field), 3000);
+      assertNear(station.ask(50, 60).get(field), 3000, 0.03);
+    }
+  }
+
+  @Test
   void theEndOfABlankIsNoArrival() {
     StationCrowds station = new StationCrowds(1, 0).stay("staff", 110, 0, ALWAYS);
     for (int outing = 0; outing < 5; outing++) {

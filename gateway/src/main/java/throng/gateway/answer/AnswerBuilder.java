@@ -71,16 +71,33 @@ public final class AnswerBuilder {
     }
   }
 
-  /** Adds stored epochs in which a named place, with this outline, has counts of its own. */
+  /**
+   * Adds stored epochs in which a named place, with this outline, has counts of its own.
+   *
+   * @param earlier the epochs of the first one's hour that are before it
+   */
   public void add(
-      ReferenceFrames frames, Area outline, PlaceHours hours, List<EpochSummary> present) {
+      ReferenceFrames frames,
+      Area outline,
+      PlaceHours hours,
+      List<EpochSummary> earlier,
+      List<EpochSummary> present) {
+    ProvedStays proved = new ProvedStays(hours.place());
+    for (RulesRun run : RulesRun.split(frames, earlier)) {
+      outline
+          .in(run.frame())
+          .ifPresent(area -> run.present().forEach(summary -> proved.see(area, summary)));
+    }
     for (RulesRun run : RulesRun.split(frames, present)) {
       Area area = outline.in(run.frame()).orElseThrow();
       clipped |= area.clipped();
       PlaceAnswers place = PlaceEstimator.answers(area, hours);
       for (EpochSummary summary : run.present()) {
         PlaceSample sample = requireNonNull(hours.at(summary.epoch()));
-        EpochEstimate estimate = PlaceEstimator.estimate(place, sample, summary);
+        proved.see(area, summary);
+        EpochEstimate estimate =
+            PlaceEstimator.estimate(place, sample, summary)
+                .ofShare(proved.share(plan.epochs(), sample));
         PresenceSum own = requireNonNull(estimate.own());
         addEpoch(
             summary.epoch(),

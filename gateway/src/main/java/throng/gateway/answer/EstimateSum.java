@@ -20,6 +20,10 @@ final class EstimateSum {
   private long below;
   private long above;
   private long reached;
+
+  /** The epochs whose numbers may lack anybody, so that only the others bound them. */
+  private long unproved;
+
   private Grounds grounds = Grounds.NONE;
 
   // The highest value, and the highest of each end of the ranges.
@@ -33,7 +37,7 @@ final class EstimateSum {
   /** Takes the area's coverage in that epoch. */
   void add(EpochEstimate estimate, double coverage) {
     Approximation present = estimate.present();
-    double share = Math.min(1, coverage / estimate.grounds().admitted());
+    double share = Math.min(estimate.proved(), coverage / estimate.grounds().admitted());
     epochs++;
     if (estimate.own() != null) {
       own.add(estimate.own());
@@ -42,11 +46,16 @@ final class EstimateSum {
     below += Math.round(present.below() * PARTS);
     above += Math.round(present.above() * PARTS);
     reached += Math.round(share * PARTS);
+    unproved += estimate.proved() == 0 ? 1 : 0;
     grounds = grounds.or(estimate.grounds());
     if (Double.isNaN(share) && grounds.basis() != Basis.COUNT) {
       grounds = grounds.or(Basis.UNKNOWN);
     }
-    addPeak(present.value(), present.low(), present.high(), present.high() / share);
+    addPeak(
+        present.value(),
+        present.low(),
+        present.high(),
+        estimate.proved() == 0 ? 0 : present.high() / share);
   }
 
   void add(EstimateSum later) {
@@ -56,6 +65,7 @@ final class EstimateSum {
     below += later.below;
     above += later.above;
     reached += later.reached;
+    unproved += later.unproved;
     grounds = grounds.or(later.grounds);
     addPeak(later.peak, later.peakLow, later.peakHigh, later.peakOfAll);
   }
@@ -95,7 +105,9 @@ final class EstimateSum {
   }
 
   @Nullable Estimate statedPeak(double min, double max) {
-    return epochs == 1 ? statedMean(min, max) : grounds.state(peak().holding(peakOfAll), min, max);
+    Approximation all =
+        peak().holding(Math.max(peakOfAll, (unproved == 0 ? peakHigh : peakHigh / reached())));
+    return epochs == 1 ? statedMean(min, max) : grounds.state(all, min, max);
   }
 
   @Nullable Estimate statedMean(double min, double max) {

@@ -23,6 +23,7 @@ final class PlaceEstimator {
   static EpochEstimate estimate(PlaceAnswers place, PlaceSample sample, EpochSummary summary) {
     PresenceSum own = PresenceSum.of(sample, place.errors());
     Basis basis = own.isBlank() ? Basis.BLANK : Basis.RELEASED;
-    return new EpochEstimate(own.estimate(), Grounds.of(basis, sample.k(), summary.totals()), own);
+    return new EpochEstimate(
+        own.estimate(), Grounds.of(basis, sample.k(), summary.totals()), own, 1);
   }
 }

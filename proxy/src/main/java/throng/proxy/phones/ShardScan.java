@@ -345,6 +345,7 @@ final class ShardScan {
       sources.addExpiredPhone(source);
     } else {
       next.add(rank, position, pack(source, 0), times(SILENT, heardTime, 0));
+      visits.await(rank);
     }
   }
 

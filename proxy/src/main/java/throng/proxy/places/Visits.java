@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -182,6 +183,11 @@ public final class Visits {
 
     private int nextRow;
 
+    /** The rows of the watched phones that are awaited, and the first that may yet be. */
+    private final BitSet awaited = new BitSet();
+
+    private int awaitedRow;
+
     private Step(
         Visits before, long epoch, PlaceIndex index, long carryMillis, LongPredicate shed) {
       this.shed = shed;
@@ -214,6 +220,17 @@ public final class Visits {
     public void see(long phone, int longitudeE7, int latitudeE7, boolean moving, boolean fresh) {
       if (batch.add(phone, longitudeE7, latitudeE7, moving, fresh)) {
         batch.drain(index, this::watch);
+      }
+    }
+
+    /** Takes each phone whose silence may be its source's fault, in the same rising order. */
+    public void await(long phone) {
+      long[] rows = before.watched;
+      while (awaitedRow < rows.length && WatchedPhone.phone(rows, awaitedRow) < phone) {
+        awaitedRow += WatchedPhone.length(rows, awaitedRow);
+      }
+      if (awaitedRow < rows.length && WatchedPhone.phone(rows, awaitedRow) == phone) {
+        awaited.set(awaitedRow);
       }
     }
 
@@ -250,7 +267,7 @@ public final class Visits {
     private void missUpTo(long phone) {
       for (; nextPhone < phone; advance()) {
         current.load(before.watched, nextRow);
-        if (current.miss(shed.test(nextPhone))) {
+        if (current.miss(shed.test(nextPhone), awaited.get(nextRow))) {
           current.save(watched);
         }
       }

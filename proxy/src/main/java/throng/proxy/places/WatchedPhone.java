@@ -64,7 +64,9 @@ final class WatchedPhone {
     /** Overload keeps it out of this epoch's counts. */
     SHED,
     /** It was at rest, and has been silent for longer than a stay outlasts. */
-    ASLEEP
+    ASLEEP,
+    /** The same, but its source is failing. It is not present, and what it has proved stands. */
+    AWAITED
   }
 
   private final PlaceIndex index;
@@ -182,10 +184,20 @@ final class WatchedPhone {
         fresh || moving ? Sign.SHOWN : Sign.NONE);
   }
 
-  /** Whether a phone with no position is still watched: it is for a while, if it was at rest. */
-  boolean miss(boolean shed) {
+  /**
+   * Whether a phone with no position is still watched. If it was at rest, it is for a while, and
+   * for as long as it is shed or {@code awaited}.
+   */
+  boolean miss(boolean shed, boolean awaited) {
+    // Only one that was awaited is still watched after so long.
+    boolean waiting = awaited || (shed && silentSeconds > mostSilentSeconds);
     // A shed phone may well be reporting.
     silentSeconds += shed ? gapSeconds : elapsedSeconds;
+    if (waiting && !onTheMove() && silentSeconds > mostSilentSeconds) {
+      silentSeconds = mostSilentSeconds + 1;
+      moveTo(newSlot ? index.at(longitude, latitude, slot) : places, Sign.AWAITED);
+      return true;
+    }
     if (onTheMove() || silentSeconds > mostSilentSeconds) {
       moveTo(0, onTheMove() ? Sign.NONE : Sign.ASLEEP);
       return false;
@@ -206,7 +218,7 @@ final class WatchedPhone {
 
   /** Ends, continues and begins stays, in the order of their places. */
   private void moveTo(long now, Sign sign) {
-    if (now == places && stays == allCounted() && sign != Sign.SHED) {
+    if (now == places && stays == allCounted() && sign != Sign.SHED && sign != Sign.AWAITED) {
       return;
     }
     long before = places;
@@ -235,6 +247,12 @@ final class WatchedPhone {
 
   /** A stay after this step, from what it was; -1 if it is new. */
   private int continued(int place, int stay, Sign sign) {
+    if (sign == Sign.AWAITED) {
+      if (stay >= RATIONED) {
+        counter.doze(phone, place, stay == COUNTED);
+      }
+      return stay >= LONG_ENOUGH ? LONG_ENOUGH : 0;
+    }
     if (sign == Sign.SHED && stay == COUNTED) {
       counter.interrupt(phone, place);
       return LONG_ENOUGH;
@@ -246,9 +264,10 @@ final class WatchedPhone {
       return stay == COUNTED || (newSlot && counter.enter(phone, place, false)) ? COUNTED : stay;
     }
     int lasted = sign == Sign.SHED ? stay : stay + elapsedSeconds;
-    int seconds = stay < 0 || unseen ? 0 : Math.min(LONG_ENOUGH, lasted);
+    int seconds = stay < 0 || (unseen && stay < LONG_ENOUGH) ? 0 : Math.min(LONG_ENOUGH, lasted);
     long needed = index.minStayMillis(place);
-    // With no min_stay, a stay is waiting only if its phone was shed. It may have left since.
+    // With no min_stay, a stay is waiting only if its phone was shed or awaited. It may have left
+    // since.
     boolean waits = needed > 0 || stay >= 0;
     if (sign == Sign.SHED || (waits && (sign != Sign.SHOWN || seconds * 1000L < needed))) {
       return seconds;

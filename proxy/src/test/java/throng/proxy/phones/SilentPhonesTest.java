@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
@@ -12,6 +14,7 @@ import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Parameters;
+import throng.model.Place;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
 import throng.proxy.places.PlaceIndex;
@@ -29,6 +32,8 @@ class SilentPhonesTest {
 
   private final BufferPool pool = new BufferPool(Runnable::run);
   private Rules rules = PARAMETERS.initialRules();
+  private List<Place> places = List.of();
+  private int[] failing = {SOURCE};
   private PhoneTable table;
   private long epoch = 1000;
 
@@ -64,6 +69,23 @@ class SilentPhonesTest {
     assertThat(LongStream.range(0, 4).mapToObj(each -> scan())).endsWith(Found.MISSING);
   }
 
+  /** Its source fails for so many of the 40 epochs of silence. */
+  @ParameterizedTest
+  @CsvSource({"6, 40, 1", "6, 30, 0", "6, 0, 0", "2, 40, 0"})
+  void onlyAProvedStayOutlastsAFailureOfItsSource(int stayed, int fails, int presentAfter) {
+    String hall = "POLYGON ((10.04 45.04, 10.06 45.04, 10.06 45.06, 10.04 45.06, 10.04 45.04))";
+    places = List.of(new Place(1, "Hall", hall, Place.ALWAYS, Place.FOREVER, 300_000));
+    LongStream.range(0, 6L * stayed).forEach(each -> scan(LATITUDE));
+    LongStream.range(0, fails).forEach(each -> scan());
+    failing = new int[0];
+    LongStream.range(fails, 40).forEach(each -> scan());
+    assertThat(table.visits().tally().present(1)).isZero();
+
+    scan(LATITUDE);
+
+    assertThat(table.visits().tally().present(1)).isEqualTo(presentAfter);
+  }
+
   /** Scans the next epoch, with a report from its start for each latitude. */
   private Found scan(int... latitudes) {
     List<HeldParcel> parcels = List.of();
@@ -75,13 +97,13 @@ class SilentPhonesTest {
     }
     ScanContext context =
         new ScanContext(
-            new Terms(epoch++, rules, 1, Shedding.ALL, new int[] {SOURCE}),
+            new Terms(epoch++, rules, 1, Shedding.ALL, failing),
             PARAMETERS.epochs(),
             new Geography(
                 rules,
                 PARAMETERS.grid(rules),
                 PARAMETERS.motions(),
-                new PlaceIndex(PARAMETERS.epochs(), List.of())));
+                new PlaceIndex(PARAMETERS.epochs(), places)));
     EpochScanner.Output output =
         new EpochScanner(pool)
             .scan(context, List.of(new EpochScanner.Input(SHARD, table, parcels)), false);
