@@ -16,3 +16,5 @@
 **Tests.** In `LossesTest`: `aPartThatIsWrittenAnotherWayIsALossButBadRowsAmongGoodOnesAreNot` and `manyRowsThatOnlyLackAZoneAreALossWhereverTheyStand`. `rowsThatLackAValueAreNoLoss` holds the other side.
 
 **Limits.** Unreadable rows that stand among good ones are taken for bad rows. Each has its verdict, and the first 20 their causes.
+
+A single good row then hid such a part. `OddPart` now asks only that the unreadable rows outnumber the others by 100 ([feed-8](bug-feed-8-units-misread.md)).

@@ -30,8 +30,13 @@ if the whole degrees of the 100 rows above stand in other columns. `oddPositions
 `stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion` is expected to fail.
 
 The `v-late` tester, a model, broke that twice. Two rows from a new whole-degree square hid a swapped header, since they joined the rows that the next were compared with: 802 good rows were `outside`, with exit 0.
-And a line of words above ten short rows stopped a good file. Now the squares are fixed at the line of words, and rows that can't be read count only if none of the next 100 can be.
-`norDoRowsFromTheNextDegree` and `shortRowsBelowALineOfWordsStopNothingIfGoodOnesFollow` failed before that.
+And a line of words above ten short rows stopped a good file. Now the squares are fixed at the line of words (`norDoRowsFromTheNextDegree`, which failed before).
 
-A sample can always miss, but the service area is known. So 100 rows in turn that are `outside`, and would be inside if swapped, now give exit 1, whatever stands above them (`LossesTest`, `RealInputsIT`).
-That changes the exit code for a file that is swapped throughout, which was 0 with a hint.
+The next attempt let one readable row among 100 acquit the header, and counted any ten moved positions against it. The `v-est` tester, a model, broke both within minutes. A column that was blank in every 50th row
+lost 4,900 of 5,000 rows with exit 0, and speeds of 45 beside a latitude of 44.9 stopped a good file. `OddPart` is the one rule that replaced them: odd rows must outnumber the others in some stretch,
+by ten below a line of words and by 100 anywhere. Tests: `norDoesARowThatFitsNowAndThen`, `speedsThatLookLikeTheLatitudeAboveStopNothing`, `shortRowsAmongRowsWithNoFixStopNothing`.
+Ten unreadable rows in turn below a line of words still stop a file that goes on well. That is chosen: a stopped feed closes no epoch, and can be run again.
+
+A sample can always miss, but the service area is known. So such a part of rows that are `outside`, and would be inside if swapped, now gives exit 1, whatever stands above it (`LossesTest`, `RealInputsIT`).
+That changes the exit code for a file that is swapped throughout, which was 0 with a hint. Where latitude and longitude are nearly equal, true rows from the mirrored town do the same: Alexandria's, in a cluster for Cairo.
+A header that moves the position to other columns is still missed if all its rows are from another whole-degree square.

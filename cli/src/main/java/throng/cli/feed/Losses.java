@@ -20,14 +20,12 @@ final class Losses {
   private final int crowd;
   private final LongSet latePhones = new LongOpenHashSet();
   private final LongSet futurePhones = new LongOpenHashSet();
+  private final OddPart unread = new OddPart(MANY_ROWS);
+  private final OddPart swapped = new OddPart(MANY_ROWS);
   private long late;
   private long future;
   private long unwanted;
   private long withoutZone;
-  private long unreadInTurn;
-  private long firstUnreadLine;
-  private long swappedInTurn;
-  private long firstSwappedRow;
   private long lastLateMillis = Long.MIN_VALUE;
   private long firstFutureMillis = Long.MAX_VALUE;
   private Range<Long> crowdedTimes = Range.closedOpen(0L, 0L);
@@ -46,26 +44,22 @@ final class Losses {
   void noteRead(RowParser.Parsed row) {
     if (row instanceof RowParser.Invalid invalid) {
       withoutZone += invalid.flaw() == RowParser.Flaw.NO_ZONE ? 1 : 0;
-      if (invalid.flaw() != RowParser.Flaw.LACKING && unreadInTurn++ == 0) {
-        firstUnreadLine = invalid.line();
+      if (invalid.flaw() != RowParser.Flaw.LACKING) {
+        unread.addOdd(invalid.line());
       }
-    } else if (unreadInTurn < MANY_ROWS) {
-      unreadInTurn = 0;
+    } else {
+      unread.addOther();
     }
   }
 
   /** Notes a row that is outside the service area, and would be inside with lat and lon swapped. */
   void noteSwapped(Row row) {
-    if (swappedInTurn++ == 0) {
-      firstSwappedRow = row.number();
-    }
+    swapped.addOdd(row.number());
   }
 
   /** Notes a row in the service area. */
   void notePlaced() {
-    if (swappedInTurn < MANY_ROWS) {
-      swappedInTurn = 0;
-    }
+    swapped.addOther();
   }
 
   /** Notes a replay's {@link Replay#crowdedTimes}. */
@@ -115,15 +109,15 @@ final class Losses {
       throw new IOException(
           "%s rows are lost, since their times have no offset; give --zone".formatted(withoutZone));
     }
-    if (unreadInTurn >= MANY_ROWS) {
+    if (unread.isFound()) {
       throw new IOException(
-          "from line %s on, %s or more rows in turn could not be read, and are lost"
-              .formatted(firstUnreadLine, MANY_ROWS));
+          "from line %s on, %s or more rows could not be read, and are lost"
+              .formatted(unread.start(), MANY_ROWS));
     }
-    if (swappedInTurn >= MANY_ROWS) {
+    if (swapped.isFound()) {
       throw new IOException(
-          "from row %s on, %s or more rows in turn have lat and lon swapped, and are lost"
-              .formatted(firstSwappedRow, MANY_ROWS));
+          "from row %s on, %s or more rows seem to have lat and lon swapped, and are lost"
+              .formatted(swapped.start(), MANY_ROWS));
     }
     long lost =
         totals.sum(Verdict.LATE, Verdict.FUTURE)

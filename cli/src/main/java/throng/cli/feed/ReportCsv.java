@@ -105,7 +105,7 @@ final class ReportCsv {
         odd(fields, rows);
       }
     }
-    rows.settle();
+    rows.release();
   }
 
   /** Takes a line that is no plain row. */
@@ -137,7 +137,7 @@ final class ReportCsv {
       }
       rows.add(new Fields(header, row, line, cause));
     } else {
-      rows.settle();
+      rows.release();
       follow(next);
     }
   }

@@ -2,9 +2,7 @@ package throng.cli.feed;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.EvictingQueue;
-import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -22,17 +20,16 @@ import throng.client.input.ReportField;
  * until one reads like the rows above, so that none is sent by the wrong header.
  */
 final class UnknownHeaders {
-  /** So many rows with no good one among them are no longer a few bad ones. */
+  /** So many more rows in other columns than not are no longer a few bad ones. */
   private static final int MAX_UNLIKE = 10;
 
-  /** So many rows above show where the phones are, and so many below are looked at. */
+  /** So many rows above show where the phones are, and so many lines below are looked at. */
   private static final int SAMPLE_ROWS = 100;
 
   /** What a row shows of its columns. One that lacks a value or is from elsewhere shows nothing. */
   private enum Columns {
     SAME,
-    MOVED,
-    UNREADABLE,
+    OTHER,
     UNCLEAR
   }
 
@@ -58,10 +55,10 @@ final class UnknownHeaders {
   /** The line that may be a header, or 0. */
   private long suspect;
 
-  /** Where the phones are above the suspect, and what the rows below it have shown. */
+  /** Where the phones are above the suspect. */
   private Set<Square> seen = Set.of();
 
-  private final Multiset<Columns> below = EnumMultiset.create(Columns.class);
+  private OddPart unlike = new OddPart(MAX_UNLIKE);
 
   UnknownHeaders(Consumer<Fields> next) {
     this.next = next;
@@ -76,7 +73,7 @@ final class UnknownHeaders {
               .map(Square::of)
               .filter(square -> !square.equals(Square.NO_FIX))
               .collect(Collectors.toSet());
-      below.clear();
+      unlike = new OddPart(MAX_UNLIKE);
       next.accept(row);
     } else {
       add(row);
@@ -86,39 +83,32 @@ final class UnknownHeaders {
   /** Throws an {@link IllegalArgumentException} once the rows show that a suspect is a header. */
   void add(Fields row) {
     Columns columns = suspect == 0 ? Columns.SAME : columnsOf(row);
-    if (columns != Columns.MOVED && row.hasPosition()) {
-      above.add(row);
+    if (columns == Columns.OTHER) {
+      unlike.addOdd(row.line());
+    } else {
+      unlike.addOther();
+      if (row.hasPosition()) {
+        above.add(row);
+      }
     }
-    if (columns == Columns.SAME) {
-      suspect = 0;
-      passOn();
-      next.accept(row);
-      return;
-    }
-    held.add(row);
-    below.add(columns);
-    if (below.size() == SAMPLE_ROWS || below.count(Columns.MOVED) == MAX_UNLIKE) {
-      settle();
-    } else if (unlike() == 0) {
-      passOn();
-    }
-  }
-
-  /** Judges the suspect by the rows so far, at a header or at the end of the input. */
-  void settle() {
-    if (suspect != 0 && unlike() >= MAX_UNLIKE) {
+    if (unlike.isFound()) {
       throw new IllegalArgumentException(
           ("line %d seems to be a header, since the rows below it don't read like those above."
                   + " None of its names is known; feed that part apart, with --column")
               .formatted(suspect));
     }
-    suspect = 0;
-    passOn();
+    held.add(row);
+    if (columns == Columns.SAME || row.line() - suspect > SAMPLE_ROWS) {
+      release();
+    } else if (!unlike.mayHaveBegun()) {
+      passOn();
+    }
   }
 
-  /** A header that makes rows unreadable makes them all so. */
-  private int unlike() {
-    return below.contains(Columns.UNCLEAR) ? below.count(Columns.MOVED) : below.size();
+  /** Ends the doubt and passes on the rows that wait, as at a header or the end of the input. */
+  void release() {
+    suspect = 0;
+    passOn();
   }
 
   private void passOn() {
@@ -131,7 +121,7 @@ final class UnknownHeaders {
         || !isBlankOr(row, ReportField.TIME, RowParser::isTime)
         || !isBlankOr(row, ReportField.LAT, Header::isNumber)
         || !isBlankOr(row, ReportField.LON, Header::isNumber)) {
-      return Columns.UNREADABLE;
+      return Columns.OTHER;
     }
     if (seen.contains(Square.of(row))) {
       return Columns.SAME;
@@ -143,7 +133,7 @@ final class UnknownHeaders {
                 i ->
                     seen.contains(Square.of(numbers.get(i - 1), numbers.get(i)))
                         || seen.contains(Square.of(numbers.get(i), numbers.get(i - 1))));
-    return moved ? Columns.MOVED : Columns.UNCLEAR;
+    return moved ? Columns.OTHER : Columns.UNCLEAR;
   }
 
   private static boolean isBlankOr(Fields row, ReportField field, Predicate<String> readable) {

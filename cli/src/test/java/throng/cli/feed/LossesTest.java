@@ -92,16 +92,16 @@ class LossesTest {
       })
   void aPartThatIsWrittenAnotherWayIsALossButBadRowsAmongGoodOnesAreNot(String row)
       throws IOException {
-    read((GOOD + (row + "\n").repeat(99)).repeat(3));
+    read(((row + "\n").repeat(99) + GOOD.repeat(99)).repeat(3));
     assertThatNoException().isThrownBy(() -> losses.check(totals));
-    read(GOOD + (row + "\n").repeat(100) + GOOD);
+    read(GOOD + ((row + "\n").repeat(49) + GOOD).repeat(3) + GOOD.repeat(200));
     assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("line 3");
   }
 
   @Test
   void aPartWithLatAndLonSwappedIsALossButPhonesThatRoamThereAreNot() {
     for (int row = 1; row <= 1000; row++) {
-      if (row % 100 == 0) {
+      if (row % 2 == 0) {
         losses.notePlaced();
       } else {
         losses.noteSwapped(new Row(row, row, 0, false, 10, 45, 0, 0));

@@ -81,9 +81,24 @@ class UnknownHeadersTest {
         .withMessageContaining("line 99");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"b,1799168403\n", "n,1799168403,0,0,0,0\nb,1799168403\n"})
-  void shortRowsBelowALineOfWordsStopNothingIfGoodOnesFollow(String odd) throws IOException {
+  @Test
+  void norDoesARowThatFitsNowAndThen() {
+    String wider = "007,1799168403,45.5,10.25,1.5,90,7\n".repeat(49) + ROW;
+    String below = "numero,ora,nord,est,v,rotta,cella\n" + wider.repeat(3);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(HEADER + ROW + below))
+        .withMessageContaining("line 3");
+  }
+
+  @Test
+  void speedsThatLookLikeTheLatitudeAboveStopNothing() throws IOException {
+    String south = "a,1799168403,44.9,10.25,5,90\n".repeat(7) + "a,1799168403,44.9,10.25,45,90\n";
+    assertThat(read(HEADER + ROW + WORDS + south.repeat(20))).hasSize(162);
+  }
+
+  @Test
+  void shortRowsAmongRowsWithNoFixStopNothing() throws IOException {
+    String odd = "n,1799168403,0,0,0,0\nb,1799168403\n";
     for (String above : List.of(ROW, "x,1799168403,40.7,-74,0,0\n")) {
       String csv = HEADER + above + WORDS + odd.repeat(20) + ROW.repeat(200);
       assertThat(read(csv)).hasSize((int) csv.lines().count() - 1).endsWith(REPORT);
