@@ -162,7 +162,8 @@ final class Expectation {
         VisitorScan.parts(epochs, samples).stream().map(VisitorScan::visitors).toList();
     Collection<Numbers> others =
         Maps.filterKeys(present, epoch -> !samples.containsKey(epoch)).values();
-    check("the method", method, parts.size() == 1 && others.isEmpty() ? "distinct" : "visits");
+    boolean distinct = parts.size() == 1 && others.isEmpty() && window.last() <= window.newest();
+    check("the method", method, distinct ? "distinct" : "visits");
     Numbers sum = parts.stream().reduce(Numbers.ZERO, Numbers::plus);
     Numbers peak = highest(present.values());
     double min = Math.max(highest(parts).min(), peak.min());
