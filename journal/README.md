@@ -190,6 +190,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-31: a paused proxy appended a change after its time](bug-ops-31-a-paused-proxy-backdates-a-change.md)
 - [ops-32: a gateway that ran through a restore kept a key that nobody could revoke](bug-ops-32-a-gateway-keeps-an-abandoned-catalog.md)
 - [ops-33: `set retention` failed while storage was full](bug-ops-33-set-fails-while-storage-is-full.md)
+- [ops-34: an operator's folder kept changes that a restore gave up](bug-ops-34-a-folder-keeps-abandoned-changes.md)
+- [ops-35: release 0.3.0 dropped the parts of a change that it does not know](bug-ops-35-mixed-releases-drop-changes.md)
 
 ### Coverage
 

@@ -43,6 +43,11 @@ public record Revocations(Set<String> names, Set<String> keys) {
         catalog.changes());
   }
 
+  /** Whether {@link #applyTo} changes a catalog. */
+  public boolean addTo(Catalog catalog) {
+    return !applyTo(catalog).equals(catalog);
+  }
+
   /** The revoked names that a catalog has as nodes. */
   public List<String> nodesIn(Catalog catalog) {
     return catalog.nodes().stream().map(Node::name).filter(names::contains).toList();

@@ -104,7 +104,7 @@ public final class AdminClient implements Closeable {
   private Current current(List<Member> proxies) throws IOException {
     Revocations revocations = Revocations.of(knownCatalog());
     Current current = CatalogReader.of(this, proxies);
-    while (!revocations.applyTo(current.catalog()).equals(current.catalog())) {
+    while (revocations.addTo(current.catalog())) {
       Catalog next =
           revocations.applyTo(current.catalog()).withVersion(current.catalog().version() + 1);
       current = insist(Member::ready, AdminProtocol.PROPOSE, next);
@@ -121,6 +121,8 @@ public final class AdminClient implements Closeable {
     Catalog before = known.getAndUpdate(old -> old.version() < catalog.version() ? catalog : old);
     if (before.version() < catalog.version()) {
       ClusterFolder.remember(dir, catalog);
+    } else if (Revocations.of(catalog).addTo(before)) {
+      signedCatalog.expectRival();
     }
     return current;
   }
@@ -130,11 +132,15 @@ public final class AdminClient implements Closeable {
     List<Member> members = ask(knownCatalog().nodes());
     List<Member> proxies = new ClusterStatus(members).nodes(Role.PROXY);
     long newest = proxies.stream().mapToLong(AdminClient::version).max().orElseThrow();
-    if (newest > knownCatalog().version()
-        || (newest < knownCatalog().version() && proxies.stream().allMatch(Member::ready))) {
+    long known = knownCatalog().version();
+    if (newest > known
+        || (known > Catalog.FIRST_VERSION && proxies.stream().allMatch(Member::ready))) {
       try {
-        members = ask(current(proxies).catalog().nodes());
-      } catch (IOException ledgerNotUp) {
+        Catalog live = current(proxies).catalog();
+        if (newest != known || live.version() != known) {
+          members = ask(live.nodes());
+        }
+      } catch (IOException | IllegalArgumentException ledgerNotUp) {
         // A proxy gives the catalog only once its ledger is up. Its status says what it waits for.
       }
     }
@@ -171,6 +177,7 @@ public final class AdminClient implements Closeable {
     int redrafts = 0;
     while (true) {
       Catalog proposal = edit.apply(current).build();
+      OldProxyCheck.check(this, current.catalog(), proposal);
       try {
         current = propose(proposal);
       } catch (IllegalArgumentException refused) {

@@ -5,24 +5,75 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
+import throng.model.Manifest;
 import throng.model.Parameters;
+import throng.model.Revocations;
 import throng.model.Signed;
 
-/** Chooses the catalog that a restored cluster goes on with, so that nothing is taken back. */
+/**
+ * Chooses the catalog that a restored cluster goes on with, so that nothing is taken back and no
+ * stored epoch changes.
+ */
 final class CatalogChoice {
-  private CatalogChoice() {}
+  /** Earlier releases may have sealed by settings that they never published. */
+  private static final int FIRST_PUBLISHED_RULES = 3;
+
+  /** The newest of some epochs, and the catalog that was published with them. */
+  private record History(Manifest newest, Catalog catalog) {}
+
+  private final Catalog known;
+  private final StorageHeads storage;
+  private final Parameters parameters;
+  private final List<History> histories = new ArrayList<>();
+
+  /** The folder's rival, if that is of the backup's history. */
+  private final Optional<Signed> rival;
 
   /**
-   * The newest of the signed catalogs. Throws unless the cluster will then have all that any of
-   * them has, or the operator's settings.
+   * Takes the catalog in the operator's settings and the folder's rival to it, and the backup's
+   * newest manifest and catalog.
    */
-  static Optional<Signed> newest(
-      List<Signed> signed, Catalog known, StorageHeads storage, Parameters parameters)
-      throws IOException {
-    List<Catalog> all = new ArrayList<>(signed.stream().map(StorageHeads::catalogIn).toList());
-    long newestSigned = all.stream().mapToLong(Catalog::version).max().orElse(0);
-    all.add(known);
+  CatalogChoice(
+      Catalog known,
+      Optional<Signed> rival,
+      StorageHeads storage,
+      Parameters parameters,
+      Manifest backedUp,
+      @Nullable Signed saved) {
+    this.known = known;
+    this.storage = storage;
+    this.parameters = parameters;
+    this.rival =
+        rival
+            .filter(each -> Revocations.of(StorageHeads.catalogIn(each)).addTo(known))
+            .filter(each -> saved == null || areOfOneHistory(each, saved, parameters));
+    histories.add(
+        new History(backedUp, saved == null ? known.asCreated() : StorageHeads.catalogIn(saved)));
+    Optional<Catalog> live =
+        storage.signedCatalog().map(StorageHeads::catalogIn).filter(each -> !wasGivenUp(each));
+    Optional<Manifest> stored = storage.signedManifest().map(StorageHeads::manifestIn);
+    if (live.isPresent() && stored.isPresent()) {
+      histories.add(new History(stored.get(), live.get()));
+    }
+  }
+
+  /**
+   * The newest of the signed catalogs, but for those that an earlier restore gave up. Throws unless
+   * the cluster will then have all that the others and the operator's settings have, and all that
+   * any has revoked.
+   */
+  Optional<Signed> newest(List<Signed> signed) throws IOException {
+    List<Signed> kept =
+        Stream.concat(signed.stream(), rival.stream())
+            .filter(each -> !wasGivenUp(StorageHeads.catalogIn(each)))
+            .toList();
+    List<Catalog> all = new ArrayList<>(kept.stream().map(StorageHeads::catalogIn).toList());
+    if (!wasGivenUp(known)) {
+      all.add(known);
+    }
     all.sort(Comparator.comparingLong(Catalog::version));
     for (int i = 1; i < all.size(); i++) {
       if (!all.get(i).mayFollow(all.get(i - 1), parameters)) {
@@ -32,13 +83,54 @@ final class CatalogChoice {
                 + " one's data/, and restore from an operator's folder as it was before them");
       }
     }
-    if (known.version() > newestSigned
+    Optional<Signed> newest = StorageHeads.newestCatalog(kept.stream());
+    Optional<Catalog> chosen = newest.map(StorageHeads::catalogIn);
+    boolean onlyInSettings =
+        wasGivenUp(known)
+            ? revokesMoreThan(chosen)
+            : known.version() > chosen.map(Catalog::version).orElse(0L);
+    if (onlyInSettings
         && storage.tips().values().stream().anyMatch(tip -> tip.catalogInUse() < known.version())) {
       throw new IOException(
           "this folder knows of later changes to nodes, keys or places than the backup or the"
               + " servers do. Copy every node's settings.json out of the cluster's folder again,"
-              + " restart the nodes, and restore again");
+              + " restart the nodes, and restore again. If those were never told of them, restore"
+              + " from the cluster's folder, and then run 'throng status' from this one");
     }
-    return StorageHeads.newestCatalog(signed.stream());
+    return newest;
+  }
+
+  /** Without a signed catalog, nodes go by their settings, in which any key may be good. */
+  private boolean revokesMoreThan(Optional<Catalog> chosen) {
+    Revocations revoked = Revocations.of(known);
+    return chosen
+        .map(revoked::addTo)
+        .orElse(!revoked.names().isEmpty() || !revoked.keys().isEmpty());
+  }
+
+  private static boolean areOfOneHistory(Signed one, Signed other, Parameters parameters) {
+    Catalog first = StorageHeads.catalogIn(one);
+    Catalog second = StorageHeads.catalogIn(other);
+    return first.mayFollow(second, parameters) || second.mayFollow(first, parameters);
+  }
+
+  /** Whether the backup's history went on without a catalog. */
+  boolean wasGivenUp(Catalog catalog) {
+    return altersEpochs(catalog)
+        || rival
+            .map(StorageHeads::catalogIn)
+            .filter(live -> live.version() <= catalog.version())
+            .filter(live -> Revocations.of(live).addTo(catalog))
+            .isPresent();
+  }
+
+  private boolean altersEpochs(Catalog catalog) {
+    return histories.stream()
+        .anyMatch(
+            history ->
+                history.newest.rules(parameters).version() >= FIRST_PUBLISHED_RULES
+                    && catalog.version() >= history.catalog.version()
+                    && catalog.backdates(
+                        history.catalog, parameters.epochs(), history.newest.epoch()));
   }
 }

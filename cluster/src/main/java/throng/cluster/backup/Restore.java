@@ -187,17 +187,25 @@ public final class Restore implements Closeable {
         || (ahead && theirs.isPresent() && !holds(theirs.get().id()))) {
       throw anotherHistory();
     }
+    CatalogChoice choice =
+        new CatalogChoice(
+            known,
+            admin.signedCatalog().readRival(),
+            tips,
+            admin.parameters(),
+            head,
+            folder.index().catalog());
     Optional<Signed> catalog =
-        CatalogChoice.newest(
+        choice.newest(
             Stream.of(
                     Optional.ofNullable(folder.index().catalog()),
                     tips.signedCatalog(),
                     admin.signedCatalog().read())
                 .flatMap(Optional::stream)
-                .toList(),
-            known,
-            tips,
-            admin.parameters());
+                .toList());
+    if (choice.wasGivenUp(known)) {
+      progress.accept("this folder has changes that an earlier restore gave up; they are left out");
+    }
     List<Node> proxies = running(tips.catalog().nodes(Role.PROXY));
     if (ahead && admin.parameters().clock() == ClockSource.WALL && !proxies.isEmpty()) {
       throw new IOException(

@@ -11,6 +11,7 @@ import throng.model.Catalog;
 import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Output;
+import throng.model.Revocations;
 import throng.model.Signed;
 import throng.net.DurableFiles;
 
@@ -23,32 +24,62 @@ public final class SignedCatalogFile {
 
   private final Path folder;
   private final Path file;
+  private final Path rivalFile;
+  private volatile boolean rivalExpected;
 
   public SignedCatalogFile(Path operatorsFolder) {
     folder = operatorsFolder;
     file = folder.resolve("catalog");
+    rivalFile = folder.resolve("catalog.rival");
   }
 
   /** Nothing if it is missing or damaged; a restore then goes by the settings. */
   public Optional<Signed> read() throws IOException {
+    return read(file);
+  }
+
+  /**
+   * The last catalog that revoked more than this folder's, though its version was no higher. Either
+   * a restore gave the folder's up, or the cluster had lost its disks, and only a backup can tell.
+   */
+  public Optional<Signed> readRival() throws IOException {
+    return read(rivalFile);
+  }
+
+  /** Has {@link #refresh} look for a {@link #readRival rival}. */
+  public void expectRival() {
+    rivalExpected = true;
+  }
+
+  /** Fetches the catalog from storage, if the operator knows of one that is not here. */
+  public void refresh(AdminClient admin) throws IOException {
+    Catalog known = admin.knownCatalog();
+    long kept = read().map(SignedCatalogFile::version).orElse(Catalog.FIRST_VERSION);
+    if ((kept < known.version() || rivalExpected) && Files.isWritable(folder)) {
+      Optional<Signed> newest = StorageHeads.ask(admin, known).signedCatalog();
+      if (newest.isPresent()) {
+        Catalog stored = StorageHeads.catalogIn(newest.get());
+        if (stored.version() <= known.version() && Revocations.of(stored).addTo(known)) {
+          write(rivalFile, newest.get());
+        } else if (stored.version() > kept) {
+          write(file, newest.get());
+        }
+      }
+    }
+  }
+
+  private static Optional<Signed> read(Path from) throws IOException {
     try {
-      return Optional.of(FORMAT.read(Files.readAllBytes(file), Signed::read));
+      return Optional.of(FORMAT.read(Files.readAllBytes(from), Signed::read));
     } catch (NoSuchFileException | FormatException e) {
       return Optional.empty();
     }
   }
 
-  /** Fetches the catalog from storage, if the operator knows of a newer one than is here. */
-  public void refresh(AdminClient admin) throws IOException {
-    long kept = read().map(SignedCatalogFile::version).orElse(Catalog.FIRST_VERSION);
-    if (kept < admin.knownCatalog().version() && Files.isWritable(folder)) {
-      Optional<Signed> newest = StorageHeads.ask(admin, admin.knownCatalog()).signedCatalog();
-      if (newest.isPresent() && version(newest.get()) > kept) {
-        Output out = new Output();
-        newest.get().write(out);
-        DurableFiles.write(file, FORMAT.wrap(out.toByteArray()));
-      }
-    }
+  private static void write(Path to, Signed catalog) throws IOException {
+    Output out = new Output();
+    catalog.write(out);
+    DurableFiles.write(to, FORMAT.wrap(out.toByteArray()));
   }
 
   private static long version(Signed signed) {

@@ -1,19 +1,28 @@
 package throng.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.backup.StorageHeads;
+import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.SignedCatalogFile;
 import throng.model.Catalog;
 import throng.model.Node;
+import throng.model.Revocations;
 import throng.model.RuleChange;
 import throng.net.CallException;
+import throng.net.Settings;
 
 /** Changes of the catalog while time runs fast, storage is full, or a restore is under way. */
 class ChangesTest extends StubbedCluster {
@@ -89,6 +98,47 @@ class ChangesTest extends StubbedCluster {
     }
 
     assertThat(catalog.revoked()).containsExactly("feed");
+  }
+
+  @ParameterizedTest(name = "another operator revokes: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFolderThatIsAheadOfTheClusterKeepsItsCatalogAndARevocationBesideIt(boolean another)
+      throws IOException {
+    Catalog restored = catalog;
+    run("proxy-1", "proxy-2", "proxy-3", "storage-1");
+    shortenRetention();
+    shortenRetention();
+    Catalog ahead = catalog;
+    catalog = restored;
+
+    if (another) {
+      catalog = new Revocations(Set.of("feed"), Set.of()).applyTo(ahead.asCreated()).withVersion(3);
+      cluster.admin().status();
+    } else {
+      CertificateAdmin.revoke(dir, "feed");
+    }
+
+    SignedCatalogFile file = cluster.admin().signedCatalog();
+    assertThat(foldersCatalog()).isEqualTo(ahead);
+    assertThat(file.read().map(StorageHeads::catalogIn)).contains(ahead);
+    assertThat(file.readRival().map(StorageHeads::catalogIn)).contains(catalog);
+    assertThat(catalog.revoked()).containsExactly("feed");
+  }
+
+  private Catalog foldersCatalog() throws IOException {
+    return Settings.read(FolderResolver.operator(dir)).catalog();
+  }
+
+  @Test
+  void proxiesThatWouldDropAChangeAreNotAskedToTakeIt() throws IOException {
+    firstRelease = true;
+    run("proxy-1", "proxy-2");
+
+    assertThatIOException().isThrownBy(this::shortenRetention).withMessageContaining("upgrade");
+
+    assertThat(catalog.version()).isEqualTo(Catalog.FIRST_VERSION);
+    assertThat(cluster.admin().change(now -> CatalogDraft.after(now.catalog())).version())
+        .isEqualTo(2);
   }
 
   @Test

@@ -3,6 +3,7 @@ package throng.cluster.admin;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +19,15 @@ import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
+import throng.model.Signed;
 import throng.net.CallException;
 import throng.net.node.NodeServer;
 import throng.net.node.NodeStatus;
 import throng.net.node.Service;
+import throng.net.tls.Credentials;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Current;
+import throng.protocol.BackupProtocol;
 import throng.proxy.publishing.LedgerReconciler;
 
 /** A cluster's folder, and nodes for it that only keep a catalog and say how they are. */
@@ -32,6 +36,7 @@ abstract class StubbedCluster {
 
   @TempDir Path dir;
   private final List<NodeServer> servers = new ArrayList<>();
+  private PrivateKey signingKey;
   LocalCluster cluster;
   volatile Catalog catalog;
   volatile boolean ledgerUp = true;
@@ -41,6 +46,9 @@ abstract class StubbedCluster {
   volatile String failedDisk = "";
 
   volatile long firstFreeSlot;
+
+  /** Whether nodes send no notes, as those of release 0.3.0. */
+  volatile boolean firstRelease;
 
   /** Sees each proposal before it is decided, and may refuse it. */
   volatile Consumer<Catalog> onProposal = proposal -> {};
@@ -52,6 +60,7 @@ abstract class StubbedCluster {
     Parameters parameters = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
     cluster = LocalCluster.create(dir, ClusterSpec.of(parameters).withNodes(3, 4, 2));
     catalog = cluster.admin().knownCatalog();
+    signingKey = Credentials.load(cluster.folder().node("proxy-1")).signingKey();
   }
 
   @AfterEach
@@ -74,10 +83,16 @@ abstract class StubbedCluster {
               context.router().answer(AdminProtocol.READ, request -> give(shown.get()));
               context.router().answer(AdminProtocol.PROPOSE, this::decide);
               context.router().answer(AdminProtocol.REOPEN, fed -> fed);
+              context.router().answer(BackupProtocol.TIP, request -> tipOf(shown.get()));
               return new Stub(name, shown);
             }));
     // A caller that was refused does not dial again for 50 ms. No real node starts so quickly.
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(60));
+  }
+
+  private BackupProtocol.Tip tipOf(Catalog shown) {
+    Signed signed = Signed.sign(shown.encode(), signingKey);
+    return new BackupProtocol.Tip(null, signed, shown.version(), true);
   }
 
   private Current decide(Catalog proposal) {
@@ -119,7 +134,8 @@ abstract class StubbedCluster {
           Epochs.NONE,
           shown.get().version(),
           true,
-          problems);
+          problems,
+          firstRelease ? null : List.of());
     }
 
     @Override

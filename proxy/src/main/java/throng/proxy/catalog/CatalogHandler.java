@@ -1,5 +1,7 @@
 package throng.proxy.catalog;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.concurrent.CompletableFuture;
 import throng.model.Catalog;
 import throng.model.Epochs;
@@ -138,6 +140,9 @@ public final class CatalogHandler {
     try {
       RuleChangeValidator.check(parameters, catalog.changes(), next.changes(), slot);
       CatalogValidator.checkChange(inForce, catalog, next, slot);
+      checkArgument(
+          catalog.withRulesOf(next).withVersion(next.version()).mayFollow(catalog, parameters),
+          "this would undo an earlier 'throng set'; upgrade the throng command on this machine");
       long latest = (slot + 1) * parameters.epochs().perSlot() - 1;
       return changesRules(catalog, next)
           ? new TimelyChange(new Change(next), latest)

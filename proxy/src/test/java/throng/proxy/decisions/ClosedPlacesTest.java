@@ -88,21 +88,17 @@ class ClosedPlacesTest {
   }
 
   @Test
+  void aCommandThatKnowsNothingOfSettingsCannotDropOne() {
+    propose(withLongerCarry());
+
+    assertThatThrownBy(() -> propose(catalog(3, SQUARE, "edge"))).hasMessageContaining("upgrade");
+
+    assertEverywhere(withLongerCarry());
+  }
+
+  @Test
   void serversWhoseManifestsBelieTheirCatalogTakeNoChangeBack() {
-    RuleChange was = RuleChange.initial(cluster.parameters);
-    RuleChange longer =
-        new RuleChange(
-            EPOCH, was.bounds(), was.k(), was.carryMillis() + 10_000, was.retentionMillis());
-    Catalog live =
-        propose(
-            new Catalog(
-                2,
-                first.nodes(),
-                first.places(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(longer)));
+    Catalog live = propose(withLongerCarry());
     countAndLoseTheLedger(false);
     Tip withheld = new Tip(tip(0).manifest(), null, null);
     cluster.storage.forEach(server -> cluster.archive.claim(server.name(), withheld));
@@ -140,6 +136,15 @@ class ClosedPlacesTest {
     cluster.world.runFor(20_000);
 
     assertEverywhere(catalog(othersStart ? 6 : 3, SQUARE, "edge"));
+  }
+
+  private Catalog withLongerCarry() {
+    RuleChange was = RuleChange.initial(cluster.parameters);
+    RuleChange longer =
+        new RuleChange(
+            EPOCH, was.bounds(), was.k(), was.carryMillis() + 10_000, was.retentionMillis());
+    return new Catalog(
+        2, first.nodes(), first.places(), List.of(), List.of(), List.of(), List.of(longer));
   }
 
   private void countAndLoseTheLedger(boolean changed) {
