@@ -187,6 +187,23 @@ class SlowNodeTest {
   }
 
   @Test
+  void evenWhileTheOthersAreBusyNowAndThen() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    World world = cluster.world;
+    String slow = follower(cluster, "");
+    String leader = cluster.ledger.leader();
+    String other = follower(cluster, slow);
+    world.delay(slow, 140);
+    for (int round = 0; round < 10; round++) {
+      world.delay(leader, other, 60);
+      world.runFor(300);
+      world.delay(leader, other, 0);
+      world.runFor(2700);
+      assertThat(round < 3 || !cluster.healthy()).as("round %d", round).isTrue();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "core-41: a follower's link that is too thin for a failover passes for well",
       withExceptions = AssertionError.class)

@@ -1,5 +1,7 @@
 package throng.proxy.peers;
 
+import com.google.common.primitives.Ints;
+
 /**
  * Whether one peer is slow: much slower than the others, now or lately. A thin link drains as soon
  * as it is spared, so a lag that lasts is remembered for a while.
@@ -12,6 +14,9 @@ final class Slowness {
   private static final double TOO_FAR = 2.0 / 3;
 
   private static final int TOO_FAR_TICKS = 25;
+
+  /** It stays too far while the others are slow too, for so long. */
+  private static final int BUSY_TICKS = 5;
 
   /** When all are slow the cause is load or distance, and passing one over would not help. */
   private static final int TIMES_SLOWER = 3;
@@ -53,7 +58,8 @@ final class Slowness {
   void tick(long lagMillis, long usualMillis, long limitMillis) {
     boolean slower = lagMillis > TIMES_SLOWER * usualMillis;
     lagging = slower && lagMillis >= limitMillis;
-    farTicks = slower && lagMillis >= TOO_FAR * limitMillis ? farTicks + 1 : 0;
+    boolean far = slower && lagMillis >= TOO_FAR * limitMillis;
+    farTicks = Ints.constrainToRange(farTicks + (far ? 1 : -1), 0, TOO_FAR_TICKS + BUSY_TICKS);
     owedTicks =
         lagging
             ? Math.min(owedTicks + REMEMBERED_TICKS, LASTING_TICKS)
