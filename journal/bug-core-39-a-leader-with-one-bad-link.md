@@ -18,7 +18,7 @@ The follower, which was sound, threw its old tables away when it heard of the de
 
 **Options that lost.** Copying the tables before the decision takes longer than the 15 s allow in a country. Handing the lead to a proxy that reaches both ends could pass it between those ends for ever, and does nothing for a link that is only slow.
 
-**Test.** `TwoHoldersTest.norWhenALeaderWithOneBadLinkSealsAndDies`, with a cut link and a slow one, and three and five proxies. All four cases failed before.
+**Test.** `TwoHoldersTest.norWhenALeaderWithOneBadLinkSealsAndDies`, with a cut link and a slow one, and three and five proxies. All four cases failed before. The tester's two scripts now lose nothing.
 
 **Cost.** In the first epoch after a live proxy is passed over, the sealer waits up to 0.7 s for those parcels. The standby keeps the epoch's rows until it has made its tables. Neither was measured.
 As for any standby, the epoch is decided even if the parcels take longer. And the tables must be made before the next epoch is sealed.

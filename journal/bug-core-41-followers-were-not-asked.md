@@ -13,12 +13,12 @@
 
 **Fix.** Every voter asks every storage server every 2 s (`StorageReach`), and every other voter's ledger port twice a second (`VoterReach`). It names one that has failed for 5 s.
 A proxy is also named once its round trips have been 200 ms, and three times the others', for 5 s. With 100 ms each way the tester had measured 14.2 s.
-At first those 5 s had to be unbroken. On a busy machine the others are slow now and then too, and the tester's script passed `status`. Such moments now only count against the rest (`evenWhileTheOthersAreBusyNowAndThen`).
+Moments in which the others are slow too don't start those 5 s again (`evenWhileTheOthersAreBusyNowAndThen`).
 
 **What is left.** A link that carries its follower's usual share, but not what a failover adds, delays nothing that is timed. Seeing it takes a probe as large as that load on every link, all the time. That was not built.
 `SlowNodeTest.aFollowerThatIsTooThinToStandInIsAProblem` is expected to fail.
 
-**Tests.** `CutOffServerTest.evenIfTheLeaderReachesIt` and `SlowNodeTest.soIsOneThatIsTooSlowToStandInForAnother`, which failed before, and `VoterReachTest`.
+**Tests.** `CutOffServerTest.evenIfTheLeaderReachesIt` and `SlowNodeTest.soIsOneThatIsTooSlowToStandInForAnother`, which failed before, and `VoterReachTest`. On real processes, `status --check` now fails in each of the first three cases.
 
 **Cost.** With 40 servers, each voter makes 20 more small calls a second, and keeps a connection to each. The CPU was not measured. A server that is down shows in every voter's problems.
 `status --check` fails for as long as one proxy is 100 ms or more from the others, each way, and they are near each other.
