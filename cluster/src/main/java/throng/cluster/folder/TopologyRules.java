@@ -195,14 +195,17 @@ public final class TopologyRules {
   }
 
   /**
-   * Why a cluster that has enough of a role's nodes would not with a new one, until that runs.
+   * Why a cluster that has enough of a role's nodes would not with a new one, until that runs. One
+   * that has too few, if only for a moment, may add one unless it would then need more.
    *
    * @param running the names of the nodes that answer now
    */
   public static Optional<String> whyTooSoon(
       Node newcomer, List<Node> before, List<Node> after, Set<String> running) {
     Role role = newcomer.role();
-    if (!enoughRun(role, before, running) || enoughRun(role, after, running)) {
+    boolean needsMore =
+        needed(role, relied(role, after).size()) > needed(role, relied(role, before).size());
+    if (enoughRun(role, after, running) || !(needsMore || enoughRun(role, before, running))) {
       return Optional.empty();
     }
     List<String> absent =

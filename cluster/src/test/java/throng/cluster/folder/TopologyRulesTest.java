@@ -108,6 +108,21 @@ class TopologyRulesTest {
     assertThat(TopologyRules.withVoters(after)).as("after another change").isEqualTo(after);
   }
 
+  @ParameterizedTest(name = "{0} of {1} answer")
+  @CsvSource({"4, 7, true", "3, 7, true", "5, 7, false", "3, 6, false", "2, 4, false"})
+  void noServerIsAddedThatRaisesTheMajorityOutOfReach(int answering, int of, boolean refused) {
+    List<Node> after =
+        SPEC.withNodes(3, of + 1, 1).nodes(7000).stream()
+            .filter(node -> node.role() == Role.STORAGE)
+            .toList();
+    Set<String> running = after.stream().limit(answering).map(Node::name).collect(toSet());
+
+    assertThat(
+            TopologyRules.whyTooSoon(after.get(of), after.subList(0, of), after, running)
+                .isPresent())
+        .isEqualTo(refused);
+  }
+
   @Test
   void aSpecListsAllOfItsProblems() {
     assertThatIllegalArgumentException()
