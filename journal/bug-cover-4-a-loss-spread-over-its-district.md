@@ -21,11 +21,17 @@ That left a loss spread over its tile, and over a district's unlisted tiles. A m
 
 | Phones | Lost | Off by over 0.02, before | At worst | Now | At worst | `null` |
 |---|---|---|---|---|---|---|
-| 400,000 | One side of a line | 36% | 0.21 | 0 | 0.019 | 39% |
-| | 3 km around a phone | 39% | 0.26 | 0.3% | 0.028 | 46% |
-| | 500 m around one | 8% | 0.05 | 0 | 0.010 | 6% |
-| | Every other phone | 0 | 0.015 | 0 | 0.014 | 0 |
-| | The same, ten minutes on | 0 | 0.015 | 0 | 0.018 | 9% |
+| 400,000 | One side of a line | 36% | 0.21 | 0 | 0.019 | 37% |
+| | 3 km around a phone | 39% | 0.26 | 0.3% | 0.028 | 45% |
+| | 500 m around one | 8% | 0.05 | 0 | 0.010 | 5% |
+| | Every other phone | 0 | 0.015 | 0 | 0.015 | 0 |
+| | The same, ten minutes on | 0 | 0.015 | 0 | 0.016 | 9% |
+| 4 million | One side of a line | 24% | 0.52 | 0 | 0.008 | 15% |
+| | 3 km around a phone | 52% | 0.54 | 0 | 0.018 | 46% |
+| | 500 m around one | 35% | 0.36 | 0.1% | 0.026 | 10% |
+| | Every other phone | 0 | 0.014 | 0 | 0.014 | 0.6% |
+
+The rows of 4 million are from before `Neighbours`. Many of the areas lie wholly on one side. Of those that cross the edge of a whole feed's loss, most get `null`: the `v-cover` tester, a model, found 93 to 100%.
 
 **Fix.** A manifest that lists a loss has version 4.
 
@@ -34,6 +40,7 @@ That left a loss spread over its tile, and over a district's unlisted tiles. A m
 | Tiles are chosen by how much the losses around them differ, and there is room for 1,024. In a country, the fullest tiles had taken every place. | `Contrasts`, `CoverageCloak` |
 | The sealer asks the holders for those tiles' cells, and splits a tile where that puts 20 phones right. | `CoverageBuilder`, `CellCensus`, `TileSplitter` |
 | Pieces are grouped by their shares before the cuts. The cuts alone took a few mixed pieces among hundreds for noise, so that more pieces made it worse: 44% off, against 22%. | `Parts` |
+| A tile takes the share of the 5 × 5 around it, unless its own clearly differs. Without that, `v-cover` found 0.92 on both sides of a thin district, for a true 0.83 and 1. | `Neighbours` |
 | An area whose coverage would depend on where in its patches the phones stand has none. | `CoverageDoubt` |
 
 **Privacy.** A region is listed only with k phones and a holdback. Its deviation is twice a tile's, so the four levels together show as much as one more number. A phone in a listed tile is in no quarter's number and no rest's, so
@@ -52,6 +59,16 @@ The checker works out the doubt by itself. It accepts either answer within a ten
 **Cost.** The nulls above, each of which takes the estimate too, for as long as the outage lasts. While phones are missing, sealing takes one more call and up to 0.3 s, and a manifest up to 6 kB in Halvern.
 Gateways allow for that, so a long question that is not cached asks for summaries two hours at a time, where it was 18.
 
-**What stays, and can't be fixed.** Two crowds in one cell, of which one is lost, give storage the same as one crowd that lost half. Telling them apart would name less than the minimum area, and `null` for both
+**Thin ground** is still the worst. With about 150 phones in a tile and a loss on one side of a line, these shares of the stated coverages were off by over 0.02.
+Each part of each district may hide 100 phones, and the doubt has no term for that.
+
+| Lost on one side | Without `Neighbours` | With | At worst |
+|---|---|---|---|
+| 6% | 37% | 12% | 0.036 |
+| 15% | 82% | 6% | 0.055 |
+| 30% | 65% | 0 | 0.019 |
+| All; two areas in three get `null` | 12% | 7% | 0.043 |
+
+**What can't be fixed.** Two crowds in one cell, of which one is lost, give storage the same as one crowd that lost half. Telling them apart would name less than the minimum area, and `null` for both
 would take every area's coverage in an even loss. `PlaceOfLossTest.aLossShowsInItsOwnPartOfACell` is expected to fail. A corner of about 200 phones that fared otherwise than its tile is within the holdback's noise in the same way.
 A missing phone is also placed where it last was, however the crowd has moved since.

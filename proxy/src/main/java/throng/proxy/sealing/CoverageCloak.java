@@ -128,9 +128,10 @@ final class CoverageCloak {
                     new Piece(district, new Patch(patch, all), phones, all, missing, noise.sd()));
               }
             });
-    shown.forEach(piece -> contrasts.add(piece, width));
+    List<Piece> pooled = width == 1 ? Neighbours.pool(grid, shown) : shown;
+    pooled.forEach(piece -> contrasts.add(piece, width));
     List<Piece> first =
-        shown.stream()
+        pooled.stream()
             .map(piece -> Map.entry(piece, rank(piece)))
             .sorted(Map.Entry.<Piece, Double>comparingByValue().reversed())
             .limit(most)

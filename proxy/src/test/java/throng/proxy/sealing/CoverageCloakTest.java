@@ -71,6 +71,29 @@ class CoverageCloakTest {
   }
 
   @Test
+  void aPartialLossInHalfOfAThinDistrictShowsInThatHalf() {
+    Box district = grid.districtBox(grid.district(grid.nearestTile(middle, middle)));
+    for (int i = 0; i < 40_000; i++) {
+      phones.add(
+          new Phone(
+              random.nextInt(district.west(), district.east()),
+              random.nextInt(district.south(), district.north())));
+    }
+    int half = (district.west() + district.east()) / 2;
+    Predicate<Phone> lost = phone -> phone.x > half && phone.y % 100 < 15;
+    EpochCoverage coverage = cloak(lost);
+
+    assertThat(
+            List.of(
+                new Box(district.west(), district.south(), half, district.north()),
+                new Box(half, district.south(), district.east(), district.north())))
+        .allSatisfy(
+            area ->
+                assertThat(Town.coverage(coverage, grid, area))
+                    .isCloseTo(truth(area, lost), within(0.02)));
+  }
+
+  @Test
   void aLiveCrowdInATilesCornerOutweighsTheEmptyGroundOfADeadTile() {
     Box tile = grid.tileBox(grid.nearestTile(middle, middle));
     town(tile.east() - 200 * METRE, tile.south() + 200 * METRE, 30, 9000);
