@@ -1,6 +1,6 @@
 # leak-7: positions that were refused as `sparse` are still used
 
-**Open. Five fixes were tried in the privacy study, and each shows more of one phone than the bug does.**
+**Open. Every rule that makes the refusal true shows more of one phone than the bug does.**
 
 **Found by** the `privacy` tester, a model.
 
@@ -46,6 +46,31 @@ and the ration would stop counting it, and all its neighbours, after six returns
 | Give the verdict only once the carry is over, and call a report `counted` if a later epoch or a place used it | It stores what is stored today, under another name. A lone visitor would be `counted`, where the promise is to refuse it. |
 | Drop only the carry | The same step of 20 shows in the next epoch's regions, once others come. Phones that report in turn might never make k. |
 
+## Why no other rule can do better
+
+Those five might only have been badly chosen, so a second attempt looked for what all rules share. Any rule refuses a phone that is alone in its tile, and counts it among 600 others.
+An observer with 600 phones of its own, which [privacy.md](../docs/privacy.md#what-is-left) allows for, can bring about either in any epoch. `SwitchObserver` takes them away for every other report of a phone that reports each 30 s, and has them back in the next epoch.
+If the refused position is dropped, the phone is then out of the counts for half of each minute, at times that the observer chose. The difference between the halves has none of the slow noise that hides a stay. No threshold comes into it.
+
+```sh
+./study RefusalStudy switching
+```
+
+| It reads | A refused position is | Sure of 5 minutes | An hour | 8 hours | Wrongly sure, of 150 |
+|---|---|---|---|---|---|
+| The tile's regions | **Carried, as shipped** | **0** | **0** | **0** | 0 |
+| | Not carried | 0 | 7% | 89% | 0.7% |
+| A named place's `present` | **Counted, as shipped** | **0** | **0** | **0** | 0 |
+| | Dropped | 0 | 7.5% | 90.5% | 0.7% |
+
+| Also not built | Why not |
+|---|---|
+| A threshold that opens high and closes low, so that a tile does not come and go | The observer's phones open and close it all the same. |
+| A holdback for each tile of a place, never under k, so that a sparse tile adds nothing | It would hide the switching in `present`. But each tile would hide about 66 phones, so a suburb of 36 thin tiles would be blank. It does nothing for `visits` or for the carry. |
+| Carry no phone at all, so that there is nothing to switch | Counts were [39% short](late-reports.md), and a phone that is not carried goes off and on by itself. |
+
+The same holds for `coverage`, where a phone's tile would be switched. That was not measured.
+
 **What was done.** feeds.md and privacy.md say what really happens.
 
-**Tests.** `RefusedPositionsTest` has one for the carry, one for places and one for coverage, all expected to fail. `ObserversTest.droppingPositionsAtExactlyKShowsTheLastPhoneAndKeepingThemDoesNot` keeps the observer working.
+**Tests.** `RefusedPositionsTest` has one for the carry, one for places and one for coverage, all expected to fail. `ObserversTest.droppingPositionsAtExactlyKShowsTheLastPhoneAndKeepingThemDoesNot` and `droppingRefusedPositionsLetsAnObserverSwitchAPhoneOffAndOn` keep the observers working.

@@ -20,7 +20,7 @@ import throng.proxy.places.Visits;
  * The observer knows every other report, and the tile has as many as suits it: with phones of its
  * own it can see to that.
  */
-final class RefusalObserver {
+final class RefusalObserver implements RefusalStudy.Observer {
   private static final int ELSEWHERE = 200;
   private static final int MAX_AROUND = 1500;
   private static final int AROUND_A_STEP = 16;
@@ -51,11 +51,14 @@ final class RefusalObserver {
             .mapToObj(users -> LongStream.generate(() -> key).limit(users).toArray())
             .map(keys -> Crowd.of(phones.grid, keys))
             .toList();
-    suburb = IntStream.of(0, others, others + 1).mapToObj(this::suburbWith).toList();
+    suburb =
+        IntStream.of(0, others, others + 1)
+            .mapToObj(users -> tally(index, ELSEWHERE + users))
+            .toList();
   }
 
-  /** The log odds that the phone stayed for so many steps, which it did if {@code made}. */
-  double observe(int steps, boolean made, long secret) {
+  @Override
+  public double observe(int steps, boolean made, long secret) {
     int around = Math.min(MAX_AROUND, AROUND_A_STEP * steps);
     IntPredicate claimed = step -> step >= around && step < around + steps;
     Claim cells =
@@ -127,9 +130,10 @@ final class RefusalObserver {
     }
   }
 
-  private PlaceTally suburbWith(int users) {
+  /** So many phones in the middle of the places. */
+  static PlaceTally tally(PlaceIndex index, int users) {
     Visits.Step scan = Visits.NONE.step(0, index, 0);
-    for (int phone = 0; phone < ELSEWHERE + users; phone++) {
+    for (int phone = 0; phone < users; phone++) {
       scan.see(phone, 0, 0, false, true);
     }
     return scan.finish().tally();

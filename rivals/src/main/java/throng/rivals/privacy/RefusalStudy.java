@@ -10,7 +10,10 @@ import throng.city.City;
 import throng.city.RoughPhones;
 import throng.city.Scenario;
 
-/** Prints what each {@link Refusal} shows of one phone, and how many reports it refuses. */
+/**
+ * Prints what each {@link Refusal} shows of one phone, and how many reports it refuses. With the
+ * argument {@code switching}, it prints only what a {@link SwitchObserver} learns.
+ */
 public final class RefusalStudy {
   private static final long SEED = PrivacyStudy.FIRST_SEED;
   private static final List<Integer> STAY_STEPS = List.of(30, 360, 2880);
@@ -27,9 +30,19 @@ public final class RefusalStudy {
   /** The median of the lowest of five normal numbers: any of a cell's five pools may release. */
   private static final double LOWEST_OF_FIVE = -1.13;
 
+  /** Tests a claim that a phone stayed. */
+  interface Observer {
+    /** The log odds that it stayed for so many steps, which it did if {@code made}. */
+    double observe(int steps, boolean made, long secret);
+  }
+
   private RefusalStudy() {}
 
   public static void main(String[] arguments) {
+    printSwitching(night(SIZES.get(0)));
+    if (List.of(arguments).contains("switching")) {
+      return;
+    }
     List<Phones> cities = SIZES.stream().map(RefusalStudy::night).toList();
     System.out.println(
         "| Rule | Others in the tile | Sure of 5 minutes | An hour | 8 hours | Wrongly sure |");
@@ -56,7 +69,7 @@ public final class RefusalStudy {
   }
 
   /** The percentage of claims of which the observer is sure. */
-  static double sure(RefusalObserver observer, int steps, boolean made, int trials) {
+  static double sure(Observer observer, int steps, boolean made, int trials) {
     return 100.0
         * IntStream.range(0, trials)
             .parallel()
@@ -65,9 +78,24 @@ public final class RefusalStudy {
         / trials;
   }
 
+  private static void printSwitching(Phones phones) {
+    System.out.println("| Reads | Refused positions | 5 minutes | An hour | 8 hours | Wrongly |");
+    System.out.println("|---|---|---|---|---|---|");
+    for (SwitchObserver.View view : SwitchObserver.View.values()) {
+      for (boolean drops : List.of(false, true)) {
+        System.out.printf("| %s | %s |", view, drops ? "dropped" : "kept");
+        printSure(new SwitchObserver(phones, view, drops));
+      }
+    }
+    System.out.println();
+  }
+
   private static void printLeak(Phones phones, Refusal rule, int others) {
-    RefusalObserver observer = new RefusalObserver(phones, rule, others);
     System.out.printf("| %s | %d |", rule.label, others);
+    printSure(new RefusalObserver(phones, rule, others));
+  }
+
+  private static void printSure(Observer observer) {
     double wrongly = 0;
     for (int steps : STAY_STEPS) {
       System.out.printf(" %.1f%% |", sure(observer, steps, true, TRIALS));

@@ -102,6 +102,16 @@ class ObserversTest {
   }
 
   @Test
+  void droppingRefusedPositionsLetsAnObserverSwitchAPhoneOffAndOn() {
+    Phones phones = RefusalStudy.night(400_000);
+    SwitchObserver dropped = new SwitchObserver(phones, SwitchObserver.View.PLACE, true);
+    SwitchObserver kept = new SwitchObserver(phones, SwitchObserver.View.PLACE, false);
+
+    assertThat(RefusalStudy.sure(dropped, 2880, true, 8)).isGreaterThan(50);
+    assertThat(RefusalStudy.sure(kept, 2880, true, 8)).isZero();
+  }
+
+  @Test
   @ExpectedToFail("leak-10: the holdback's noise averages out over weeks of the same habit")
   void aFortnightsHabitIsProvedNoMoreOftenThanOneStay() {
     new StayTrials(City.HALVERN, SEED, 400_000, 1, 1)
