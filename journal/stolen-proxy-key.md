@@ -27,4 +27,4 @@ from storage that there is a newer catalog, so it now refuses feeds meanwhile.
 ## The price
 
 A feed that reaches only one proxy does not start. A running feed keeps its list, however few answer. Two stolen keys win if they
-are most of a feed's old list, or at least as many as the honest proxies that answer.
+are [more than the honest proxies that answer](bug-leak-10-limits-of-privacy-and-keys.md).

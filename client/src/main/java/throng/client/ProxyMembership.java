@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -29,18 +30,35 @@ record ProxyMembership(long version, List<Node> proxies) {
    *
    * @param views one from each proxy that answers
    * @param allTried whether the others have failed, so that waiting would add no voice
+   * @param waited whether the others have had their time to disagree
    */
-  Optional<ProxyMembership> agreed(Collection<View> views, boolean allTried) {
+  Optional<ProxyMembership> agreed(Collection<View> views, boolean allTried, boolean waited) {
+    Map<ProxyMembership, Long> voices =
+        views.stream()
+            .flatMap(view -> supportedBy(view).stream())
+            .collect(groupingBy(membership -> membership, counting()));
     Comparator<Map.Entry<ProxyMembership, Long>> byVoices = Map.Entry.comparingByValue();
-    return views.stream()
-        .flatMap(view -> supportedBy(view).stream())
-        .collect(groupingBy(membership -> membership, counting()))
-        .entrySet()
-        .stream()
-        .max(byVoices.thenComparingLong(voices -> voices.getKey().version))
-        .filter(voices -> voices.getValue() >= FEWEST_VOICES)
-        .filter(voices -> allTried || Quorum.reached(voices.getValue(), proxies.size()))
+    return voices.entrySet().stream()
+        .max(byVoices.thenComparingLong(each -> each.getKey().version))
+        .filter(
+            most -> {
+              long against = most.getKey().against(voices);
+              return most.getValue() >= FEWEST_VOICES
+                  && most.getValue() > against
+                  && (allTried
+                      || (waited
+                          && Quorum.reached(most.getValue(), proxies.size())
+                          && against == 0));
+            })
         .map(Map.Entry::getKey);
+  }
+
+  /** The most voices that a list of other proxies has. */
+  private long against(Map<ProxyMembership, Long> voices) {
+    return Maps.filterKeys(voices, other -> !names(other.proxies).equals(names(proxies)))
+        .values()
+        .stream()
+        .reduce(0L, Math::max);
   }
 
   /** The list in a view, if it is newer than this. */

@@ -51,6 +51,9 @@ final class ProxyMetadata {
   /** The cluster follows a step of its clocks by one part in twenty, and this is a little more. */
   private static final int DRIFT_ONE_IN = 18;
 
+  /** Once two have answered, the others get so long. Else stolen keys could win by being quick. */
+  private static final long DISSENT_MILLIS = 1000;
+
   private static final int MAX_SHED_EPOCHS = 128;
 
   private final Loop loop;
@@ -71,6 +74,8 @@ final class ProxyMetadata {
   private volatile String lastFailure = "no answer";
   private boolean warned;
   private boolean closed;
+  private boolean waiting;
+  private boolean waited;
   private Map<Long, Integer> admitted = Map.of();
   private volatile Rules rules;
   private volatile List<RuleChange> changes = List.of();
@@ -124,6 +129,8 @@ final class ProxyMetadata {
     membership =
         new ProxyMembership(settings.catalog().version(), settings.catalog().nodes(Role.PROXY));
     shards = new Shards(membership.proxies());
+    // A proxy's own feeds can't be misled, since it calls no revoked name.
+    waited = settings.catalog().node(settings.name()).isPresent();
     rules = settings.catalog().rulesAt(settings.parameters(), Epochs.NONE);
   }
 
@@ -328,6 +335,10 @@ final class ProxyMetadata {
 
   private void review(Link tried) {
     tried.tried = true;
+    review();
+  }
+
+  private void review() {
     watchAll();
     Map<String, View> views = new HashMap<>();
     links.forEach(
@@ -336,8 +347,13 @@ final class ProxyMetadata {
             views.put(address.name(), link.view);
           }
         });
+    if (!waiting && !waited && views.size() > 1) {
+      waiting = true;
+      loop.schedule(DISSENT_MILLIS, this::stopWaiting);
+    }
     Optional<ProxyMembership> agreed =
-        membership.agreed(views.values(), links.values().stream().allMatch(link -> link.tried));
+        membership.agreed(
+            views.values(), links.values().stream().allMatch(link -> link.tried), waited);
     agreed.filter(next -> !next.equals(membership)).ifPresent(this::adopt);
     if (agreed.isPresent() || reached.isDone()) {
       for (Node proxy : membership.proxies()) {
@@ -353,6 +369,13 @@ final class ProxyMetadata {
       LOG.warn("no proxy answers this feed ({})", lastFailure);
     }
     warned = alone;
+  }
+
+  private void stopWaiting() {
+    waited = true;
+    if (!closed) {
+      review();
+    }
   }
 
   private void adopt(ProxyMembership next) {

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
@@ -67,13 +69,58 @@ class StolenKeyTest {
     assertCounts(naming(STOLEN, other, honest.get(0), honest.get(1), honest.get(2)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void twoThievesWhoAreMostOfTheSettingsDoNotWinByAnsweringFirst(int honestMillis) {
+    Catalog settings = withTwoThieves();
+    honest.forEach(proxy -> cluster.world.delay("a", proxy.name(), honestMillis));
+    cluster.world.setCatalog(settings);
+    Feed feed = cluster.feed("a");
+    cluster.world.await(feed.connected());
+    cluster.sendCrowd(feed, 500, cluster.world.nowMillis());
+    cluster.world.runFor(1000);
+
+    assertThat(leaked).isEmpty();
+    cluster.finish(feed);
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+  }
+
   @Test
-  @ExpectedToFail("leak-10: two thieves who are most of the proxies in old settings win the feed")
+  void twoThievesDoNotWinATieWithTwoHonestProxies() {
+    Catalog settings = withTwoThieves();
+    cluster.proxies.get(2).crash();
+    cluster.world.setCatalog(settings);
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(10_000);
+    assertThat(feed.connected()).isNotDone();
+
+    cluster.world.setCatalog(current);
+    cluster.proxies.get(2).start();
+    cluster.awaitReady();
+    assertCounts(feed);
+  }
+
+  @Test
+  void aPausedProxyHoldsUpAFeedsStartOnlyBriefly() {
+    cluster.proxies.get(2).pause();
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(1500);
+
+    assertThat(feed.connected()).isDone();
+  }
+
+  @Test
+  @ExpectedToFail("leak-10: two thieves win a feed with old settings that reaches no other proxy")
   void twoThievesWhoAreNotOutnumberedGetNoReport() {
+    assertCountsOnceTheHonestAreBack(withTwoThieves());
+  }
+
+  /** Settings in which only one proxy of three is still honest. */
+  private Catalog withTwoThieves() {
     Node other = proxy("also-stolen", 998);
     steal(STOLEN, FAR_AHEAD, STOLEN, other);
     steal(other, FAR_AHEAD, STOLEN, other);
-    assertCountsOnceTheHonestAreBack(naming(STOLEN, other, honest.get(0)));
+    return naming(STOLEN, other, honest.get(0));
   }
 
   @Test
