@@ -6,7 +6,7 @@
 
 **Cause.** Such reports get no notice, and a source without rows or phones was not judged at all.
 
-**Fix.** Coverage is unknown while an open source refuses most of its reports, and feeds that have lately closed left phones that have not come back (`NextRuns`).
+**Fix.** Coverage is unknown while an open source refuses most of its reports, or a short run all of them, and feeds that have lately closed left phones that have not come back (`NextRuns`).
 The ledger's recent decisions show those feeds. After that, the refusing source's `peak` remembers the number.
 
 | Option | Why not |
@@ -19,6 +19,7 @@ The ledger's recent decisions show those feeds. After that, the refusing source'
 **Tests.** `OtherRunsCoverageTest.aNextRunThatRefusesEveryReportMakesItUnknown` and `StaleReportsTest`, whose `oneRequestOfYesterdaysReportsChangesNothing` failed with the first fix.
 
 **Cost.** A new feed that refuses everything from its start, or a next run that starts over 128 epochs after the last, leaves its town at 0 and coverage 1: [nobody has heard](bug-cover-9-a-feed-of-refused-rows-reads-empty.md) of its phones.
+So does a feed of short runs, once they have refused everything for 128 epochs. A next run that refuses under half of its reports is not seen either.
 
 **What stays.** A feed closes for good, and another source sends only stale reports. The proxies get the same input from a broken next run, since such reports name no phone. Coverage is then unknown everywhere with nobody kept out.
 `StaleReportsTest.norOnceAnotherFeedHasClosedForGood` is expected to fail.

@@ -8,6 +8,7 @@ With no pause, and phones that report every 30 s, it read 0.64 for a true 0.32.
 **Cause.** A scan took every late report that was older than its phone's newest for a copy, once that phone had run out.
 
 **Fix.** Such a report is a copy only if its source is sending one: in that shard and epoch, a quarter or more of the phones that it gives notice of also have a report from it (`Copies`).
+Reports from any source will do for a phone whose last source is another, and still delivers. Without that, old reports that a second run sent again made switched-off phones missing (`oldReportsThatAnotherRunSendsAgainLowerNothing`).
 
 | Option | Why not |
 |---|---|
@@ -17,5 +18,5 @@ With no pause, and phones that report every 30 s, it read 0.64 for a true 0.32.
 
 **Tests.** `StaleReportsTest.aNextRunThatIsMinutesBehindLacksItsTown` failed before, and `soDoesOneThatIsBehindInOneOfItsTowns` is its variant.
 
-**Cost.** One more pass over a shard's reports, in an epoch that has such a notice. A mirror that is too late, or a copy of old reports alone, is no copy by this rule. Phones that have switched off are missing for as long as it gives notice of them, [which is too low](bug-cover-15-late-reports-lower-coverage.md).
+**Cost.** One more pass over a shard's reports, in an epoch that has such a notice. Another source's copy is not taken for one if under a quarter of its phones report in that epoch. Phones that have switched off are missing for as long as it gives notice of them, [which is too low](bug-cover-15-late-reports-lower-coverage.md).
 A source that sends a copy of one town while it is behind in another is still taken for a copy, unless the second is three times as large.

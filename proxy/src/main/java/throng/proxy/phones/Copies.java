@@ -8,13 +8,14 @@ import static throng.proxy.phones.SortedReports.high;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import throng.client.wire.Rows;
 
 /**
  * Tells a source whose late reports are a copy from one that has fallen behind. Many of a copy's
- * phones also have a report from it in the same epoch. Phones that are behind have none, unless
- * through another source.
+ * phones also have a report in the same epoch. Phones that are behind have none, unless through
+ * another source.
  */
 final class Copies {
   /** A phone that reports once in a default carry does so in one epoch of three. */
@@ -22,6 +23,8 @@ final class Copies {
 
   private final Int2IntOpenHashMap notices = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap ofReportingPhones = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap withOwnReports = new Int2IntOpenHashMap();
+  private final IntSet delivering = new IntOpenHashSet();
 
   /** Takes one shard's {@link SortedReports#words}. */
   Copies(long[] reports) {
@@ -33,17 +36,25 @@ final class Copies {
           reporting.add(high(reports[to + MOTION]));
         }
       }
+      delivering.addAll(reporting);
       for (int at = from; at < to; at += WORDS) {
         int source = high(reports[at + MOTION]);
         if (Rows.isNotice(high(reports[at + TIMES]))) {
           notices.addTo(source, 1);
-          ofReportingPhones.addTo(source, reporting.contains(source) ? 1 : 0);
+          ofReportingPhones.addTo(source, reporting.isEmpty() ? 0 : 1);
+          withOwnReports.addTo(source, reporting.contains(source) ? 1 : 0);
         }
       }
     }
   }
 
-  boolean sentBy(int source) {
-    return ONE_IN * ofReportingPhones.get(source) >= notices.get(source);
+  /**
+   * Whether a source's old notice of a phone is of a copy. Others' reports show that only while the
+   * phone's {@code last} source is another, and still delivers: else this one may be its next run.
+   */
+  boolean isCopy(int source, int last) {
+    boolean elsewhere = last != source && delivering.contains(last);
+    return ONE_IN * (elsewhere ? ofReportingPhones : withOwnReports).get(source)
+        >= notices.get(source);
   }
 }

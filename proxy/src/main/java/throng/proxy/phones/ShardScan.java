@@ -39,7 +39,9 @@ final class ShardScan {
   /** In place of a position's time: it has had no position for an hour. */
   private static final int NO_FIX = Integer.MIN_VALUE;
 
-  /** In place of a position's time: it has switched off, and only its last time is kept. */
+  /**
+   * In place of a position's time: it has switched off, and only its last time and source are kept.
+   */
   private static final int GONE = Integer.MIN_VALUE + 1;
 
   /** In place of a position's time: it was already silent in the epoch before. */
@@ -100,10 +102,10 @@ final class ShardScan {
       long times = table[at + TIMES];
       newest = ((int) times >> NOTICE_BITS) - ageMillis;
       known = high(times) != GONE;
+      source = high(table[at + MOTION]);
       if (known) {
         position = table[at + POSITION];
         velocity = (int) table[at + MOTION];
-        source = high(table[at + MOTION]);
         fixTime = high(times) - (high(times) > SILENT ? ageMillis : 0);
         heardTime = newest;
         noticed = Math.max(0, ((int) times & ((1 << NOTICE_BITS) - 1)) - ageEpochs);
@@ -229,7 +231,7 @@ final class ShardScan {
       if (time > phone.newest
           || phone.noticed > 0
           || phone.heardTime >= window.oldest()
-          || !copies.get().sentBy(high(reports[phone.notice + MOTION]))) {
+          || !copies.get().isCopy(high(reports[phone.notice + MOTION]), phone.source)) {
         phone.noticed = Math.max(phone.noticed, window.epochsOfNotice(rowTime));
         phone.newest = Math.max(phone.newest, time);
       }
@@ -260,7 +262,7 @@ final class ShardScan {
     } else if (phone.known && (fixTime != SILENT || isFailing(phone.source))) {
       miss(rank, last, phone.source, phone.heardTime);
     } else {
-      keepTime(rank, phone.newest);
+      keepTime(rank, phone.source, phone.newest);
     }
   }
 
@@ -323,7 +325,7 @@ final class ShardScan {
   private void keepOut(long rank, long position, int source, int heardTime, int noticed) {
     long cell = grid.cellAt((int) position, high(position));
     if (cell < 0 && position != NOWHERE) {
-      keepTime(rank, heardTime);
+      keepTime(rank, source, heardTime);
     } else {
       sources.addRefusedPhone(source, cell);
       next.add(rank, position, pack(source, 0), times(SILENT, heardTime, noticed));
@@ -337,7 +339,7 @@ final class ShardScan {
   private void miss(long rank, long position, int source, int heardTime) {
     long cell = grid.cellAt((int) position, high(position));
     if (cell < 0 && position != NOWHERE) {
-      keepTime(rank, heardTime);
+      keepTime(rank, source, heardTime);
       return;
     }
     sources.addAbsentPhone(source, cell);
@@ -350,9 +352,9 @@ final class ShardScan {
   }
 
   /** Keeps of a phone only what tells a late copy of its reports from a new one. */
-  private void keepTime(long rank, int heardTime) {
+  private void keepTime(long rank, int source, int heardTime) {
     if (context.terms().keepsGone() && heardTime >= window.oldestNoticed()) {
-      next.add(rank, 0, 0, times(GONE, heardTime, 0));
+      next.add(rank, 0, pack(source, 0), times(GONE, heardTime, 0));
     }
   }
 }

@@ -106,7 +106,8 @@ final class SourceHealth {
     interrupted = wall && !closed && (silence || hole);
     mayBeClosing = interrupted && says && !silence && !lossy && !refusesMore;
     phones = unshed(count.phones() + count.absentPhones() + count.refusedPhones());
-    boolean unheard = !closed && count.rows() < evidence.unnamed(id);
+    // A short run may have closed within its own epoch.
+    boolean unheard = closed ? count.rows() == 0 : count.rows() < evidence.unnamed(id);
     unheardRows = unheard ? evidence.unnamed(id) : 0;
   }
 

@@ -2,10 +2,13 @@ package throng.proxy.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.client.Feed;
+import throng.client.Report;
 
 /** Coverage when a source has nothing but reports that are minutes or hours old. */
 class StaleReportsTest extends TwoTowns {
@@ -66,6 +69,37 @@ class StaleReportsTest extends TwoTowns {
     Town.run(90_000, west, east, mirror);
 
     assertThat(afterFault()).allMatch(each -> each.coverage() == 1);
+  }
+
+  @Test
+  void oldReportsThatAnotherRunSendsAgainLowerNothing() {
+    start(cluster.feed("east"));
+    east.periodMillis = 10_000;
+    run(30_000);
+    List<Report> old =
+        cluster.sent.stream().map(each -> each.report).filter(r -> r.lon() == Town.EAST).toList();
+    east.phones = PHONES * 4 / 5;
+    run(55_000);
+    Feed copy = cluster.feed("copy");
+    old.forEach(each -> cluster.send(copy, each));
+    copy.finish();
+    run(50_000);
+
+    assertThat(afterFault()).map(east::coverage).allMatch(each -> each > 1 - DOUBT);
+  }
+
+  @Test
+  void shortRunsThatRefuseEveryReportMakeItUnknown() {
+    west = new Town(cluster, Town.WEST, PHONES, cluster.feed("west"));
+    for (int run = 0; run < 10; run++) {
+      Feed feed = cluster.feed("run " + run);
+      long time = cluster.world.nowMillis() - (run < 4 ? 0 : HOUR_MILLIS);
+      cluster.sendCrowd(feed, PHONES, time);
+      feed.finish();
+      Town.run(15_000, west);
+    }
+
+    assertThat(newest().coverage()).isNaN();
   }
 
   @Test
