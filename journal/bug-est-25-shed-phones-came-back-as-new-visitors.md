@@ -11,6 +11,9 @@ The checker's `VisitorScan` has the same rule.
 
 **Test.** `PlaceVisitorsTest.phonesThatAreTakenAgainAreNoNewVisitors`.
 
+**Found in that** by the `v-est` tester, a model. A crowd that took another's place during the overload was taken off too: 1,000 visitors read 549, where the release had 923.
+The rise now explains only the like of those who have been present since before the overload (`aCrowdThatTakesAnothersPlaceInAnOverloadIsNew`).
+
 **Option that lost.** Going by the shares alone would take real arrivals off in epochs of version 2, whose shed phones stayed in their places.
 
-**Cost.** The `count` of such closed windows changes. Where people only pass through, it lacks those who came while they were shed, as it lacks the others that were.
+**Cost.** The `count` of such closed windows changes. A crowd so small that the overload leaves it blank still counts again, as do some of one that others pass through meanwhile. It can't be told from a crowd that was replaced.

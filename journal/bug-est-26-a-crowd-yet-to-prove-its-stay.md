@@ -6,10 +6,11 @@
 
 **Cause.** The forecast started from the place's own count, which lacks them. From the cells it took only the change that vectors bring, which is none once they are inside.
 
-**Fix.** At a place with a `min_stay`, the range also holds all whom the cells put inside its outline, where those are clearly more than its own count.
+**Fix.** At a place with a `min_stay`, the range also holds all whom the cells may have inside its outline: half as many again as their range or the place's own reaches, up to their `max`.
+At first it did so only where the cells clearly had more than the place's own count. The `v-est` tester, a model, showed that this missed 300 who joined 1,000 (`soMayAFewWhoJoinACrowd`).
 
 **Test.** `PlaceForecastAnswerTest.aCrowdThatHasYetToProveItsStayMayDoSo`.
 
 **Option that lost.** Raising the value too would forecast a station's waiting passengers as staying, all day, as [est-16](bug-est-16-passers-by-forecast-as-present.md) did.
 
-**Cost.** Where many never stay long enough, `high` always holds them.
+**Cost.** The forecast's `high` of every such place is higher, by up to what the cells leave open.

@@ -25,3 +25,4 @@ And 1,000 people who replace 1,000 others while the proxies are down read 961, w
 
 **The margin again,** found by the `v-late` tester, a model. It had been mended in `count` alone, and the `estimate` was 1,779 (953 to 2,109) for 1,000. Both now go by `PeopleSum.kept`, and the test checks both.
 That takes off no more than the old shape last held: with 3,000 others in the margin, 8,000 visitors had a `count` of 4,949 (`thoseInTheMarginAreNewVisitors`).
+With a `min_stay`, `count` still had the crowd twice, as the `v-est` tester found: nobody is present in a new shape's first epoch. It now looks a `min_stay` on, as the estimate does (`aCrowdThatProvesItsStayAgainInANewShapeCountsOnce`).

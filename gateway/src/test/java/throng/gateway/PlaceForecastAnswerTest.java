@@ -158,6 +158,17 @@ class PlaceForecastAnswerTest {
     }
   }
 
+  /** The cells spread them beyond the station, and so don't show that it has more. */
+  @Test
+  void soMayAFewWhoJoinACrowd() {
+    StationCrowds station = new StationCrowds(1, 300_000).stay("staff", 1000, 0, ALWAYS);
+    station.standing = 1300;
+    station.standingLevel = 4;
+    station.publish(0, 40);
+
+    assertHolds(station.nextQuarter().at("/series/5"), 1300);
+  }
+
   @Test
   void arrivalsMayStopAndEndWithThePhonesThereAre() {
     StationCrowds station = new StationCrowds(1, 0);

@@ -325,6 +325,36 @@ class PlaceVisitorsTest {
     assertThat(people.get("count").asInt()).isBetween(3300, 3600);
   }
 
+  /** 30% are taken in epochs 35 to 40. */
+  @ParameterizedTest
+  @CsvSource({"33, 37", "38, 43"})
+  void aCrowdThatTakesAnothersPlaceInAnOverloadIsNew(int leaves, int comes) {
+    StationCrowds station =
+        new StationCrowds(1, 0)
+            .stay("first, taken", 150, 0, leaves)
+            .stay("first, shed", 350, 0, Math.min(35, leaves))
+            .stay("second, taken", 150, comes, ALWAYS)
+            .stay("second, shed", 350, Math.max(41, comes), ALWAYS);
+    station.publish(0, 35);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
+    station.publish(35, 41);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
+    station.publish(41, 58);
+
+    assertThat(station.ask(31, 58).at("/people/count").asInt()).isBetween(800, 1000);
+  }
+
+  @Test
+  void aCrowdThatProvesItsStayAgainInANewShapeCountsOnce() {
+    StationCrowds station =
+        new StationCrowds(1, 60_000).stay("all", 1000, 0, SLOT).stay("all", 1000, SLOT + 6, ALWAYS);
+
+    JsonNode people = visitorsIfRedrawnAs(station, new Bounds(10.065, 45.045, 10.1, 45.07));
+
+    assertNear(people, 1000, 0.08);
+    assertThat(people.get("count").asInt()).isBetween(800, 1000);
+  }
+
   @Test
   @ExpectedToFail("est-4: a crowd that came while the proxies were down is taken for the last one")
   void twoCrowdsOnEitherSideOfARestartAreBothCounted() {
@@ -340,10 +370,11 @@ class PlaceVisitorsTest {
   private static JsonNode visitorsIfRedrawnAs(StationCrowds station, Bounds bounds) {
     long moved = START / SLOT + 1;
     String ground = GatewayCluster.wkt(bounds);
+    Place old = station.named;
     station.cluster.publisher.change(
         List.of(
-            station.cluster.world.catalog().places().get(0).retiredAt(moved),
-            new Place(2, "Quay Station", ground, moved, Place.FOREVER)),
+            old.retiredAt(moved),
+            new Place(2, "Quay Station", ground, moved, Place.FOREVER, old.minStayMillis())),
         station.cluster.world.catalog().keys());
     station.publish(0, SLOT);
     station.place = 2;

@@ -33,6 +33,7 @@ final class StationCrowds {
   private record Stay(String crowd, int phones, long first, long end, boolean isVisit) {}
 
   final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  final Place named;
   private final List<Stay> stays = new ArrayList<>();
   private final SplittableRandom random;
 
@@ -53,12 +54,14 @@ final class StationCrowds {
   /** Those of them who stand in the station, as its cells show. */
   int standing;
 
+  /** The level of their region. From 4 on it reaches beyond the station. */
+  int standingLevel;
+
   StationCrowds(long seed, long minStayMillis) {
     random = new SplittableRandom(seed);
     String shape = GatewayCluster.wkt(GatewayCluster.STATION);
-    cluster.publisher.change(
-        List.of(new Place(1, "Quay Station", shape, Place.ALWAYS, Place.FOREVER, minStayMillis)),
-        cluster.world.catalog().keys());
+    named = new Place(1, "Quay Station", shape, Place.ALWAYS, Place.FOREVER, minStayMillis);
+    cluster.publisher.change(List.of(named), cluster.world.catalog().keys());
     cluster.publisher.placeBlocks = epoch -> List.of(block(epoch - START));
   }
 
@@ -83,7 +86,8 @@ final class StationCrowds {
         phones - driving - standing - 100);
     if (standing > 0) {
       long hall =
-          grid.regionOfCell(grid.nearestCell((int) grid.x(10.082), (int) grid.y(45.057)), 0);
+          grid.regionOfCell(
+              grid.nearestCell((int) grid.x(10.082), (int) grid.y(45.057)), standingLevel);
       objects.add(CloakedObjects.key(hall, Motions.STILL), standing);
     }
     if (driving > 0) {

@@ -21,9 +21,13 @@ final class VisitorScan {
   private final Epochs epochs;
   private final NavigableMap<Long, PlaceSample> samples;
 
+  /** By the epoch in which the admitted share rose. */
+  private final NavigableMap<Long, Long> retaken = new TreeMap<>();
+
   private VisitorScan(Epochs epochs, NavigableMap<Long, PlaceSample> samples) {
     this.epochs = epochs;
     this.samples = samples;
+    findRetaken();
   }
 
   /** The parts of a window, latest first. It is cut wherever the proxies lost their memory. */
@@ -102,8 +106,13 @@ final class VisitorScan {
   }
 
   private int retaken(PlaceSample x, PlaceSample y) {
-    long retaken = 0;
-    for (PlaceSample q : samples.subMap(x.epoch(), false, y.epoch(), true).values()) {
+    return retaken.subMap(x.epoch(), false, y.epoch(), true).values().stream()
+        .mapToInt(Long::intValue)
+        .sum();
+  }
+
+  private void findRetaken() {
+    for (PlaceSample q : samples.tailMap(samples.firstKey(), false).values()) {
       NavigableMap<Long, PlaceSample> earlier = samples.headMap(q.epoch(), false);
       PlaceSample p = earlier.lastEntry().getValue();
       if (q.admitted() > p.admitted()) {
@@ -118,11 +127,15 @@ final class VisitorScan {
                 .max()
                 .orElseThrow();
         int had = p.entry().present();
-        retaken +=
-            Math.min(Math.max(0, peak - had), p.top(Kind.PRESENT, had) * rise / p.admitted());
+        PlaceSample before =
+            earlier.descendingMap().values().stream()
+                .filter(sample -> sample.admitted() >= p.admitted() + rise)
+                .findFirst()
+                .orElseThrow();
+        int stayed = had == 0 ? 0 : (had + p.top(Kind.PRESENT, had)) / 2 - came(before, p);
+        retaken.put(q.epoch(), Math.max(0, Math.min(peak - had, stayed * rise / p.admitted())));
       }
     }
-    return (int) retaken;
   }
 
   private int mayCome(PlaceSample x, PlaceSample y) {

@@ -36,7 +36,7 @@ import throng.protocol.EpochSummary;
 record Forecaster(
     QuestionPlan plan, EpochSummary newest, Prediction predicted, ForecastInputs.Past past) {
   /** Cells spread some of a place's crowd beyond its walls. */
-  private static final double PACKED = 1.25;
+  private static final double PACKED = 1.5;
 
   Projection forecast() {
     return past.place() == null ? fromCells() : fromPlace(past.place());
@@ -143,11 +143,16 @@ record Forecaster(
    * cells show them, and not whether they will stay.
    */
   private double waiting(Approximation present) {
-    Approximation inside =
-        CellEstimator.estimate(plan.area(), predicted.at(newest.epoch()), newest).present();
-    double more = Math.max(0, inside.value() - present.high());
-    return Math.max(0, PACKED * inside.high() - present.value())
-        * Course.belief(more, present.above() * present.above());
+    long epoch = newest.epoch();
+    Counts counts = predicted.at(epoch);
+    EpochEstimate inside = CellEstimator.estimate(plan.area(), counts, newest);
+    long max =
+        counts.total(epoch).plus(plan.area().rest(newest.totals(), counts, epoch).total()).max();
+    double most =
+        Math.min(
+            PACKED * Math.max(present.high(), inside.present().high()),
+            (double) max / inside.grounds().admitted());
+    return Math.max(0, most - present.high());
   }
 
   private StraightLines straightLines(EpochEstimate now) {

@@ -40,11 +40,7 @@ final class PeopleSum {
    * @param left those who were in its last
    */
   private record Own(
-      Area outline,
-      PlaceAnswer visitors,
-      PlaceSample first,
-      Approximation there,
-      PlaceAnswer left) {}
+      Area outline, PlaceAnswer visitors, PlaceSample first, PlaceAnswer there, PlaceAnswer left) {}
 
   private final QuestionPlan plan;
   private final EntryEstimator entries = new EntryEstimator();
@@ -93,7 +89,7 @@ final class PeopleSum {
               outline,
               answers.visitors(from, to),
               first,
-              answers.presentOnceSettled(first, to).estimate(),
+              answers.presentOnceSettled(first, to),
               answers.present(requireNonNull(hours.last(from, to)))));
     }
   }
@@ -139,9 +135,7 @@ final class PeopleSum {
     for (int i = 0; i < places.size(); i++) {
       Own place = places.get(i);
       long there =
-          isFirst(place)
-              ? 0
-              : Math.round(kept(i, place.first.entry().present(), PlaceAnswer::count));
+          isFirst(place) ? 0 : Math.round(kept(i, place.there.count(), PlaceAnswer::count));
       count += place.visitors.count() - there;
       min = Math.max(min, (long) place.visitors.min());
       least = Math.max(least, place.visitors.count());
@@ -182,9 +176,9 @@ final class PeopleSum {
   private Approximation newcomers(int i) {
     Own place = places.get(i);
     Approximation all = place.visitors.estimate();
-    Approximation came = all.plusAlike(Approximation.normal(-place.there.value(), 0));
+    Approximation came = all.plusAlike(Approximation.normal(-place.there.estimate().value(), 0));
     Approximation either = sameGround(i) < MOSTLY ? came.holding(all) : came;
-    double kept = kept(i, place.there.value(), left -> left.estimate().value());
+    double kept = kept(i, place.there.estimate().value(), left -> left.estimate().value());
     return either.at(Math.max(0, all.value() - kept));
   }
 

@@ -74,7 +74,7 @@ final class VisitorWindow {
   private PlaceAnswer of(
       long had, PlaceSample until, long min, long max, Approximation seen, PlaceErrors errors) {
     long retaken = shedding.retaken(until, last);
-    long count = had + Math.max(0, flow.storedArrivals(until, last) - retaken);
+    long count = had + shedding.came(until, last);
     Approximation staying = first.present().estimate().max(last.present().estimate());
     double again = Math.min((double) retaken, Math.max(0, flow.arrivals(until, last).value()));
     Approximation counted =
