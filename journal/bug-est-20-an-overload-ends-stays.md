@@ -13,4 +13,6 @@
 **What is left.** The range looks back only to the hour's start. The hour before may expire first, and a closed answer must not change then. So it misses a crowd that came during an overload in the hour before, until that has stayed long enough.
 `PlaceVisitorsTest.theOverloadMayHaveEndedWithTheHourBefore` is expected to fail.
 
+So it is after [an outage](bug-est-27-a-fault-ends-stays.md).
+
 **Cost.** A shed phone stays in the proxies' memory of a place until the overload ends. One that left and came back meanwhile needs no new `min_stay`.

@@ -1,6 +1,6 @@
 # est-25: phones that were taken again after an overload were new visitors
 
-**Found by** the `t-clients` tester, a model.
+**Partly fixed.** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** 3,000 people sat in a named place through a minute of overload. Their `distinct` count was 5,052, in a window that ended before the next ladder. The estimate was as high.
 
@@ -16,4 +16,6 @@ The rise now explains only the like of those who have been present since before 
 
 **Option that lost.** Going by the shares alone would take real arrivals off in epochs of version 2, whose shed phones stayed in their places.
 
-**Cost.** The `count` of such closed windows changes. A crowd so small that the overload leaves it blank still counts again, as do some of one that others pass through meanwhile. It can't be told from a crowd that was replaced.
+**Cost.** The `count` of such closed windows changes.
+
+**What is left.** A crowd so small that the overload leaves it blank still counts again, as do some of one that others pass through meanwhile. It can't be told from a crowd that was replaced. `aSmallCrowdThatIsTakenAgainCountsOnce` is expected to fail.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is no trend at a named place. The city is large, so its total hides no mistake. */
 class PlaceForecastAnswerTest {
@@ -167,6 +168,17 @@ class PlaceForecastAnswerTest {
     station.publish(0, 40);
 
     assertHolds(station.nextQuarter().at("/series/5"), 1300);
+  }
+
+  @Test
+  @ExpectedToFail("est-26: the cells spread a small crowd too thin to show that it is inside")
+  void soMayASmallCrowdInAnEmptyPlace() {
+    StationCrowds station = new StationCrowds(1, 300_000);
+    station.standing = 200;
+    station.standingLevel = 4;
+    station.publish(0, 40);
+
+    assertHolds(station.nextQuarter().at("/series/5"), 290);
   }
 
   @Test

@@ -303,7 +303,7 @@ class PlaceVisitorsTest {
         .hasSizeLessThanOrEqualTo(10);
   }
 
-  /** 30% are taken in epochs 35 to 40. The others are back at once, or over three epochs. */
+  /** The shed phones are back at once, or over three epochs. */
   @ParameterizedTest
   @CsvSource({"5, 0, 0.05", "5, 1, 0.05", "32, 0, 0.05", "38, 0, 0.12"})
   void phonesThatAreTakenAgainAreNoNewVisitors(int from, int lag, double error) {
@@ -313,11 +313,7 @@ class PlaceVisitorsTest {
           .stay("shed " + third, 700, 0, 35)
           .stay("shed " + third, 700, 41 + lag * third, ALWAYS);
     }
-    station.stay("train", 500, 50, 53).publish(0, 35);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
-    station.publish(35, 41);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
-    station.publish(41, 58);
+    overloadAndEase(station.stay("train", 500, 50, 53));
 
     JsonNode people = station.ask(from, 58).get("people");
 
@@ -325,7 +321,26 @@ class PlaceVisitorsTest {
     assertThat(people.get("count").asInt()).isBetween(3300, 3600);
   }
 
+  @Test
+  @ExpectedToFail(
+      "est-25: a crowd that an overload leaves blank reads just as one that was replaced")
+  void aSmallCrowdThatIsTakenAgainCountsOnce() {
+    StationCrowds station =
+        new StationCrowds(1, 0).stay("taken", 60, 0, ALWAYS).stay("shed", 140, 0, 35);
+    overloadAndEase(station.stay("shed", 140, 41, ALWAYS));
+
+    assertThat(station.ask(31, 58).at("/people/count").asInt()).isLessThanOrEqualTo(200);
+  }
+
   /** 30% are taken in epochs 35 to 40. */
+  private static void overloadAndEase(StationCrowds station) {
+    station.publish(0, 35);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
+    station.publish(35, 41);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
+    station.publish(41, 58);
+  }
+
   @ParameterizedTest
   @CsvSource({"33, 37", "38, 43"})
   void aCrowdThatTakesAnothersPlaceInAnOverloadIsNew(int leaves, int comes) {
@@ -335,11 +350,7 @@ class PlaceVisitorsTest {
             .stay("first, shed", 350, 0, Math.min(35, leaves))
             .stay("second, taken", 150, comes, ALWAYS)
             .stay("second, shed", 350, Math.max(41, comes), ALWAYS);
-    station.publish(0, 35);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
-    station.publish(35, 41);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
-    station.publish(41, 58);
+    overloadAndEase(station);
 
     assertThat(station.ask(31, 58).at("/people/count").asInt()).isBetween(800, 1000);
   }
