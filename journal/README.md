@@ -216,7 +216,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-19: a late copy took a silent feed's phones, and closed](bug-cover-19-a-late-copy-takes-a-silent-feeds-phones.md)
 - [cover-20: feeds that send in batches kept coverage unknown after a restart](bug-cover-20-batches-keep-coverage-unknown.md)
 - [cover-21: a feed that died in a second outage read 0 at coverage 1](bug-cover-21-a-second-outage-forgets-a-new-feed.md)
-- [cover-22: a feed's next run that is minutes behind reads as a copy](bug-cover-22-a-rewound-run-reads-as-a-copy.md)
+- [cover-22: a feed's next run that was minutes behind read as a copy](bug-cover-22-a-rewound-run-reads-as-a-copy.md)
 - [cover-23: as a feed's second silence ended, a short count read whole](bug-cover-23-a-second-silence-ends-as-whole.md)
 
 ### Leaks and ways in

@@ -22,3 +22,10 @@ Marking each phone as missing for an hour keeps those that switched off during a
 
 **What stays.** A feed is back for 10 s, and half of its phones are still silent. They may report in the next 20 s, or never: the input is the same, and the truths are 0.5 and 1.
 Only null is right for both, and null is for every area at once, so each hiccup of one feed would take all estimates. It errs low. `CoverageLimitsTest.aFeedThatIsBackLacksNoPhonesThatHaveSwitchedOff` is expected to fail.
+
+**It can fail `chaos`.** Seed 6106, with `--duration 70s --faults kill,split,empty-disk,old-disk,mute,isolate,flipped-bit,torn-write,full-disk`, read 0.9939 for a true 1 in one epoch, seven after the unruly feed was muted for 4 s.
+The log has that feed failing from the mute on. By the code, about 85 of its phones are off at any time. They gather while it fails, and then show if the holdback's draw is small.
+`CoverageLimitsTest.norDoesOneThatWasCutOffOnceItsPhonesAreBack` shows the same in the simulation, and is expected to fail. It reads 0.876 both before and after the fix of [cover-23](bug-cover-23-a-second-silence-ends-as-whole.md).
+That fix may make it likelier after a second fault, since a source now stays steady; this was not measured.
+
+**To try.** A feed that is heard again knows how many of its reports were lost meanwhile, which would bound its missing phones. Today it forgets its counts of published epochs, so the bound is "any number".

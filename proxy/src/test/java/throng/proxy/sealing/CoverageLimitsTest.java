@@ -24,6 +24,24 @@ class CoverageLimitsTest extends TwoTowns {
     assertThat(east.coverage(newest())).isGreaterThan(1 - DOUBT);
   }
 
+  /** In the last epoch, every phone that is on has long been counted again. */
+  @Test
+  @ExpectedToFail(
+      value = "cover-1: so are those of a feed that was cut off, though all others are back",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatWasCutOffOnceItsPhonesAreBack() {
+    start(cluster.feed("east"));
+    east.periodMillis = 10_000;
+    east.churn = 24;
+    run(100_000);
+    cluster.proxies.forEach(proxy -> cluster.world.cut("east", proxy.name()));
+    run(23_000);
+    cluster.world.heal();
+    run(32_000);
+
+    assertThat(east.coverage(newest())).isGreaterThan(1 - DOUBT);
+  }
+
   @Test
   @ExpectedToFail(
       value = "cover-2: phones are not missed before their first late report comes",
@@ -93,6 +111,21 @@ class CoverageLimitsTest extends TwoTowns {
     run(60_000);
 
     assertThat(east.coverage(newest()) > DOUBT).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-9: nor are those of a next run, if they are under half of it",
+      withExceptions = AssertionError.class)
+  void soAreThoseThatANextRunRefuses() {
+    start(cluster.feed("east"));
+    east.feed.finish();
+    east.feed = cluster.feed("again");
+    east.spoil = RefusedReportsCoverageTest.Flaw.NO_PHONE;
+    east.spoiledPercent = 45;
+    run(80_000);
+
+    assertThat(east.coverage(newest()) > 0.55 + DOUBT).isFalse();
   }
 
   @Test
