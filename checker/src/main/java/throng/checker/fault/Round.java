@@ -33,7 +33,8 @@ record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
 
   /** Whether not one report may be lost. */
   boolean lossless() {
-    return blows.stream().anyMatch(blow -> blow.kind.inTurn() || LOSSLESS.contains(blow.kind));
+    return blows.stream().anyMatch(blow -> blow.kind.inTurn() || LOSSLESS.contains(blow.kind))
+        || (withinBudget() && blows.stream().allMatch(blow -> blow.kind == FaultKind.SLOW_LINK));
   }
 
   boolean losesLedger() {

@@ -34,6 +34,9 @@ public final class CoverageCheck {
 
   static final int FEWEST_PHONES = ScanCoverage.FEWEST_PHONES;
 
+  /** The loss of fewer phones that the proxies never heard leaves coverage known. */
+  private static final int FEWEST_UNHEARD = 80;
+
   private static final double LEAST_SHARE_COUNTED = 0.99;
 
   private final StoredObjects history;
@@ -101,7 +104,7 @@ public final class CoverageCheck {
             each -> findings.count("kept_out_while_warming_up", each.count(Presence.KEPT_OUT)));
     return phones.entrySet().stream()
         .limit(WARM_UP_EPOCHS)
-        .filter(epoch -> epoch.getValue().count(Presence.KEPT_OUT) > 0)
+        .filter(epoch -> epoch.getValue().count(Presence.KEPT_OUT) >= FEWEST_UNHEARD)
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }

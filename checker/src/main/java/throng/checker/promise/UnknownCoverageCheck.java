@@ -56,7 +56,10 @@ final class UnknownCoverageCheck {
         continue;
       }
       EpochCoverage coverage = totals.coverage();
-      lastCause = coverage.admitted() < EpochCoverage.WHOLE ? epoch : lastCause;
+      // Shedding may outlast its overload, but is no cause by itself.
+      if (coverage.admitted() < EpochCoverage.WHOLE && lastCause >= epoch - allowed) {
+        lastCause = epoch;
+      }
       if (coverage.reached() > 0) {
         long missing = coverage.districts().stream().mapToLong(each -> each.missing()).sum();
         lastKnownPhones =

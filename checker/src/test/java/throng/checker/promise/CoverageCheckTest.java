@@ -113,6 +113,13 @@ class CoverageCheckTest {
   }
 
   @Test
+  void sheddingIsNoCauseByItself() {
+    run.publish(6, 10_000, EpochCoverage.unknown(EpochCoverage.WHOLE - 1));
+
+    assertThat(brokenIfUnknown(7, 10_000)).containsExactly(Promise.P3);
+  }
+
+  @Test
   void afterALostLedgerItMayBeUnknownUntilTheCountIsBack() {
     run.publish(0, 10_000, EpochCoverage.FULL);
     TimeInterval lost = new TimeInterval(21_000, 22_000);
