@@ -40,6 +40,14 @@ A server with epochs and no catalog now stands for the first. That needed two wa
 and an emptied server takes no peer's manifest without it. A server is no witness if its newest manifest states other rules than its catalog, so storage can't lower k by withholding one.
 Nor is it with no catalog and epochs of an earlier release, which may have sealed by settings that it never published.
 
+**A regression,** found by the `v-core` tester, a model. One disk was left, with a damaged `catalog`. Its peers copied its epochs, all stood for the first catalog, and the live places were lost.
+Now a server without a catalog says so if it found one damaged, or if its settings have a later one than the first. While any does, none stands for the first (`ClosedPlacesTest.epochsThatHaveLostTheirCatalogAreNotTakenForTheFirstOnes`).
+It says that by an unsigned, empty catalog in its tip, which earlier releases take for none.
+
+**Left.** So if the cluster was never changed, and a storage server that has no catalog starts with old settings too, an empty ledger takes those. The servers' answers are the same as when the catalog is lost and the settings are right.
+Only the blocks of places could tell the two apart, which was not tried. `ClosedPlacesTest.oldSettingsOnAStorageServerTooAlterNoEpochOfAClusterThatWasNeverChanged` is expected to fail.
+The other way round, a `catalog` file that vanishes from every disk that is left goes unnoticed if all storage servers have their first settings. An empty ledger then goes back to the first places.
+
 **Options that lost.** Publishing the first catalog: nodes may list different addresses in it. Refusing whenever the live catalog is the first: an operator who no longer has those settings would have no way on.
 
 **Tests.** `ClosedPlacesTest`, `OldCatalogTest.anEmptiedServerTakesNoEpochWithoutItsCatalog`, and the gateway's `RestoreTest.aGatewayHandsOnNoManifestAheadOfItsCatalog`.

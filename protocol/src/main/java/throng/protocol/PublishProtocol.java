@@ -52,6 +52,8 @@ public final class PublishProtocol {
   /**
    * The newest manifest, catalog and notice that a server has.
    *
+   * @param catalog {@link #LOST_CATALOG} if it has none, but knows that there was a later one than
+   *     the first
    * @param unconfirmed it has just started, and its disk may be from before a restore
    */
   public record Tip(
@@ -63,6 +65,9 @@ public final class PublishProtocol {
       this(manifest, catalog, notice, false);
     }
   }
+
+  /** Nobody has signed it, so earlier releases take it for none. */
+  public static final Signed LOST_CATALOG = new Signed(new byte[0], new byte[64]);
 
   /** Lets a ledger that has lost its tail go on from what was published, not decide it again. */
   public static final RpcMethod<Empty, Tip> TIP =

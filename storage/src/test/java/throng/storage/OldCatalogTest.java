@@ -3,6 +3,8 @@ package throng.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +107,28 @@ class OldCatalogTest {
     cluster.world.runFor(30_000);
     assertThat(old.service().status().ready()).isTrue();
     assertThat(cluster.asProxy(old, PublishProtocol.TIP, Empty.VALUE).manifest()).isNotNull();
+  }
+
+  @ParameterizedTest(name = "its file is damaged: {0}")
+  @ValueSource(booleans = {true, false})
+  void aServerThatKnowsOfACatalogWhichItLacksSaysSo(boolean damaged) throws IOException {
+    assertThat(cluster.asProxy(old, PublishProtocol.TIP, Empty.VALUE).catalog()).isNull();
+    cluster.servers().stream().skip(1).forEach(SimMachine::crash);
+    if (damaged) {
+      give(old, catalog(2, List.of(ADDED), List.of()));
+      old.crash();
+      Files.write(old.disk().folder().resolve("catalog"), new byte[100]);
+    } else {
+      old.crash();
+      cluster.world.setCatalog(catalog(2, List.of(ADDED), List.of()));
+    }
+
+    old.start();
+    cluster.world.runFor(5000);
+    old.restart();
+
+    assertThat(cluster.asProxy(old, PublishProtocol.TIP, Empty.VALUE).catalog().content())
+        .isEmpty();
   }
 
   private Catalog shownToProxies() {

@@ -4,11 +4,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,12 @@ final class Witnesses {
   private record Witness(@Nullable Catalog published, long held) {}
 
   private final Map<String, Witness> byServer = new TreeMap<>();
+
+  /**
+   * While any server has lost its catalog, so may those without one have that copied its epochs.
+   */
+  private final Set<String> lostCatalog = new HashSet<>();
+
   private final Parameters parameters;
   private final Catalog created;
 
@@ -54,8 +62,9 @@ final class Witnesses {
             .filter(newest -> fits(newest, published))
             .map(Manifest::epoch)
             .orElse(Epochs.NONE);
+    boolean news = tip.lostCatalog() ? lostCatalog.add(server) : lostCatalog.remove(server);
     if (before != null && Objects.equals(before.published, published) && before.held <= held) {
-      return false;
+      return news;
     }
     byServer.put(server, new Witness(published, held));
     return true;
@@ -86,7 +95,7 @@ final class Witnesses {
 
   /** The servers that hold epochs, in groups that agree on their places and rules. */
   List<List<String>> sides() {
-    return servers(witness -> witness.held != Epochs.NONE).stream()
+    return servers(witness -> held(witness) != Epochs.NONE).stream()
         .collect(groupingBy(server -> objectingTo(catalogOf(server)), LinkedHashMap::new, toList()))
         .values()
         .stream()
@@ -97,7 +106,7 @@ final class Witnesses {
   List<String> backing(Catalog catalog) {
     return servers(
         witness ->
-            (witness.published != null || witness.held != Epochs.NONE)
+            (witness.published != null || held(witness) != Epochs.NONE)
                 && (witness.published == null || catalog.follows(witness.published))
                 && !objects(witness, catalog));
   }
@@ -133,7 +142,11 @@ final class Witnesses {
   }
 
   private boolean objects(Witness witness, Catalog catalog) {
-    return catalog.backdates(catalogOf(witness), parameters.epochs(), witness.held);
+    return catalog.backdates(catalogOf(witness), parameters.epochs(), held(witness));
+  }
+
+  private long held(Witness witness) {
+    return witness.published == null && !lostCatalog.isEmpty() ? Epochs.NONE : witness.held;
   }
 
   private List<String> servers(Predicate<Witness> test) {

@@ -16,14 +16,16 @@ import throng.protocol.PublishProtocol.Tip;
  * The newest that one storage server has shown a proxy. Storage is not trusted, so only what
  * proxies signed is believed.
  *
+ * @param lostCatalog it has none, but knows that there was a later one than the first
  * @param noticed the epoch of the newest {@link Notice}, or {@link Epochs#NONE}
  */
 public record StorageHighWatermark(
-    Optional<Manifest> manifest, Optional<Catalog> catalog, long noticed) {
+    Optional<Manifest> manifest, Optional<Catalog> catalog, boolean lostCatalog, long noticed) {
   public static StorageHighWatermark in(Tip tip, PublicKey key) {
     return new StorageHighWatermark(
         genuine(tip.manifest(), key, Manifest::decode),
         genuine(tip.catalog(), key, Catalog::decode),
+        tip.catalog() != null && tip.catalog().content().length == 0,
         genuine(tip.notice(), key, Notice::decode).map(Notice::epoch).orElse(Epochs.NONE));
   }
 

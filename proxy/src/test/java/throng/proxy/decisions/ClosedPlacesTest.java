@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -23,6 +24,7 @@ import throng.model.Signed;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.protocol.AdminProtocol;
+import throng.protocol.PublishProtocol;
 import throng.protocol.PublishProtocol.Tip;
 import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
@@ -85,6 +87,38 @@ class ClosedPlacesTest {
     cluster.world.runFor(20_000);
 
     assertEverywhere(catalog(3, retired));
+  }
+
+  @Test
+  void epochsThatHaveLostTheirCatalogAreNotTakenForTheFirstOnes() {
+    assertCounts(cluster, EPOCH * 10_000);
+    Catalog live = propose(catalog(2, retired));
+    countAndLoseTheLedger(false);
+    Signed newest = tip(0).manifest();
+    cluster.storage.forEach(at -> cluster.archive.claim(at.name(), new Tip(newest, null, null)));
+    cluster.archive.claim(
+        cluster.storage.get(0).name(), new Tip(newest, PublishProtocol.LOST_CATALOG, null));
+    cluster.world.setCatalog(live);
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(live);
+  }
+
+  @Test
+  @ExpectedToFail("ops-26: a server with old settings looks like one that has lost its catalog")
+  void oldSettingsOnAStorageServerTooAlterNoEpochOfAClusterThatWasNeverChanged() {
+    countAndLoseTheLedger(false);
+    cluster.archive.claim(
+        cluster.storage.get(0).name(),
+        new Tip(tip(0).manifest(), PublishProtocol.LOST_CATALOG, null));
+    cluster.world.setCatalog(catalog(3, retired));
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(catalog(4, SQUARE));
   }
 
   @Test

@@ -19,6 +19,7 @@ import throng.model.FormatException;
 import throng.model.Output;
 import throng.model.Revocations;
 import throng.model.Signed;
+import throng.protocol.PublishProtocol;
 import throng.storage.disk.DamageListener;
 import throng.storage.disk.DiskWriter;
 import throng.storage.disk.Quarantine;
@@ -44,6 +45,8 @@ public final class CatalogStore {
   /** Catalogs of other histories whose revocations the proxies may have yet to learn. */
   private final List<Published> givenUp = new ArrayList<>();
 
+  private boolean foundDamaged;
+
   CatalogStore(StorageFiles folder, DiskWriter disk, DamageListener damage, Catalog initial) {
     this.file = folder.catalog();
     this.disk = disk;
@@ -59,6 +62,7 @@ public final class CatalogStore {
     } catch (NoSuchFileException e) {
       // None has been published to this server.
     } catch (IOException | FormatException e) {
+      foundDamaged = true;
       damage.found(file, e);
     }
   }
@@ -72,6 +76,7 @@ public final class CatalogStore {
           givenUp.add(new Published(Catalog.decode(signed.content()), signed));
         }
       } catch (IOException | FormatException e) {
+        foundDamaged = true;
         LOG.warn("can't read {}: {}", kept, e.toString());
       }
     }
@@ -80,7 +85,11 @@ public final class CatalogStore {
   /** The newest published one, or one that was given up while that lacks any of its revocations. */
   public @Nullable Signed forProxies() {
     givenUp.removeIf(old -> stored != null && !revokesMore(old.catalog, stored.catalog));
-    return givenUp.isEmpty() ? after(-1) : givenUp.get(0).signed;
+    if (!givenUp.isEmpty()) {
+      return givenUp.get(0).signed;
+    }
+    boolean lost = stored == null && (foundDamaged || current.version() > Catalog.FIRST_VERSION);
+    return lost ? PublishProtocol.LOST_CATALOG : after(-1);
   }
 
   private static boolean revokesMore(Catalog old, Catalog live) {
