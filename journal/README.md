@@ -286,3 +286,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-11: a test's relay let a new link overtake an answer](bug-test-11-a-new-link-overtook-an-answer.md)
 - [test-12: the checker expected `distinct` of a window that reaches the future](bug-test-12-distinct-was-expected-of-an-open-window.md)
 - [test-13: the checker excused more than the promises do](bug-test-13-the-checker-excused-too-much.md)
+- [test-14: a test needed two lost hours to be read in one page](bug-test-14-two-lost-hours-in-one-page.md)

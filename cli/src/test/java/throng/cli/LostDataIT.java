@@ -70,7 +70,12 @@ class LostDataIT {
     throng.ok("node", "stop", "--dir", DIR, "gateway-1");
     throng.ok("node", "stop", "--dir", DIR, "storage-2");
     throng.ok("node", "start", "--dir", DIR, "gateway-1");
-    assertThat(count().err()).contains(hour(2).toString());
+    assertThat(count().err()).contains(hour(1).toString());
+    for (int lost = 1; lost <= 2; lost++) {
+      String from = "--from=" + hour(lost);
+      assertThat(throng.refused("count", "--dir", DIR, Crowd.CIRCLE, from, "--to", hour(lost + 1)))
+          .contains(hour(lost).toString());
+    }
     assertThat(throng.run("gap", "declare", "--dir", DIR, hour(1)).err())
         .contains("a copy may still exist", "storage-2 does not answer");
 
