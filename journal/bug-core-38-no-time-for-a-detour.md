@@ -10,6 +10,6 @@
 
 **Options that lost.** Refusing them earlier as `late` loses more, with no fault. A shorter timeout leaves a thin link too little time, and makes every collection a detour.
 
-**Test.** `SlowNodeTest.oldReportsThatComeAsTheirEpochClosesAreNotLostToOneProxy`. Three of its four cases failed before.
+**Test.** `SlowNodeTest.oldReportsThatComeAsTheirEpochClosesAreNotLostToOneProxy`. Three of its four cases failed before. The script then lost none of 2.7 million reports, in one run.
 
 **Cost.** Those reports are sent twice, and the proxies' metric of received reports has them twice. By default they are at least 25 s old; with `carry` 0 they are all that come in that second. It was not measured.

@@ -36,6 +36,10 @@ In virtual time, such a leader with 14 kB/s a connection was still past `SlowNod
 It then blamed one peer after another, and its successor gave it a share of the tally. Now a slow leader hands over as soon as an attempt fails, and its heartbeats say for 3 s that it is slow.
 The worst of those seeds takes 13.0 s (`norDoesALeaderWhoseLinksAreOnlyJustTooThin`).
 
+With five proxies 8 ms apart, a leader's site that was killed or paused at the freeze gave 12.2 to 13.0 s in four faults, of which the election was under 0.9 s. On shared cores such faults have given 13.0 to 14.7 s.
+One gave 18.5 s, on six cores that had nothing to spare while the site's four nodes started. Two new leaders in turn took their own lack of CPU for slow links, and handed over before they had sealed. That was not changed.
+A leader on 20 kB/s gave 14.4 s before the last change, and 12.9 s in one fault after it.
+
 ## What did not work
 
 Weighing round trips by their length alone. A leader on a thin link then took 14.3 s in virtual time, where the ledger's own links cost nothing.
