@@ -21,17 +21,20 @@ That left a loss spread over its tile, and over a district's unlisted tiles. A m
 
 | Phones | Lost | Off by over 0.02, before | At worst | Now | At worst | `null` |
 |---|---|---|---|---|---|---|
-| 400,000 | One side of a line | 36% | 0.21 | 0 | 0.019 | 37% |
-| | 3 km around a phone | 39% | 0.26 | 0.3% | 0.028 | 45% |
-| | 500 m around one | 8% | 0.05 | 0 | 0.010 | 5% |
-| | Every other phone | 0 | 0.015 | 0 | 0.015 | 0 |
-| | The same, ten minutes on | 0 | 0.015 | 0 | 0.016 | 9% |
+| 400,000 | One side of a line | 36% | 0.21 | 0.2% | 0.028 | 37% |
+| | 3 km around a phone | 39% | 0.26 | 0.3% | 0.030 | 45% |
+| | 500 m around one | 8% | 0.05 | 0 | 0.009 | 5% |
+| | Every other phone | 0 | 0.015 | 0 | 0.015 | 0.2% |
+| | The same, ten minutes on | 0 | 0.015 | 0.5% | 0.022 | 9% |
 | 4 million | One side of a line | 24% | 0.52 | 0 | 0.008 | 15% |
 | | 3 km around a phone | 52% | 0.54 | 0 | 0.018 | 46% |
 | | 500 m around one | 35% | 0.36 | 0.1% | 0.026 | 10% |
 | | Every other phone | 0 | 0.014 | 0 | 0.014 | 0.6% |
+| | The same, ten minutes on | 0.9% | 0.043 | 0.8% | 0.13 | 3% |
 
-The rows of 4 million are from before `Neighbours`. Many of the areas lie wholly on one side. Of those that cross the edge of a whole feed's loss, most get `null`: the `v-cover` tester, a model, found 93 to 100%.
+The rows of 4 million are from before `Neighbours`, and from when parts were exact sums. Many of the areas lie wholly on one side.
+The `v-cover` tester, a model, ran four uneven losses on real processes. Of 1,611 answers about partly lost areas of 8,000 to 12,000 phones, 1,561 were `null`. In two of those losses, version 3 had given 626 of 891 within 0.02.
+It also saw 0.984 for an area beside a loss that had lost nobody, which is no data to CAMARA.
 
 **Fix.** A manifest that lists a loss has version 4.
 
@@ -44,7 +47,11 @@ The rows of 4 million are from before `Neighbours`. Many of the areas lie wholly
 | An area whose coverage would depend on where in its patches the phones stand has none. | `CoverageDoubt` |
 
 **Privacy.** A region is listed only with k phones and a holdback. Its deviation is twice a tile's, so the four levels together show as much as one more number. A phone in a listed tile is in no quarter's number and no rest's, so
-none is in more noise's worth than one in an unlisted tile was already. What a split leaves over, and the counted phones of *nowhere*, are differences of other numbers. Every choice goes by noisy numbers. No observer has measured this.
+none is in more noise's worth than one in an unlisted tile was already. What a split leaves over, and the counted phones of *nowhere*, are differences of other numbers. Every choice goes by noisy numbers. No observer of the study has measured this.
+
+**A leak in this fix.** A part's numbers were its exact phones less a holdback, as they had been since the first fix. But noise moves pieces between parts while each part's slow noise stays, so each move showed the piece's exact phones.
+`v-cover` read 0 to 14 phones in a split tile's rest to within about 4, in 20 minutes. Now only a whole district is an exact sum. Its smaller parts add up their pieces' noisy numbers, and the largest has what is left.
+`CoverageCloakTest.aFewPhonesInASplitTileShowOnlyThroughTheTilesOwnNumber` holds that. From reading, a tile of about 100 phones can still move in and out of its quarter's number in this way, as it could before.
 
 | Lost | Why |
 |---|---|
@@ -54,7 +61,7 @@ none is in more noise's worth than one in an unlisted tile was already. What a s
 | The area's own count for its counted phones | It errs by 2 to 3% by itself, also where the loss is even and a ratio is exact. |
 
 **Tests.** `PlaceOfLossTest.aLossShowsInItsOwnPartOfATile`, which was expected to fail before; `CoverageCloakTest`, `CoverageAnswerTest`, and the fixture `version-4`.
-The checker works out the doubt by itself. It accepts either answer within a tenth of the limit, since a gateway measures circles in another way, and fails a `null` where nobody was kept out.
+The checker works out the doubt by itself. It accepts either answer within a tenth of the limit, since a gateway measures circles in another way, holds every number that may be stated to the truth, and fails a `null` within the budget. It does not check that a `null` was needed, or that a patch had k phones.
 
 **Cost.** The nulls above, each of which takes the estimate too, for as long as the outage lasts. While phones are missing, sealing takes one more call and up to 0.3 s, and a manifest up to 6 kB in Halvern.
 Gateways allow for that, so a long question that is not cached asks for summaries two hours at a time, where it was 18.
@@ -64,10 +71,10 @@ Each part of each district may hide 100 phones, and the doubt has no term for th
 
 | Lost on one side | Without `Neighbours` | With | At worst |
 |---|---|---|---|
-| 6% | 37% | 12% | 0.036 |
-| 15% | 82% | 6% | 0.055 |
-| 30% | 65% | 0 | 0.019 |
-| All; two areas in three get `null` | 12% | 7% | 0.043 |
+| 6% | 37% | 12% | 0.033 |
+| 15% | 82% | 10% | 0.054 |
+| 30% | 65% | 2% | 0.025 |
+| All; two areas in three get `null` | 12% | 8% | 0.045 |
 
 **What can't be fixed.** Two crowds in one cell, of which one is lost, give storage the same as one crowd that lost half. Telling them apart would name less than the minimum area, and `null` for both
 would take every area's coverage in an even loss. `PlaceOfLossTest.aLossShowsInItsOwnPartOfACell` is expected to fail. A corner of about 200 phones that fared otherwise than its tile is within the holdback's noise in the same way.

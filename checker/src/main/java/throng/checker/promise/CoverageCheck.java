@@ -127,12 +127,12 @@ public final class CoverageCheck {
         in.keptOut + out.keptOut == 0 && (missing <= 0 || in.unknown + out.unknown == 0);
     double lowest = (double) (in.all - most) / in.all;
     double highest = (double) (in.all - fewest) / in.all;
-    // One that is withheld is not held to the truth. But it is under 1, so somebody must be
-    // missing.
-    double coverage = scanned.stated();
-    findings.count("coverages_withheld", Double.isNaN(coverage) ? 1 : 0);
+    double coverage = scanned.mayBeStated() ? scanned.value() : Double.NaN;
+    boolean withheld = Double.isNaN(scanned.stated());
+    findings.count("coverages_withheld", withheld ? 1 : 0);
     boolean wrong =
-        in.all >= FEWEST_PHONES && (coverage < lowest - DOUBT || coverage > highest + DOUBT);
+        (in.all >= FEWEST_PHONES && (coverage < lowest - DOUBT || coverage > highest + DOUBT))
+            || (withheld && !recent(times.beyondBudget(), epoch));
     findings.count("coverages_checked_under_1", in.all >= FEWEST_PHONES && coverage < 1 ? 1 : 0);
     return wrong || (nobody && scanned.value() < 1 && !recent(times.carryAtRisk(), epoch))
         ? Optional.of(

@@ -25,7 +25,8 @@ public record ScanCoverage(double value, double doubt) {
     return doubt > MOST_DOUBT * (1 - CLOSE_CALL);
   }
 
-  boolean mayBeStated() {
+  /** Whether a gateway may give the number. */
+  public boolean mayBeStated() {
     return doubt <= MOST_DOUBT * (1 + CLOSE_CALL);
   }
 

@@ -75,7 +75,7 @@ class CoverageCheckTest {
   }
 
   @Test
-  void anAreasCoverageMayBeWithheldOnlyIfSomebodyWasKeptOut() {
+  void anAreasCoverageMayBeWithheldOnlyBeyondTheBudget() {
     Grid grid = run.parameters.grid(run.parameters.initialRules());
     Reading middle = run.at(0, 0, 0);
     long cell = grid.nearestCell((int) grid.x(middle.longitude()), (int) grid.y(middle.latitude()));
@@ -85,10 +85,11 @@ class CoverageCheckTest {
         List.of(new District(district, 5_000, 0, crowd), new District(district, 0, 5_000, crowd));
     int whole = EpochCoverage.WHOLE;
     run.send(10_000, 0, 0, COUNTED);
+    run.send(500, 0, 0, UNAVAILABLE);
     assertThat(broken(10_000, new EpochCoverage(whole, whole, parts, true)))
         .containsExactly(Promise.P3);
 
-    run.send(500, 0, 0, UNAVAILABLE);
+    run.times.addBeyondBudget(TimeInterval.ALWAYS);
     assertThat(broken(10_000, new EpochCoverage(whole, whole, parts, true))).isEmpty();
     assertThat(broken(10_000, new EpochCoverage(whole, whole, parts, false)))
         .containsExactly(Promise.P3);

@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class CoverageCloak {
   private final Grid grid;
   private final TileNoise noise;
   private final Contrasts contrasts;
+  private final Map<Integer, Phones> totals;
 
   /** The listed tiles, those that matter most first. */
   private final List<Piece> tiles;
@@ -49,6 +51,7 @@ final class CoverageCloak {
     contrasts = new Contrasts(grid);
     Map<Integer, Phones> left = ofMissing(missing);
     present.forEach((tile, phones) -> left.merge(tile, new Phones(phones, 0), Phones::plus));
+    totals = sums(left, grid::district);
     tiles = take(left, Grid::tilePatch, 1, EpochCoverage.maxTiles(grid));
     others.addAll(
         take(left, grid::quarterPatch, TILES_OF_QUARTER, EpochCoverage.maxQuarters(grid)));
@@ -58,7 +61,7 @@ final class CoverageCloak {
   /** Whether some district shows missing phones. An epoch lists nothing otherwise. */
   static boolean shows(Grid grid, TileNoise noise, Map<Integer, Double> missing) {
     return sums(ofMissing(missing), grid::district).entrySet().stream()
-        .anyMatch(each -> noise.shownMissing(each.getKey(), 0, each.getValue().missing()) > 0);
+        .anyMatch(each -> noise.shownMissing(each.getKey(), each.getValue().missing()) > 0);
   }
 
   /** The tiles that are listed, those that matter most first. */
@@ -79,22 +82,39 @@ final class CoverageCloak {
     List<District> districts = new ArrayList<>();
     ListMultimap<Integer, Piece> byDistrict = Multimaps.index(pieces, Piece::district);
     for (int district : byDistrict.keySet()) {
-      List<List<Piece>> parts = Parts.of(byDistrict.get(district));
-      for (int part = 0; part < parts.size(); part++) {
-        districts.add(shown(district, part, parts.get(part)));
-      }
+      districts.addAll(shown(district, Parts.of(byDistrict.get(district))));
     }
     districts.removeIf(each -> each.present() + each.missing() == 0);
     return districts;
   }
 
-  private District shown(int district, int part, List<Piece> pieces) {
-    Phones sum = pieces.stream().map(Piece::exact).reduce(Phones.NONE, Phones::plus);
-    return new District(
-        district,
-        noise.shownPresent(district, part, sum.present()),
-        noise.shownMissing(district, part, sum.missing()),
-        patches(pieces));
+  /**
+   * No part is an exact sum: a piece that moved between two would show its phones, since their slow
+   * noise would stay. Parts add up their pieces' noisy numbers, and the largest has what is left.
+   */
+  private List<District> shown(int district, List<List<Piece>> parts) {
+    Phones total = totals.getOrDefault(district, Phones.NONE);
+    double present = noise.shownPresent(district, total.present());
+    double missing = noise.shownMissing(district, total.missing());
+    List<List<Piece>> bySize =
+        parts.stream().sorted(Comparator.comparingDouble(CoverageCloak::phones)).toList();
+    List<District> shown = new ArrayList<>();
+    for (List<Piece> part : bySize.subList(0, parts.size() - 1)) {
+      double lost = part.stream().mapToDouble(Piece::ownMissing).sum();
+      shown.add(shown(district, phones(part) - lost, lost, part));
+      present -= phones(part) - lost;
+      missing -= lost;
+    }
+    shown.add(shown(district, present, missing, bySize.get(parts.size() - 1)));
+    return shown;
+  }
+
+  private District shown(int district, double present, double missing, List<Piece> part) {
+    return new District(district, noise.orBlank(present), noise.orBlank(missing), patches(part));
+  }
+
+  private static double phones(List<Piece> part) {
+    return part.stream().mapToDouble(Piece::noisyAll).sum();
   }
 
   private void addRests(Map<Integer, Phones> rests) {
@@ -107,7 +127,7 @@ final class CoverageCloak {
               Math.max(
                   1 + Parts.DEVIATIONS * noise.sd(), noise.phonesOfRest(district, phones.all()));
           double missing = noise.missingOfRest(district, phones.missing());
-          Piece rest = new Piece(district, null, phones, all, missing, noise.sd());
+          Piece rest = new Piece(district, null, all, missing, noise.sd());
           others.add(rest);
           contrasts.add(rest, TILES_OF_DISTRICT);
         });
@@ -124,8 +144,7 @@ final class CoverageCloak {
               if (all > 0) {
                 int district = grid.district(Grid.tileOfPatch(patch));
                 double missing = noise.missingOfPatch(patch, phones.missing());
-                shown.add(
-                    new Piece(district, new Patch(patch, all), phones, all, missing, noise.sd()));
+                shown.add(new Piece(district, new Patch(patch, all), all, missing, noise.sd()));
               }
             });
     List<Piece> pooled = width == 1 ? Neighbours.pool(grid, shown) : shown;

@@ -54,7 +54,7 @@ final class Neighbours {
         }
       }
     }
-    Piece around = new Piece(tile.district(), null, Phones.NONE, all, missing, Math.sqrt(variance));
+    Piece around = new Piece(tile.district(), null, all, missing, Math.sqrt(variance));
     return alike(tile, around) ? Optional.of(tile.withShareOf(around)) : Optional.empty();
   }
 

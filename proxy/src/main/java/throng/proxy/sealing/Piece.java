@@ -6,21 +6,40 @@ import throng.model.EpochCoverage.Patch;
 import throng.model.Grid;
 
 /**
- * A listed patch, or the rest of a district. Every choice goes by its noisy numbers.
+ * A listed patch, or the rest of a district. It has only noisy numbers.
  *
- * @param sd the deviation of their noise
+ * @param ownMissing its missing phones, to add up
+ * @param noisyMissing the same, as the ground around it suggests, to choose by
+ * @param sd the deviation of that number's noise
  */
 record Piece(
     int district,
     @Nullable Patch patch,
-    Phones exact,
     double noisyAll,
+    double ownMissing,
     double noisyMissing,
     double sd) {
+  Piece(int district, @Nullable Patch patch, double all, double missing, double sd) {
+    this(district, patch, all, missing, missing, sd);
+  }
+
   /** This, as a part of a piece that lost the same share throughout. */
+  Piece asPartOf(Piece whole) {
+    double part = noisyAll / whole.noisyAll;
+    return new Piece(
+        district,
+        patch,
+        noisyAll,
+        part * whole.ownMissing,
+        part * whole.noisyMissing,
+        part * whole.sd);
+  }
+
+  /** This, to be sorted with the ground around it. */
   Piece withShareOf(Piece whole) {
     double part = noisyAll / whole.noisyAll;
-    return new Piece(district, patch, exact, noisyAll, part * whole.noisyMissing, part * whole.sd);
+    return new Piece(
+        district, patch, noisyAll, ownMissing, part * whole.noisyMissing, part * whole.sd);
   }
 
   /** Its tile, or the south-west one. */

@@ -16,9 +16,6 @@ final class TileNoise {
   private static final int COUNTED_IN_QUARTER = 4;
   private static final int REST = 5;
 
-  /** The second part of a district, and so on. */
-  private static final int FURTHER_PARTS = 6;
-
   /** No tile has this key, since no grid has so many rows. */
   private static final long NO_TILE = Long.MAX_VALUE;
 
@@ -52,13 +49,18 @@ final class TileNoise {
     return inner.spec().sd();
   }
 
-  /** The counted phones of a part of a district, as storage may see them. */
-  int shownPresent(int district, int part, double phones) {
-    return shown(phones, present, grid.globalDistrict(district), districtPart(part));
+  /** A sum of noisy numbers, or 0 if a single one as small would not be shown. */
+  int orBlank(double phones) {
+    return phones < k + Math.round(present.spec().mean()) ? 0 : (int) Math.round(phones);
   }
 
-  int shownMissing(int district, int part, double phones) {
-    return shown(phones, missing, grid.globalDistrict(district), districtPart(part));
+  /** The counted phones of a district, as storage may see them. */
+  int shownPresent(int district, double phones) {
+    return shown(phones, present, grid.globalDistrict(district), DISTRICT);
+  }
+
+  int shownMissing(int district, double phones) {
+    return shown(phones, missing, grid.globalDistrict(district), DISTRICT);
   }
 
   /** The missing phones that have no position. */
@@ -115,10 +117,6 @@ final class TileNoise {
 
   private static int kind(int patch) {
     return patch == Grid.tilePatch(Grid.tileOfPatch(patch)) ? TILE : QUARTER;
-  }
-
-  private static int districtPart(int part) {
-    return part == 0 ? DISTRICT : FURTHER_PARTS + part - 1;
   }
 
   /** The count less its holdback, with the holdback's mean put back; 0 if that is under k. */

@@ -86,7 +86,7 @@ final class TileSplitter {
   /** Where no split shows different shares, the share is the whole's, which is the less noisy. */
   private Tree evened(Tree tree, Piece whole) {
     boolean even = tree.all().allMatch(each -> gain(each, 0) < LEAST_GAIN);
-    UnaryOperator<Piece> known = piece -> even ? piece.withShareOf(whole) : piece;
+    UnaryOperator<Piece> known = piece -> even ? piece.asPartOf(whole) : piece;
     return new Tree(
         tree.region,
         whole,
@@ -97,35 +97,32 @@ final class TileSplitter {
   private Tree tree(long region, Piece whole) {
     int level = grid.level(region);
     List<Tree> children = new ArrayList<>();
-    Phones unlisted = Phones.NONE;
     for (int i = 0; level > 0 && i < CHILDREN; i++) {
       long child = grid.region(grid.tile(region), level - 1, CHILDREN * grid.index(region) + i);
       Phones exact = phones(child);
       int all = noise.shownRegion(child, exact.all());
-      if (all == 0) {
-        unlisted = unlisted.plus(exact);
-      } else {
+      if (all > 0) {
         Patch patch = new Patch(Grid.innerPatch(child), all);
         double missing = noise.missingOfRegion(child, exact.missing());
         children.add(
-            tree(child, new Piece(whole.district(), patch, exact, all, missing, noise.innerSd())));
+            tree(child, new Piece(whole.district(), patch, all, missing, noise.innerSd())));
       }
     }
     return new Tree(
         region,
         whole,
         children,
-        children.size() == CHILDREN ? List.of() : List.of(rest(whole, children, unlisted)));
+        children.size() == CHILDREN ? List.of() : List.of(rest(whole, children)));
   }
 
   /** Its noisy numbers are differences of others, so they show nothing new. */
-  private Piece rest(Piece whole, List<Tree> children, Phones exact) {
+  private Piece rest(Piece whole, List<Tree> children) {
     double all = whole.noisyAll();
-    double missing = whole.noisyMissing();
+    double missing = whole.ownMissing();
     double sd = whole.sd();
     for (Tree child : children) {
       all -= child.whole.noisyAll();
-      missing -= child.whole.noisyMissing();
+      missing -= child.whole.ownMissing();
       sd = Math.hypot(sd, child.whole.sd());
     }
     if (all < noise.k() + sd) {
@@ -134,7 +131,7 @@ final class TileSplitter {
       missing = all * whole.share();
     }
     Patch patch = new Patch(Objects.requireNonNull(whole.patch()).patch(), (int) all);
-    return new Piece(whole.district(), patch, exact, all, missing, sd);
+    return new Piece(whole.district(), patch, all, missing, sd);
   }
 
   private Phones phones(long region) {

@@ -140,6 +140,20 @@ class CoverageCloakTest {
         .allMatch(patch -> patch.phones() >= K && byPatch.getOrDefault(patch.patch(), 0) >= K);
   }
 
+  @Test
+  void aFewPhonesInASplitTileShowOnlyThroughTheTilesOwnNumber() {
+    int tile = grid.nearestTile(middle, middle);
+    long first = (long) tile * grid.regionsPerTile(0);
+    CoverageCloak cloak =
+        new CoverageCloak(grid, noise(), Map.of(tile, 5014), Map.of(tile, 5000.0));
+    NavigableMap<Long, Phones> cells =
+        new TreeMap<>(Map.of(first, new Phones(5000, 0), first + 64, new Phones(0, 5000)));
+    List<EpochCoverage.District> without = cloak.byCells(Set.of(tile), cells);
+    cells.put(first + 128, new Phones(14, 0));
+
+    assertThat(cloak.byCells(Set.of(tile), cells)).hasSizeGreaterThan(1).isEqualTo(without);
+  }
+
   private void town(int x, int y, int metres, int people) {
     for (int i = 0; i < people; i++) {
       phones.add(new Phone(near(x, metres), near(y, metres)));
