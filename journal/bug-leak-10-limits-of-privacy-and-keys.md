@@ -31,3 +31,12 @@ The developers, who are models, found these with the privacy study and by readin
 | The authority, signing and phone keys can't be rotated | Commands, and two keys of each kind in force at once | None: there is no command to call |
 | Renewal does not withdraw the old certificate | Serial numbers in the catalog, and a command that says when every holder of a name has the new one. That is rotation. Revoke the name, and issue another. | `RenewalTest.renewalWithdrawsTheOldCertificate`, in `net` |
 | Any key can count a crowd at a clinic | Excluded zones and opt-outs | None |
+
+## Tried, and not fixed
+
+**Renewal, with no new command.** A patched release refused any certificate that was older than one which the node had seen for that name. On a real cluster, a second copy of a feed's folder was then cut off as soon as the first had been renewed,
+so renewing a feed that runs on several machines would lose its reports. After a restart of the nodes the old copy worked again, so it withdrew nothing either.
+Writing the renewal into the catalog would cut off every node at `cert renew`, before its new file is in place. A grace period would leave a thief as long. Only the operator knows when every holder has the new file, and saying so is a command.
+A stolen folder also has the phone key, and a proxy's the signing key, which no renewal changes.
+
+**An operator with old settings** still takes the first catalog that two proxies give, the highest version first, so two stolen keys can win it (from reading `CatalogReader`). Counting voices there, as feeds do, was not tried.
