@@ -73,8 +73,10 @@ class LostDataIT {
     assertThat(count().err()).contains(hour(1).toString());
     for (int lost = 1; lost <= 2; lost++) {
       String from = "--from=" + hour(lost);
-      assertThat(throng.refused("count", "--dir", DIR, Crowd.CIRCLE, from, "--to", hour(lost + 1)))
-          .contains(hour(lost).toString());
+      Installed.Result result =
+          throng.run("count", "--dir", DIR, Crowd.CIRCLE, from, "--to", hour(lost + 1));
+      assertThat(result.code()).isOne();
+      assertThat(result.err()).contains(hour(lost).toString());
     }
     assertThat(throng.run("gap", "declare", "--dir", DIR, hour(1)).err())
         .contains("a copy may still exist", "storage-2 does not answer");
