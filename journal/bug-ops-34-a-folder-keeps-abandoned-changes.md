@@ -17,3 +17,4 @@ The `v-core` tester, a model, showed that one `key create` there then wiped what
 
 **Cost.** `status` reads the catalog from two proxies. A folder may have one more file, in the format of `catalog`. Until the cluster's version passes such a folder's, a restore from it can bring back
 the keys and nodes that were given up, and changes that had yet to begin when the backup was made.
+A revocation on a cluster that has lost its disks and runs on the backup's catalog makes a rival too. The folder's later changes then come back only through the proxies' settings, or if `catalog.rival` is deleted.

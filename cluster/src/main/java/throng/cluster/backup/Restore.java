@@ -204,7 +204,9 @@ public final class Restore implements Closeable {
                 .flatMap(Optional::stream)
                 .toList());
     if (choice.wasGivenUp(known)) {
-      progress.accept("this folder has changes that an earlier restore gave up; they are left out");
+      progress.accept(
+          "the cluster went on without some of this folder's changes, so storage is not given them."
+              + " A proxy whose settings have them brings them back, unless they alter stored epochs");
     }
     List<Node> proxies = running(tips.catalog().nodes(Role.PROXY));
     if (ahead && admin.parameters().clock() == ClockSource.WALL && !proxies.isEmpty()) {
