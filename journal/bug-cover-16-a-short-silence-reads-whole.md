@@ -24,3 +24,6 @@ Phones that run out in the very epoch of a library feed's hole are missed only f
 The feed would have to say at once that it has ended, which is a new field on the wire. `ShortSilenceTest.evenThoseThatRunOutInTheEpochInWhichItBegins` is expected to fail.
 
 **A hole by chance.** `FaultSimulationTest` found a feed of 30 reports an epoch that left a tenth empty by chance, and then closed. Its phones were missing, with no fault. Holes now count only for a source with 150 reports an epoch.
+
+The `v-last` tester, a model, counted what `RandomFeedsCoverageTest` excuses in its 200 seeds. A batching feed's silence of 38 s read 1.000 for a true 0.177 (seed 129), and one of 14.5 s, 90 s into an even feed's next run, 1.000 for 0.740 (seed 119).
+Sound batching feeds read 0.96 for 1 with no fault (seed 196), and 0 after a clean close (seed 67). These were seen only in the model.

@@ -122,6 +122,24 @@ class ClosedPlacesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "ops-26: epochs with no catalog beside them are taken for the first one's",
+      withExceptions = AssertionError.class)
+  void epochsWhoseCatalogIsGoneWithoutATraceKeepTheirPlaces() {
+    assertCounts(cluster, EPOCH * 10_000);
+    Catalog live = propose(catalog(2, retired));
+    countAndLoseTheLedger(false);
+    Tip bare = new Tip(tip(0).manifest(), null, null);
+    cluster.storage.forEach(server -> cluster.archive.claim(server.name(), bare));
+    cluster.world.setCatalog(live);
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(live);
+  }
+
+  @Test
   void aCommandThatKnowsNothingOfSettingsCannotDropOne() {
     propose(withLongerCarry());
 
