@@ -35,6 +35,7 @@ That left a loss spread over its tile, and over a district's unlisted tiles. A m
 The rows of 4 million are from before `Neighbours`, and from when parts were exact sums. Many of the areas lie wholly on one side.
 The `v-cover` tester, a model, ran four uneven losses on real processes. Of 1,611 answers about partly lost areas of 8,000 to 12,000 phones, 1,561 were `null`. In two of those losses, version 3 had given 626 of 891 within 0.02.
 It also saw 0.984 for an area beside a loss that had lost nobody, which is no data to CAMARA.
+The `v-record` tester, a model, found 4 of 56 answers off by over 0.02 in a dense town: a box on the dead feed's side read 0.751 for 0.695. That is not fixed.
 
 **Fix.** A manifest that lists a loss has version 4.
 
