@@ -46,7 +46,7 @@ It says that by an unsigned, empty catalog in its tip, which earlier releases ta
 
 **Left.** So if the cluster was never changed, and a storage server that has no catalog starts with old settings too, an empty ledger takes those. The servers' answers are the same as when the catalog is lost and the settings are right.
 Only the blocks of places could tell the two apart, which was not tried. `ClosedPlacesTest.oldSettingsOnAStorageServerTooAlterNoEpochOfAClusterThatWasNeverChanged` is expected to fail.
-The other way round, a `catalog` file that vanishes from every disk that is left goes unnoticed if all storage servers have their first settings. An empty ledger then goes back to the first places.
+The other way round, a `catalog` file that vanishes from every disk that is left goes unnoticed if all storage servers have their first settings. An empty ledger then goes back to the first places. That was right before this fix, which stays since the case that it closed is likelier. `ClosedPlacesTest.epochsWhoseCatalogIsGoneWithoutATraceKeepTheirPlaces` is expected to fail.
 
 **Options that lost.** Publishing the first catalog: nodes may list different addresses in it. Refusing whenever the live catalog is the first: an operator who no longer has those settings would have no way on.
 
