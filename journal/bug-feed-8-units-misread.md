@@ -35,6 +35,7 @@ And a line of words above ten short rows stopped a good file. Now the squares ar
 The next attempt let one readable row among 100 acquit the header, and counted any ten moved positions against it. The `v-est` tester, a model, broke both within minutes. A column that was blank in every 50th row
 lost 4,900 of 5,000 rows with exit 0, and speeds of 45 beside a latitude of 44.9 stopped a good file. `OddPart` is the one rule that replaced them: odd rows must outnumber the others in some stretch,
 by ten below a line of words and by 100 anywhere. Tests: `norDoesARowThatFitsNowAndThen`, `speedsThatLookLikeTheLatitudeAboveStopNothing`, `shortRowsAmongRowsWithNoFixStopNothing`.
+Rows with a blank position count neither way: the `v-last` tester, a model, hid a header behind them (`norDoManyRowsWithABlankPosition`). Most rows at 0,0 still can.
 Ten unreadable rows in turn below a line of words still stop a file that goes on well. That is chosen: a stopped feed closes no epoch, and can be run again.
 
 A sample can always miss, but the service area is known. So such a part of rows that are `outside`, and would be inside if swapped, now gives exit 1, whatever stands above it (`LossesTest`, `RealInputsIT`).

@@ -85,11 +85,9 @@ final class UnknownHeaders {
     Columns columns = suspect == 0 ? Columns.SAME : columnsOf(row);
     if (columns == Columns.OTHER) {
       unlike.addOdd(row.line());
-    } else {
+    } else if (row.hasPosition()) {
       unlike.addOther();
-      if (row.hasPosition()) {
-        above.add(row);
-      }
+      above.add(row);
     }
     if (unlike.isFound()) {
       throw new IllegalArgumentException(

@@ -82,6 +82,14 @@ class UnknownHeadersTest {
   }
 
   @Test
+  void norDoManyRowsWithABlankPosition() {
+    String rows = "x,1799168403,,,,\n".repeat(2) + "007,1799168403,10.25,45.5,1.5,90\n";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(HEADER + ROW + "numero,ora,est,nord,v,rotta\n" + rows.repeat(20)))
+        .withMessageContaining("line 3");
+  }
+
+  @Test
   void norDoesARowThatFitsNowAndThen() {
     String wider = "007,1799168403,45.5,10.25,1.5,90,7\n".repeat(49) + ROW;
     String below = "numero,ora,nord,est,v,rotta,cella\n" + wider.repeat(3);
