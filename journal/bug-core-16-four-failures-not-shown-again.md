@@ -14,7 +14,7 @@
 **Fix.** Damage that comes through the file system, such as a stray write or a copy that was cut short, changes the file's time. A server looks at its finished files' times as it starts and every 30 s,
 and the scrubber reads those that have changed before any other (`WriteTimes`). At a start, that is a file which is newer than its folder.
 
-**What is left.** `status` still passes until that read. And a disk that changes bytes by itself changes no time, so that waits for its turn. `DamageTest.aServerWithAFlippedBitIsNotWell` is expected to fail.
+**What is left.** `status` still passes until that read, which after a refill or a restore waits behind all the new files. And a disk that changes bytes by itself changes no time, so that waits for its turn. `DamageTest.aServerWithAFlippedBitIsNotWell` is expected to fail.
 No fix of that is possible short of reading every file for each `status`, since a bit may flip just after any read. The block still has two sound copies, so the next fault within the budget loses nothing.
 
 **Options that lost.** Reading everything after each start, and being unwell until then, would hold up each step of a rolling restart for as long as its disk takes to read, and find nothing that flips later.

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
@@ -49,6 +51,31 @@ class TwoHoldersTest {
                 .mapToObj(seed -> runWithLeader(seed, racks, cut))
                 .flatMap(Optional::stream))
         .isEmpty();
+  }
+
+  /** After a pause the follower lacks parcels, so it only stands by, and nothing waits for it. */
+  @Test
+  void norWhenThatLinkIsCutJustAfterTheFreeze() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = load(cluster);
+    world.runFor(START + STRUCK * 10_000L + 3000 - world.nowMillis());
+    String leader = cluster.ledger.leader();
+    SimMachine<?> follower = cluster.proxies.get(leader.equals("proxy-0") ? 1 : 0);
+    follower.pause();
+    world.schedule(1500, () -> cluster.sendCrowd(feed, PHONES, world.nowMillis()));
+    world.schedule(3000, follower::resume);
+    world.tap(
+        call -> {
+          if (call.method().equals(ProxyProtocol.FREEZE) && call.to().equals(follower.name())) {
+            world.cut(leader, follower.name());
+            world.schedule(1, () -> world.cut(follower.name(), leader));
+          }
+        });
+    world.runUntil(() -> cluster.archive.hasBlocksOf(START / 10_000 + STRUCK), 20_000);
+    world.machine(leader).crash();
+
+    assertThat(losses(1, cluster, feed)).isEmpty();
   }
 
   private static Optional<String> runWithLeader(int seed, String racks, boolean cut) {

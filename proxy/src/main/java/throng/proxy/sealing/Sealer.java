@@ -1,5 +1,6 @@
 package throng.proxy.sealing;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -359,21 +360,34 @@ public final class Sealer {
         || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
   }
 
-  /** Has the standbys fetch what they lack. One that is slow is not waited for long. */
+  /**
+   * Has the standbys fetch what they lack. One that is slow is not waited for long. One that has
+   * also stopped answering may never have heard, and counts as a bad link to this proxy.
+   */
   private CompletableFuture<Set<BadLink>> unite(
       Attempts current, EpochDraft draft, TallyPlan plan) {
     Set<BadLink> badLinks = new HashSet<>();
     CompletableFuture<Set<BadLink>> done = new CompletableFuture<>();
-    Runnable end = () -> done.complete(Set.copyOf(badLinks));
+    List<Task> unanswered = new ArrayList<>(plan.unions());
+    long patience = parameters.clock().timeoutMillis(UNITE_MILLIS);
+    long halfway = loop.elapsedMillis() + patience / 2;
+    Runnable end =
+        () -> {
+          unanswered.stream()
+              .map(Task::proxy)
+              .filter(name -> !peers.heardSince(name, halfway) || peers.slow().contains(name))
+              .forEach(name -> badLinks.add(new BadLink(name, self)));
+          done.complete(Set.copyOf(badLinks));
+        };
     CompletableFuture<?>[] calls =
-        plan.unions().stream()
+        List.copyOf(unanswered).stream()
             .map(
                 task ->
                     peers
                         .call(task.proxy(), ProxyProtocol.UNITE, request(current, draft, task))
-                        .thenAccept(united -> badLinks.addAll(badLinks(task, united.unreached()))))
+                        .thenAccept(united -> badLinks.addAll(badLinks(task, united.unreached())))
+                        .thenRun(() -> unanswered.remove(task)))
             .toArray(CompletableFuture[]::new);
-    long patience = parameters.clock().timeoutMillis(UNITE_MILLIS);
     loop.when(
         loop.hedged(CompletableFuture.allOf(calls), patience, end),
         all -> end.run(),
