@@ -21,12 +21,6 @@ That follower has answered, so it is the standby, but it lacks parcels and never
 Now, if the sealer's own proxy tallies and such a standby has fallen silent or slow, the next attempt passes it over, which brings in the fix above. That costs one more attempt, once an epoch at most.
 `TwoHoldersTest.norWhenThatLinkIsCutJustAfterTheFreeze` failed before. This part was not run on real processes.
 
-**What is left.** Another `record` tester, a model, cut the link just after the freeze, to a follower that had been paused earlier in the epoch. After the leader's death, 5,072 verdicts were `unknown`, and the next epoch had 15,098 of 15,337 phones.
-That follower has answered, so it is the standby, but it lacks parcels and never hears that it should fetch them. `Sealer.unite` ignores a call that fails or is late, and the epoch is decided with one holder. No test in the repository shows this yet.
-
-A fix was tried, and is not in this release. When `unite` ends, each standby that has not answered it, and is slow or has not been heard since half of the wait, becomes a `BadLink` to the sealer. The next attempt then passes it over, which brings in the fix above.
-It mended the case in virtual time: pause a follower for 3 s while every phone reports, cut its link to the leader as the freeze reaches it, and kill the leader once the blocks are stored. It has not had all the fault simulations, or a run on real processes.
-
 **Options that lost.** Copying the tables before the decision takes longer than the 15 s allow in a country. Handing the lead to a proxy that reaches both ends could pass it between those ends for ever, and does nothing for a link that is only slow.
 
 **Test.** `TwoHoldersTest.norWhenALeaderWithOneBadLinkSealsAndDies`, with a cut link and a slow one, and three and five proxies. All four cases failed before. The tester's two scripts now lose nothing.
