@@ -192,6 +192,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-33: `set retention` failed while storage was full](bug-ops-33-set-fails-while-storage-is-full.md)
 - [ops-34: an operator's folder kept changes that a restore gave up](bug-ops-34-a-folder-keeps-abandoned-changes.md)
 - [ops-35: release 0.3.0 dropped the parts of a change that it does not know](bug-ops-35-mixed-releases-drop-changes.md)
+- [ops-36: a removed node can keep running, and a mended audit disk stays a problem](bug-ops-36-two-small-leftovers.md)
 
 ### Coverage
 

@@ -77,6 +77,9 @@ Each part of each district may hide 100 phones, and the doubt has no term for th
 | 30% | 65% | 2% | 0.025 |
 | All; two areas in three get `null` | 12% | 8% | 0.045 |
 
+The `v-last` tester, a model, ran two of `v-cover`'s cities again after the privacy fix. 14 and 15 of 450 answers were off by over 0.02, by up to 0.037, where 4 and 0 had been.
+Its guess is that parts now sum noisy pieces which were sorted by that noise, and that the doubt has no term for it.
+
 **What can't be fixed.** Two crowds in one cell, of which one is lost, give storage the same as one crowd that lost half. Telling them apart would name less than the minimum area, and `null` for both
 would take every area's coverage in an even loss. `PlaceOfLossTest.aLossShowsInItsOwnPartOfACell` is expected to fail. A corner of about 200 phones that fared otherwise than its tile is within the holdback's noise in the same way.
 A missing phone is also placed where it last was, however the crowd has moved since.

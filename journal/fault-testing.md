@@ -223,3 +223,14 @@ All are on `360a987`, side by side on one machine, with four cores and 30,000 ph
 | `--seed 22 --duration 2m` | 3.5 s | **Fails** availability in one epoch: [core-33](bug-core-33-an-epoch-counted-under-99-percent.md) |
 
 Only seeds 3 and 5105 had a `coverage` under 1 to check. `--full-size`, on 16 cores, recovered from 15 rounds, but was ended after ten minutes, before it gave a result. The planted bugs were not run on this commit.
+
+Later runs, on five cores each unless a row says otherwise:
+
+| Run | Commit | Slowest from sending to counting | Result |
+|---|---|---|---|
+| `--full-size`, seed 698090955, on 20 cores | `4bb2b67` | 13.2 s of 15 | Passes: 120 million reports and 12,729 answers, with no gap |
+| `PromisesIT`, five times in turn | `780ef58` | | Passes five times |
+| `--seed 22 --duration 2m`; 70 s with seeds 21, 6101 to 6103 and 6105 | `c688d73` | 3.4 to 4.3 s of 7 | Pass |
+| 70 s, seed 6104 | `c688d73` | 3.2 s | **Fails** on a wrong check: [test-12](bug-test-12-distinct-was-expected-of-an-open-window.md) |
+| 70 s, seed 6106 | `c688d73` | 3.5 s | **Fails** P3 with 0.9939 for 1: [cover-1](bug-cover-1-a-returning-source-reads-whole.md) |
+| 70 s, seeds 6107 to 6110 | `f472573` | 3.5 to 4.4 s | Pass |
