@@ -78,6 +78,7 @@ Each part of each district may hide 100 phones, and the doubt has no term for th
 | All; two areas in three get `null` | 12% | 8% | 0.045 |
 
 The `v-last` tester, a model, ran two of `v-cover`'s cities again after the privacy fix. 14 and 15 of 450 answers were off by over 0.02, by up to 0.037, where 4 and 0 had been.
+Of the answers about partly lost areas that were not `null`, that is 29 of 64 and 8 of 38, against 1 of 67 in its control before that fix. The fix stays, since the leak was worse. This has no test of its own.
 Its guess is that parts now sum noisy pieces which were sorted by that noise, and that the doubt has no term for it.
 
 **What can't be fixed.** Two crowds in one cell, of which one is lost, give storage the same as one crowd that lost half. Telling them apart would name less than the minimum area, and `null` for both
