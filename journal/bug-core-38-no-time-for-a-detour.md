@@ -13,3 +13,5 @@
 **Test.** `SlowNodeTest.oldReportsThatComeAsTheirEpochClosesAreNotLostToOneProxy`. Three of its four cases failed before. The script then lost none of 2.7 million reports, in one run.
 
 **Cost.** Those reports are sent twice, and the proxies' metric of received reports has them twice. By default they are at least 25 s old; with `carry` 0 they are all that come in that second. It was not measured.
+
+**Left.** The `v-record` tester, a model, once saw 54 reports end `unavailable` with a follower at 10 kB/s, while a tenth of the phones sent such reports. That epoch also stored one phone fewer than its model. This was not followed up, and has no test.

@@ -19,7 +19,7 @@ The follower, which was sound, threw its old tables away when it heard of the de
 **A cut just after the freeze.** Another `record` tester, a model, cut the link just after the freeze, to a follower that had been paused earlier in the epoch. After the leader's death, 5,072 verdicts were `unknown`, and the next epoch had 15,098 of 15,337 phones.
 That follower has answered, so it is the standby, but it lacks parcels and never hears that it should fetch them. `Sealer.unite` ignored a call that failed or was late, and the epoch was decided with one holder.
 Now, if the sealer's own proxy tallies and such a standby has fallen silent or slow, the next attempt passes it over, which brings in the fix above. That costs one more attempt, once an epoch at most.
-`TwoHoldersTest.norWhenThatLinkIsCutJustAfterTheFreeze` failed before. This part was not run on real processes.
+`TwoHoldersTest.norWhenThatLinkIsCutJustAfterTheFreeze` failed before. On real processes, 3 of the tester's 10 tries lost phones before the fix, and 0 of 12 after it. It was not run at full size, where fetching the reports may outlast the wait.
 
 **Options that lost.** Copying the tables before the decision takes longer than the 15 s allow in a country. Handing the lead to a proxy that reaches both ends could pass it between those ends for ever, and does nothing for a link that is only slow.
 
