@@ -234,3 +234,6 @@ Later runs, on five cores each unless a row says otherwise:
 | 70 s, seed 6104 | `c688d73` | 3.2 s | **Fails** on a wrong check: [test-12](bug-test-12-distinct-was-expected-of-an-open-window.md) |
 | 70 s, seed 6106 | `c688d73` | 3.5 s | **Fails** P3 with 0.9939 for 1: [cover-1](bug-cover-1-a-returning-source-reads-whole.md) |
 | 70 s, seeds 6107 to 6110 | `f472573` | 3.5 to 4.4 s | Pass |
+
+21 of the 29 planted bugs were run on `72a54f1`, eight at a time on a full machine. 19 were caught by a finding that was not checked further. `P3-stay-unknown` was **missed**, probably because the checker
+[times unknown coverage from a round's recovery](bug-test-13-the-checker-excused-too-much.md). The first finding of `P3-count-a-visitor-twice` was not about its bug: coverage was unknown for six epochs within the budget. Its record was not kept, and the cause is not known.
