@@ -14,3 +14,7 @@
 CI strikes the leader at the worst moment only with 2 s epochs; `chaos --full-size` does it with 10 s.
 
 **Cost.** None.
+
+**Also left,** found by a second reviewer, a model, by reading. `TrafficCheck` lets two kinds of call pass that version 2's forbade, and does not check all that they hold.
+An `EXPIRY` call's `published` id, a lower mark and its frequency are free. So are a read's partitions, its repeats, and the anchor of a read with no slices. A leak through them would pass, unless it held a name, hash or position. No such leak was shown.
+To close it, hold `published` to the manifests that were sent, and require a fixed set of partitions.
