@@ -71,6 +71,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
 - [How peak load grows with machines](scaling.md)
 - [Fault testing](fault-testing.md)
+- [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
 - [Checking every answer of a benchmark](checking-every-answer.md)
