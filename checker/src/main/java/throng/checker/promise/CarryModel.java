@@ -161,12 +161,29 @@ public final class CarryModel {
           if (time >= oldest && time < epochs.endMillis(epoch) && !dropped) {
             boolean poor = inside && sheet.poor(phone);
             boolean unknown = isUnknown(sheet, phone);
-            boolean taken = !unknown && taken(sheet, phone) && sheet.epoch(phone) > lastShed;
+            boolean taken = !unknown && taken(sheet, phone) && !wasShed(sheet, phone);
             rows.add(new Row(sheet, phone, time, sheet.verdict(phone), poor, taken, unknown));
           }
         }
       }
       rows.sort(Row.ORDER);
+    }
+
+    /**
+     * Whether a report was refused or forgotten as its phone was shed. One from before that is
+     * refused later too, which its verdict does not show if it is inaccurate or outside.
+     */
+    private boolean wasShed(ReportSheet sheet, int phone) {
+      if (lastShed == Epochs.NONE || sheet.epoch(phone) <= lastShed) {
+        return lastShed != Epochs.NONE;
+      }
+      long first = lastShed;
+      while (shed.last(phone, first - 1) == first - 1) {
+        first--;
+      }
+      Verdict verdict = sheet.verdict(phone);
+      return (verdict == Verdict.INACCURATE || verdict == Verdict.OUTSIDE)
+          && sheet.timeMillis(phone) < epochs.endMillis(first);
     }
 
     private boolean remembered(Row row) {

@@ -209,6 +209,7 @@ public final class ReportHolder {
   }
 
   private void apply(Decision decision) {
+    runner.onDecided(decision);
     if (decision.epoch() <= decidedThrough) {
       return;
     }

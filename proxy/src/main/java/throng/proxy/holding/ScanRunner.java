@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
 import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
+import throng.proxy.decisions.Decision;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.PastShares;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.ScanContext;
 import throng.proxy.wire.ProxyProtocol.Terms;
@@ -23,6 +25,7 @@ final class ScanRunner {
   private final Epochs epochs;
   private final GeographyCache geography;
   private final EpochScanner scanner;
+  private PastShares past = PastShares.NONE;
 
   /** One shard's scan. */
   record Job(int shard, @Nullable TableRef base, long digest, List<HeldParcel> parcels) {
@@ -52,6 +55,11 @@ final class ScanRunner {
     scanner = new EpochScanner(pool);
   }
 
+  /** Takes every decision that this proxy hears of, in any order. */
+  void onDecided(Decision decision) {
+    past = past.with(decision.epoch(), decision.admitted(), epochs);
+  }
+
   /** The caller keeps the jobs' parcels until this completes; their tables are retained here. */
   CompletableFuture<EpochScanner.Output> run(Terms terms, List<Job> jobs, boolean tally) {
     List<TableRef> bases = jobs.stream().flatMap(job -> Stream.ofNullable(job.base)).toList();
@@ -66,7 +74,7 @@ final class ScanRunner {
                 PhoneTable base = job.base == null ? null : job.base.table.join();
                 inputs.add(new EpochScanner.Input(job.shard, base, job.parcels));
               }
-              ScanContext context = new ScanContext(geography.reached(terms), epochs, known);
+              ScanContext context = new ScanContext(geography.reached(terms), epochs, known, past);
               long rows =
                   jobs.stream()
                       .flatMap(job -> job.parcels.stream())

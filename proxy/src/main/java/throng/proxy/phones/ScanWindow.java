@@ -13,15 +13,16 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  * @param end of the epoch, exclusive
  * @param admitted the share of phones that is not shed
  */
-record ScanWindow(long epoch, int start, int oldest, int end, int admitted) {
-  static ScanWindow of(Terms terms, long epochMillis) {
+record ScanWindow(long epoch, int start, int oldest, int end, int admitted, PastShares past) {
+  static ScanWindow of(Terms terms, long epochMillis, PastShares past) {
     int half = (int) (epochMillis / 2);
     return new ScanWindow(
         terms.epoch(),
         -half,
         (int) -Math.max(half, terms.rules().carryMillis()),
         half,
-        terms.admitted());
+        terms.admitted(),
+        past);
   }
 
   /** A fast clock's report may be of the next epoch, and of none after that. */
@@ -31,6 +32,14 @@ record ScanWindow(long epoch, int start, int oldest, int end, int admitted) {
 
   boolean sheds(long rank) {
     return admitted < Shedding.ALL && !Shedding.admitsMixed(rank, epoch, admitted);
+  }
+
+  /**
+   * Whether a phone may have had a newer report, which the table forgot as it was shed. A fast
+   * clock's may be as new as the end of the first epoch that shed it.
+   */
+  boolean mayHaveForgotten(long rank, long time) {
+    return time < start && past.dropped(rank, epoch + Math.floorDiv(time - start, length()), epoch);
   }
 
   /** In how many epochs, from this one on, a report would stand that came with a notice. */

@@ -132,7 +132,7 @@ final class ShardScan {
     grid = context.geography().grid();
     motions = context.geography().motions();
     long carryMillis = context.terms().rules().carryMillis();
-    window = ScanWindow.of(context.terms(), context.epochs().lengthMillis());
+    window = ScanWindow.of(context.terms(), context.epochs().lengthMillis(), context.past());
     failing = context.terms().failing();
     Visits before = base == null ? Visits.NONE : base.visits();
     visits = before.step(context.epoch(), context.geography().places(), carryMillis, window::sheds);

@@ -122,6 +122,8 @@ final class SortedReports {
         outcomes.refuse(first + row, Verdict.OVERLOADED);
       } else if (time < window.oldest()) {
         outcomes.refuse(first + row, Verdict.LATE);
+      } else if (window.mayHaveForgotten(rank(phone), time)) {
+        outcomes.refuse(first + row, Verdict.OVERLOADED);
       } else {
         ends[(int) (rank(phone) >>> shift) + 1]++;
       }
