@@ -1,6 +1,6 @@
 # est-26: a place with a `min_stay` forecast nobody while 3,000 stood in it
 
-**Partly fixed.** **Found by** the `t-clients` tester, a model.
+**Found by** the `t-clients` tester, a model.
 
 **How it showed.** 3,000 people walked into a place with a `min_stay` of five minutes, and stopped. A minute later its forecast was 43 (0 to 99), beside a `min` of 1,300. So it was after a restart, and in a new place.
 
@@ -13,7 +13,7 @@ At first it did so only where the cells clearly had more than the place's own co
 
 **Option that lost.** Raising the value too would forecast a station's waiting passengers as staying, all day, as [est-16](bug-est-16-passers-by-forecast-as-present.md) did.
 
-**What is left.** The cells hold back much of a small crowd. Of eight new crowds of 150 or 300, four had a forecast of "too few" and one was over its range; all twelve larger ones were in range. `soMayASmallCrowdInAnEmptyPlace` is expected to fail.
-Holding the cells' whole `max` would give every empty place beside a crowd a forecast.
+**Small crowds.** The cells hold back much of a small crowd, so four of eight new crowds of 150 or 300 still had a forecast of "too few". The range now also holds all who are in a region that meets the place, and one holdback, up to four holdbacks
+in all. While there is such a region, the forecast is never "too few" (`soMayASmallCrowdInAnEmptyPlace`). In the tester's script all 20 crowds of 150 to 1,500 are now in range.
 
-**Cost.** The forecast's `high` of every such place is higher, by up to what the cells leave open.
+**Cost.** The forecast's `high` of every such place is higher, by up to what the cells leave open. An empty one in settled ground has a forecast such as 43 (0 to 300), where it had none.

@@ -11,6 +11,4 @@ For those who came meanwhile, `ProvedStays` widens the range by the lowest cover
 
 **Tests.** `SilentPhonesTest.onlyAProvedStayOutlastsAFailureOfItsSource`, and `PlaceVisitorsTest.thoseWhoCameInAnOutageMayHaveYetToProveTheirStay` and `afterLostMemoryNobodyKnowsWhoHasYetToProveTheirStay`.
 
-**What is left.** As after an overload, the range looks back only to the hour's start. That is listed under est-20.
-
 **Cost.** A place has no estimate for its `min_stay` and a minute after any shard's memory is lost, however few phones that was. One who left and came back during an outage needs no new `min_stay`.

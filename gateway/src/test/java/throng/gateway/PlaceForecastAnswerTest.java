@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is no trend at a named place. The city is large, so its total hides no mistake. */
 class PlaceForecastAnswerTest {
@@ -171,7 +170,6 @@ class PlaceForecastAnswerTest {
   }
 
   @Test
-  @ExpectedToFail("est-26: the cells spread a small crowd too thin to show that it is inside")
   void soMayASmallCrowdInAnEmptyPlace() {
     StationCrowds station = new StationCrowds(1, 300_000);
     station.standing = 200;
@@ -179,6 +177,14 @@ class PlaceForecastAnswerTest {
     station.publish(0, 40);
 
     assertHolds(station.nextQuarter().at("/series/5"), 290);
+  }
+
+  @Test
+  void anEmptyPlaceWithNobodyAroundItHasTooFew() {
+    StationCrowds station = new StationCrowds(1, 300_000);
+    station.publish(0, 40);
+
+    assertThat(station.nextQuarter().at("/peak/estimate").isNull()).isTrue();
   }
 
   @Test

@@ -80,7 +80,6 @@ class PlaceVisitorsTest {
   }
 
   @Test
-  @ExpectedToFail("est-20: the range allows for no overload before the hour's start")
   void theOverloadMayHaveEndedWithTheHourBefore() {
     assertHolds(overloadedUntil(360).ask(365, 366).get("people"), 3000);
   }

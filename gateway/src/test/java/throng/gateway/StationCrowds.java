@@ -32,7 +32,7 @@ final class StationCrowds {
 
   private record Stay(String crowd, int phones, long first, long end, boolean isVisit) {}
 
-  final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  final GatewayCluster cluster;
   final Place named;
   private final List<Stay> stays = new ArrayList<>();
   private final SplittableRandom random;
@@ -58,6 +58,11 @@ final class StationCrowds {
   int standingLevel;
 
   StationCrowds(long seed, long minStayMillis) {
+    this(seed, minStayMillis, new GatewayCluster(1, ClockSource.FEED));
+  }
+
+  StationCrowds(long seed, long minStayMillis, GatewayCluster cluster) {
+    this.cluster = cluster;
     random = new SplittableRandom(seed);
     String shape = GatewayCluster.wkt(GatewayCluster.STATION);
     named = new Place(1, "Quay Station", shape, Place.ALWAYS, Place.FOREVER, minStayMillis);

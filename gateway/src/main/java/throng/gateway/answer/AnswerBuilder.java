@@ -74,20 +74,14 @@ public final class AnswerBuilder {
   /**
    * Adds stored epochs in which a named place, with this outline, has counts of its own.
    *
-   * @param earlier the epochs of the first one's hour that are before it
+   * @param proved has seen the epochs before them
    */
   public void add(
       ReferenceFrames frames,
       Area outline,
       PlaceHours hours,
-      List<EpochSummary> earlier,
+      ProvedStays proved,
       List<EpochSummary> present) {
-    ProvedStays proved = new ProvedStays(hours.place());
-    for (RulesRun run : RulesRun.split(frames, earlier)) {
-      outline
-          .in(run.frame())
-          .ifPresent(area -> run.present().forEach(summary -> proved.see(area, summary)));
-    }
     for (RulesRun run : RulesRun.split(frames, present)) {
       Area area = outline.in(run.frame()).orElseThrow();
       clipped |= area.clipped();
@@ -96,8 +90,7 @@ public final class AnswerBuilder {
         PlaceSample sample = requireNonNull(hours.at(summary.epoch()));
         proved.see(area, summary);
         EpochEstimate estimate =
-            PlaceEstimator.estimate(place, sample, summary)
-                .ofShare(proved.share(plan.epochs(), sample));
+            PlaceEstimator.estimate(place, sample, summary).ofShare(proved.share(sample));
         PresenceSum own = requireNonNull(estimate.own());
         addEpoch(
             summary.epoch(),

@@ -24,6 +24,12 @@ final class EstimateSum {
   /** The epochs whose numbers may lack anybody, so that only the others bound them. */
   private long unproved;
 
+  /** Whether the last is one of them, so that no later one shows whom they lack. */
+  private boolean endsUnproved;
+
+  /** The highest that a range reaches with those who have yet to prove their stay. */
+  private double peakOnceProved;
+
   private Grounds grounds = Grounds.NONE;
 
   // The highest value, and the highest of each end of the ranges.
@@ -46,7 +52,11 @@ final class EstimateSum {
     below += Math.round(present.below() * PARTS);
     above += Math.round(present.above() * PARTS);
     reached += Math.round(share * PARTS);
-    unproved += estimate.proved() == 0 ? 1 : 0;
+    endsUnproved = estimate.proved() == 0;
+    unproved += endsUnproved ? 1 : 0;
+    if (!endsUnproved && estimate.proved() < 1) {
+      peakOnceProved = Math.max(peakOnceProved, present.high() / estimate.proved());
+    }
     grounds = grounds.or(estimate.grounds());
     if (Double.isNaN(share) && grounds.basis() != Basis.COUNT) {
       grounds = grounds.or(Basis.UNKNOWN);
@@ -66,6 +76,8 @@ final class EstimateSum {
     above += later.above;
     reached += later.reached;
     unproved += later.unproved;
+    endsUnproved = later.epochs == 0 ? endsUnproved : later.endsUnproved;
+    peakOnceProved = Math.max(peakOnceProved, later.peakOnceProved);
     grounds = grounds.or(later.grounds);
     addPeak(later.peak, later.peakLow, later.peakHigh, later.peakOfAll);
   }
@@ -78,7 +90,7 @@ final class EstimateSum {
   }
 
   Grounds grounds() {
-    return grounds;
+    return endsUnproved ? grounds.or(Basis.UNKNOWN) : grounds;
   }
 
   /** The mean share of the phones that no fault kept out. There must be an epoch. */
@@ -97,6 +109,11 @@ final class EstimateSum {
     return Approximation.between(Math.min(peakLow, low), peak, peakHigh);
   }
 
+  /** A number that is at least the peak, in a range that allows for stays yet to be proved. */
+  Approximation withUnproved(Approximation number) {
+    return number.holding(Math.max(number.high(), peakOnceProved));
+  }
+
   private Approximation mean() {
     double parts = PARTS * epochs;
     return own.epochs() == epochs
@@ -107,11 +124,12 @@ final class EstimateSum {
   @Nullable Estimate statedPeak(double min, double max) {
     Approximation all =
         peak().holding(Math.max(peakOfAll, (unproved == 0 ? peakHigh : peakHigh / reached())));
-    return epochs == 1 ? statedMean(min, max) : grounds.state(all, min, max);
+    return epochs == 1 ? statedMean(min, max) : grounds().state(withUnproved(all), min, max);
   }
 
   @Nullable Estimate statedMean(double min, double max) {
-    boolean blank = own.epochs() == epochs && own.isBlank() && grounds.basis() == Basis.RELEASED;
-    return (blank ? grounds.with(Basis.BLANK) : grounds).state(mean().ofShare(reached()), min, max);
+    Grounds all = grounds();
+    boolean blank = own.epochs() == epochs && own.isBlank() && all.basis() == Basis.RELEASED;
+    return (blank ? all.with(Basis.BLANK) : all).state(mean().ofShare(reached()), min, max);
   }
 }

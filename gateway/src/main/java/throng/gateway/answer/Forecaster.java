@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.gateway.read.ForecastInputs;
@@ -37,6 +38,9 @@ record Forecaster(
     QuestionPlan plan, EpochSummary newest, Prediction predicted, ForecastInputs.Past past) {
   /** Cells spread some of a place's crowd beyond its walls. */
   private static final double PACKED = 1.5;
+
+  /** A crowd on a corner of regions may be held back in each, and released only in a wider one. */
+  private static final int QUARTERS = 4;
 
   Projection forecast() {
     return past.place() == null ? fromCells() : fromPlace(past.place());
@@ -119,11 +123,14 @@ record Forecaster(
             stored, epoch -> reached.getOrDefault(epoch, Double.NaN), newest.epoch(), until);
     PlaceForecast forecast =
         new PlaceForecast(history, sample, now.present(), straightLines(now), until);
-    double waiting = hours.place().minStayMillis() == 0 ? 0 : waiting(now.present());
+    boolean waits = hours.place().minStayMillis() > 0;
+    double waiting = waits ? waiting(now.present()) : 0;
+    // Whoever is in a region that meets the place may be inside, so a blank is not sure to last.
+    boolean mayFill = waits && predicted.at(newest.epoch()).total(newest.epoch()).max() > 0;
     double total = straightLines(now).total();
     List<EpochEstimate> later =
         later(
-            now,
+            mayFill ? new EpochEstimate(now.present(), now.grounds().or(Basis.RELEASED)) : now,
             epoch -> {
               Approximation present = forecast.estimate(epoch);
               return present.holding(
@@ -146,12 +153,14 @@ record Forecaster(
     long epoch = newest.epoch();
     Counts counts = predicted.at(epoch);
     EpochEstimate inside = CellEstimator.estimate(plan.area(), counts, newest);
-    long max =
-        counts.total(epoch).plus(plan.area().rest(newest.totals(), counts, epoch).total()).max();
-    double most =
-        Math.min(
-            PACKED * Math.max(present.high(), inside.present().high()),
-            (double) max / inside.grounds().admitted());
+    long released = counts.total(epoch).max();
+    long rest = plan.area().rest(newest.totals(), counts, epoch).total().max();
+    double admitted = inside.grounds().admitted();
+    double hidden = AreaEstimator.hidden(plan.area().frame().rules());
+    double packed = PACKED * Math.max(present.high(), inside.present().high());
+    double spread =
+        Math.min((released + hidden) / admitted, present.high() + QUARTERS * hidden / admitted);
+    double most = Math.min(Math.max(packed, spread), (released + rest) / admitted);
     return Math.max(0, most - present.high());
   }
 

@@ -86,8 +86,7 @@ record PlaceHour(
 
   /**
    * Phones that are taken again may have yet to prove their {@code min_stay}, and those that an
-   * earlier release shed may have yet to leave. This looks no further back than the span, since the
-   * one before may expire first.
+   * earlier release shed may have yet to leave. This looks no further back than the span.
    */
   private Approximation kept(Place place, Epochs epochs, long first, long epoch) {
     EpochTotals.V2 then = totals.floorEntry(epoch).getValue();

@@ -65,7 +65,6 @@ public final class AreaEstimator {
   private final double leftOver;
   private final double leftOverVariance;
 
-  /** The largest crowd that often releases nothing of its own. */
   private final double hidden;
 
   private final int releasingTiles;
@@ -80,7 +79,7 @@ public final class AreaEstimator {
     leftOver = leftOver(rules);
     double sd = HoldbackSpec.STILL.scaled(rules.holdback()).sd();
     leftOverVariance = sd * sd + (double) rules.k() * rules.k() / 12;
-    hidden = HoldbackSpec.STILL.scaled(rules.holdback()).mean() + rules.k() + sd;
+    hidden = hidden(rules);
     releasingTiles = totals.releasingTiles();
     blankTiles = tiles - releasingTiles;
     double beyond = Math.max(0, totals.restWeight() - leftOver * releasingTiles);
@@ -94,6 +93,12 @@ public final class AreaEstimator {
     return totals instanceof EpochTotals.V2 second
         ? (double) Math.max(1, second.coverage().admitted()) / EpochCoverage.WHOLE
         : 1;
+  }
+
+  /** The largest crowd that often releases nothing of its own. */
+  public static double hidden(Rules rules) {
+    HoldbackSpec spec = HoldbackSpec.STILL.scaled(rules.holdback());
+    return spec.mean() + rules.k() + spec.sd();
   }
 
   /** The mean of what a still pool that releases passes up. */

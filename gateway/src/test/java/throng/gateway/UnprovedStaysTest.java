@@ -1,0 +1,187 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
+import static throng.gateway.StationCrowds.ALWAYS;
+import static throng.gateway.StationCrowds.assertHolds;
+import static throng.gateway.StationCrowds.assertNear;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.ClockSource;
+import throng.model.EpochCoverage;
+import throng.model.Parameters;
+import throng.model.RuleChange;
+
+/** 2,500 join 500 during a fault, in a place with a {@code min_stay} of 30 epochs. */
+class UnprovedStaysTest {
+  private static final int MIN_STAY = 30;
+  private static final int HOUR = 360;
+
+  /** Their stays are counted from the fault's end. */
+  private static StationCrowds faultUntil(int end, GatewayCluster cluster) {
+    return new StationCrowds(1, MIN_STAY * 10_000L, cluster)
+        .stay("staff", 500, -ALWAYS, ALWAYS)
+        .stay("crowd", 2500, end + MIN_STAY, ALWAYS);
+  }
+
+  private static StationCrowds faultUntil(int end) {
+    return faultUntil(end, new GatewayCluster(1, ClockSource.FEED));
+  }
+
+  /** Only a sixth of the reports arrive. */
+  private static StationCrowds outage(int first, int end, StationCrowds station) {
+    station.publish(first - 60, first);
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS / 6;
+    station.publish(first, end);
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS;
+    station.publish(end, end + 60);
+    return station;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, HOUR})
+  void afterAGapNobodyKnowsWhoCameInIt(int end) {
+    StationCrowds station = faultUntil(end);
+    station.publish(end - 120, end - 60);
+    station.publish(end, end + 60);
+
+    for (int epoch = end; epoch < end + MIN_STAY; epoch++) {
+      assertThat(mean(station, epoch).get("estimate").isNull()).as("at %d", epoch).isTrue();
+    }
+    assertNear(mean(station, end - 61), 500, 0.1);
+    assertSure(mean(station, end + MIN_STAY + 7), 3000);
+  }
+
+  @Test
+  void thoseWhoCameInAShortGapAreMissedOnlyOnceTheyAreDue() {
+    StationCrowds station = faultUntil(110);
+    station.publish(0, 100);
+    station.publish(110, 170);
+
+    for (int epoch = 110; epoch < 100 + MIN_STAY; epoch++) {
+      assertSure(mean(station, epoch), 500);
+    }
+    for (int epoch = 100 + MIN_STAY; epoch < 110 + MIN_STAY; epoch++) {
+      assertThat(mean(station, epoch).get("estimate").isNull()).as("at %d", epoch).isTrue();
+    }
+    assertSure(mean(station, 110 + MIN_STAY + 7), 3000);
+  }
+
+  @Test
+  void aGapOfOneCarryWidensNothing() {
+    int first = HOUR;
+    StationCrowds station = faultUntil(ALWAYS);
+    station.publish(first - 60, first);
+    station.publish(first + 3, first + 60);
+
+    for (int epoch = first + 3; epoch < first + 60; epoch++) {
+      assertThat(mean(station, epoch).at("/estimate/high").asInt()).isBetween(480, 620);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"320, 350", "345, 355"})
+  void anOutageMayHaveBeenInTheHourBefore(int first, int end) {
+    StationCrowds station = outage(first, end, faultUntil(end));
+
+    for (int epoch = Math.max(end, first + MIN_STAY); epoch < end + MIN_STAY; epoch++) {
+      assertHolds(mean(station, epoch), 3000);
+    }
+    assertSure(mean(station, end + MIN_STAY + 7), 3000);
+  }
+
+  @Test
+  void anEpochHasOneEstimateWhereverItsWindowStarts() {
+    StationCrowds station = faultUntil(HOUR);
+    station.publish(240, 300);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE / 2;
+    station.publish(300, 320);
+    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS / 2;
+    station.publish(320, 340);
+    station.cluster.publisher.wholeShards = FakePublisher.SHARDS;
+    station.publish(340, 355);
+    station.publish(362, 420);
+
+    JsonNode series = reply(station, 240, 420, ",'step':'10s'").json().get("series");
+
+    for (int epoch = 240; epoch < 420; epoch++) {
+      assertThat(series.get(epoch - 240).get("estimate"))
+          .isEqualTo(mean(station, epoch).get("estimate"));
+    }
+  }
+
+  @Test
+  void aLongerWindowThatEndsTooSoonDoesNotRuleThemOut() {
+    StationCrowds gap = faultUntil(200);
+    gap.publish(80, 140);
+    gap.publish(200, 260);
+    StationCrowds outage = outage(170, 200, faultUntil(200));
+
+    assertThat(gap.ask(120, 220).findValues("estimate")).hasSize(3).allMatch(JsonNode::isNull);
+    for (String field : List.of("people", "peak")) {
+      assertNear(gap.ask(120, 260).get(field), 3000, 0.05);
+      assertHolds(outage.ask(150, 220).get(field), 3000);
+    }
+  }
+
+  @Test
+  void aWindowExpiresWithTheHourThatItRestsOnAndNeverChanges() {
+    StationCrowds station = outage(330, HOUR, faultUntil(HOUR));
+    JsonNode early = mean(station, HOUR + 5);
+    JsonNode later = mean(station, HOUR + 49);
+
+    // Each step makes it a question that the gateway has not cached.
+    expire(station, HOUR - 1, HOUR + 60);
+    assertThat(reply(station, HOUR + 5, HOUR + 6, ",'step':'10s'").json().get("mean"))
+        .isEqualTo(early);
+
+    expire(station, HOUR, HOUR + 61);
+    assertThat(reply(station, HOUR + 5, HOUR + 6, ",'step':'20s'").status()).isEqualTo(410);
+    assertThat(reply(station, HOUR + 49, HOUR + 50, ",'step':'10s'").json().get("mean"))
+        .isEqualTo(later);
+  }
+
+  /** The retention is ten minutes, and so is the window. */
+  @Test
+  void allThatIsKeptCanBeAskedAbout() {
+    Parameters usual = Parameters.defaults(GatewayCluster.BOUNDS, ClockSource.FEED);
+    Parameters brief =
+        usual.after(new RuleChange(0, usual.bounds(), usual.k(), usual.carryMillis(), 600_000));
+    StationCrowds station = outage(330, HOUR, faultUntil(HOUR, new GatewayCluster(1, brief)));
+    JsonNode before = reply(station, HOUR, HOUR + 60, ",'step':'1m'").json();
+
+    expire(station, HOUR, HOUR + 60);
+
+    assertThat(reply(station, HOUR, HOUR + 60, ",'step':'60s'").json()).isEqualTo(before);
+    assertThat(before.at("/series/0/estimate").isNull()).isTrue();
+    assertSure(before.at("/series/9"), 3000);
+  }
+
+  private static void expire(StationCrowds station, int before, int next) {
+    station.cluster.publisher.expiredBefore = START + before;
+    station.publish(next, next + 1);
+    station.cluster.world.runFor(60_000);
+  }
+
+  private static void assertSure(JsonNode numbers, int truth) {
+    assertThat(numbers.at("/estimate/high").asDouble()).isBetween(0.96 * truth, 1.24 * truth);
+  }
+
+  private static JsonNode mean(StationCrowds station, int epoch) {
+    return station.ask(epoch, epoch + 1).get("mean");
+  }
+
+  private static GatewayCluster.Reply reply(
+      StationCrowds station, int first, int end, String more) {
+    return station.cluster.count(
+        "{'place':'Quay Station','from':'%s','to':'%s'%s}"
+            .formatted(time(START + first), time(START + end), more));
+  }
+}
