@@ -28,4 +28,13 @@ The log has that feed failing from the mute on. By the code, about 85 of its pho
 `CoverageLimitsTest.norDoesOneThatWasCutOffOnceItsPhonesAreBack` shows the same in the simulation, and is expected to fail. It reads 0.876 both before and after the fix of [cover-23](bug-cover-23-a-second-silence-ends-as-whole.md).
 That fix may make it likelier after a second fault, since a source now stays steady; this was not measured.
 
-**To try.** A feed that is heard again knows how many of its reports were lost meanwhile, which would bound its missing phones. Today it forgets its counts of published epochs, so the bound is "any number".
+The seed's first fault comes before any of that feed's phones has run out, so nothing is usual yet. In a replay, the feed had no rows for a whole carry, and then 101 to 119 silent phones for seven epochs, beside about 175 counted.
+`PromisesIT`'s mixed faults first harm a feed in their seventh round, after 25 s of faults and six recoveries, of 45 s in all.
+
+| Tried | Why not |
+|---|---|
+| Bound the missing by the reports that the feed lost while it was unheard | Worked out from that replay: it missed about 1,500 reports, so the bound never holds the 119 back. The library sends such reports again, and they are then in two epochs' counts. |
+| Allow for the usual silent phones of each epoch that has gathered them | The usual number was 0 in that replay. |
+| A source is well once it counts as many phones as before | It calls a short count whole. In the simulation a feed came back with 400 new phones while its slow ones were still out, and their tile read 1.0 where it now reads 0.83. Nor did the marked test pass. |
+
+**What would do.** The feed would have to say that its input never stopped, and that it has sent again all that still stands. That is a new field on the wire.

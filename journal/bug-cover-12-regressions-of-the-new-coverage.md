@@ -17,3 +17,7 @@ A batch that drops 4% of the phones is the same input as 4% switching off. `Cove
 
 **The upgrade.** With a wait of one carry, a feed that did not come back from the upgrade left its town at 0 and coverage 1, since the older ledger lists no sources. An upgrade stops every feed, so that is likely enough.
 An older ledger is again taken for a lost one (`LastMemoryTest`). Coverage is then null for up to an hour, once, if 1% fewer phones report; `cert revoke` ends it sooner.
+
+**A copy that fills a batching feed's holes.** A feed that sends every 13 or 15 s has a hole every few epochs. If it sends its last 90 s again, that fills one, and it has had a carry with none. It is then taken for an even feed,
+whose holes are [troubles for ten minutes](bug-cover-23-a-second-silence-ends-as-whole.md). With 1% of its phones switching off in each epoch, coverage fell to 0.79 for a true 1.
+Seeds 2407 and 2015 of `RandomFeedsCoverageTest` show it, and are expected to fail. A shorter wait would let an even feed's repeated silences read whole.

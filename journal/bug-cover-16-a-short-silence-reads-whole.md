@@ -27,3 +27,7 @@ The feed would have to say at once that it has ended, which is a new field on th
 
 The `v-last` tester, a model, counted what `RandomFeedsCoverageTest` excuses in its 200 seeds. A batching feed's silence of 38 s read 1.000 for a true 0.177 (seed 129), and one of 14.5 s, 90 s into an even feed's next run, 1.000 for 0.740 (seed 119).
 Sound batching feeds read 0.96 for 1 with no fault (seed 196), and 0 after a clean close (seed 67). These were seen only in the model.
+
+Seed 2216 has the library's first epoch: its silence begins half a second before an epoch ends, so the hole is in the next. It is expected to fail.
+Of 400 seeds, 11 have an epoch after their first 50 s that is over 0.1 too high. Ten follow a silence: eight in a feed that sends in batches, and two in a run that had been well for under a carry.
+Taking a sudden fall of such a source's phones for a loss would also take a crowd that switches off for one, so that was left.

@@ -23,3 +23,6 @@ So does a feed of short runs, once they have refused everything for 128 epochs. 
 
 **What stays.** A feed closes for good, and another source sends only stale reports. The proxies get the same input from a broken next run, since such reports name no phone. Coverage is then unknown everywhere with nobody kept out.
 `StaleReportsTest.norOnceAnotherFeedHasClosedForGood` is expected to fail.
+
+One stale request also makes it unknown, for 40 s, if the closed feed has run again with a few percent fewer phones. In the epochs of the handover both runs have phones, as has a mirror that has since closed, and each is then taken to need a next run.
+Leaving such a run out could hide a small town's own feed. Seeds 2465 and 1252 of `RandomFeedsCoverageTest` show it, and are expected to fail.

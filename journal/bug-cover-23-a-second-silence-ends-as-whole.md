@@ -15,7 +15,7 @@ It showed again with no server at fault: a JSON feed that was silent for 26 s, w
 | Start again if many more are absent than in the last epoch | The ledger has no field for that number, and the first silence's phones come back just as the second's run out. |
 
 **Tests.** `RepeatedTroublesTest.aSecondSilenceShowsLikeTheFirst` failed before. `RandomFeedsCoverageTest` repeats silences at random, beside lags, next runs, mirrors, copies and restarts. It runs the real scan and judging on modelled feeds.
-Of its 200 seeds, 17 had a coverage that was too high before this and [cover-22](bug-cover-22-a-rewound-run-reads-as-a-copy.md) were fixed. Of 3,000, five still meet limits that this file, [cover-16](bug-cover-16-a-short-silence-reads-whole.md) and [cover-18](bug-cover-18-a-next-run-that-refuses-everything.md) name.
+Of its 200 seeds, 17 had a coverage that was too high before this and [cover-22](bug-cover-22-a-rewound-run-reads-as-a-copy.md) were fixed. Of 3,000, five are marked, for limits that [cover-12](bug-cover-12-regressions-of-the-new-coverage.md), [cover-16](bug-cover-16-a-short-silence-reads-whole.md) and [cover-18](bug-cover-18-a-next-run-that-refuses-everything.md) name.
 
 **Cost.** A steady feed that turns to batches, with a break that silences phones, is failing for ten minutes, and one whose times have holes, or that is new, for 150 s. Those who switch off meanwhile are missing.
 

@@ -52,7 +52,7 @@ none is in more noise's worth than one in an unlisted tile was already. What a s
 
 **A leak in this fix.** A part's numbers were its exact phones less a holdback, as they had been since the first fix. But noise moves pieces between parts while each part's slow noise stays, so each move showed the piece's exact phones.
 `v-cover` read 0 to 14 phones in a split tile's rest to within about 4, in 20 minutes. Now only a whole district is an exact sum. Its smaller parts add up their pieces' noisy numbers, and the largest has what is left.
-`CoverageCloakTest.aFewPhonesInASplitTileShowOnlyThroughTheTilesOwnNumber` holds that. From reading, a tile of about 100 phones can still move in and out of its quarter's number in this way, as it could before.
+`CoverageCloakTest.aFewPhonesInASplitTileShowOnlyThroughTheTilesOwnNumber` holds that. A tile of about 100 phones [still moves](bug-cover-24-a-tile-moves-in-and-out-of-its-square.md) in this way.
 
 | Lost | Why |
 |---|---|
@@ -68,7 +68,7 @@ The checker works out the doubt by itself. It accepts either answer within a ten
 Gateways allow for that, so a long question that is not cached asks for summaries two hours at a time, where it was 18.
 
 **Thin ground** is still the worst. With about 150 phones in a tile and a loss on one side of a line, these shares of the stated coverages were off by over 0.02.
-Each part of each district may hide 100 phones, and the doubt has no term for that.
+These figures are from before the doubt's term for noise, below.
 
 | Lost on one side | Without `Neighbours` | With | At worst |
 |---|---|---|---|
@@ -77,9 +77,43 @@ Each part of each district may hide 100 phones, and the doubt has no term for th
 | 30% | 65% | 2% | 0.025 |
 | All; two areas in three get `null` | 12% | 8% | 0.045 |
 
-The `v-last` tester, a model, ran two of `v-cover`'s cities again after the privacy fix. 14 and 15 of 450 answers were off by over 0.02, by up to 0.037, where 4 and 0 had been.
-Of the answers about partly lost areas that were not `null`, that is 29 of 64 and 8 of 38, against 1 of 67 in its control before that fix. The fix stays, since the leak was worse. This has no test of its own.
-Its guess is that parts now sum noisy pieces which were sorted by that noise, and that the doubt has no term for it.
+## The noise of patches
+
+The `v-last` tester, a model, ran two of `v-cover`'s cities again after the privacy fix. Of the answers about partly lost areas that were not `null`, 29 of 64 and 8 of 38 were off by over 0.02, against 1 of 67 before that fix.
+But each run has one secret. Over 24 secrets the fix made no difference: 74 of 921 and 75 of 663 were off, against 76 of 1,019 and 67 of 706 before it. With a twentieth of the holdback, none was.
+
+**Cause.** A patch's loss has a deviation of 30 phones, and that decides which part it is in. An area of 10,000 phones has some 30 patches, so it is off by 0.011 in the root mean square. The doubt had no term for that.
+
+**Fix.** `CoverageDoubt` has one. It is 0 for a district in one part, and for an area that holds all of a district's patches. It is also 0 for an area that reads over 0.98 or under 0.02, so CAMARA loses no answer.
+Stored numbers are as they were. Each row has 4,800 squares, on 24 secrets that were not used to choose the term's form. Half have 8,000 to 12,000 phones, and half up to the whole town.
+
+| Phones and loss | Stated, before | Off by over 0.02 | At worst | Stated, now | Off | At worst |
+|---|---|---|---|---|---|---|
+| 39,000; one side of a line | 1,460 | 14 | 0.027 | 1,334 | 0 | 0.020 |
+| 24,000 in blocks; each its own share | 1,610 | 73 | 0.048 | 643 | 1 | 0.020 |
+| 24,000; rising from west to east | 1,245 | 52 | 0.042 | 656 | 1 | 0.021 |
+| 200,000; the same | 1,477 | 62 | 0.053 | 890 | 3 | 0.024 |
+| 40,000; a quarter, on one side | 1,918 | 91 | 0.045 | 1,265 | 0 | 0.020 |
+| 200,000; 30%, on one side | 3,304 | 11 | 0.041 | 2,252 | 0 | 0.020 |
+| 100,000; 30% everywhere | 4,728 | 0 | 0.015 | 4,728 | 0 | 0.015 |
+| Thin ground; 6%, on one side | 4,800 | 492 | 0.038 | 4,688 | 451 | 0.038 |
+| Thin ground; 15%, on one side | 4,800 | 168 | 0.040 | 2,998 | 23 | 0.028 |
+| Thin ground; all, on one side | 2,265 | 251 | 0.069 | 1,275 | 20 | 0.034 |
+| Thin ground; 30% everywhere | 4,790 | 16 | 0.032 | 4,325 | 15 | 0.028 |
+
+| Lost | Why |
+|---|---|
+| Making a region's quarters add up to it, shrinking them to its share, merging small parts, or finer cuts | At best a quarter fewer were off in the blocks, and as many or more in the other towns. |
+| A limit of 0.006 on the old doubt | It is no measure of noise. In the large town with a rising loss, 51 of 406 were still off. |
+| Counting only the shares that the area overlaps | An area within one mixed part got no doubt: 33 of 328 were off in that town. |
+
+**Tests.** `CoverageCloakTest.soIsOneInATownWhoseBlocksLostDifferentShares` and `soAreNearlyAllInACrowdWhoseLossRisesFromWestToEast` fail without the term.
+`aSmallerPartShowsNothingButItsPiecesNoisyNumbers` fails without the privacy fix.
+
+**Cost.** The further nulls above, each of which takes the estimate too. Most of them replace a right number. Closed answers about version 4 manifests change in the same way.
+
+**What stays.** An area that cuts the thin rim of a crowd can be off by 0.034, probably because the rest of a split tile is measured as the whole tile. `soAreThoseThatCutItsThinRim` is expected to fail, with 13 of 1,735 off.
+A small loss in thin ground mostly stays one part, and so gets no doubt.
 
 **What can't be fixed.** Two crowds in one cell, of which one is lost, give storage the same as one crowd that lost half. Telling them apart would name less than the minimum area, and `null` for both
 would take every area's coverage in an even loss. `PlaceOfLossTest.aLossShowsInItsOwnPartOfACell` is expected to fail. A corner of about 200 phones that fared otherwise than its tile is within the holdback's noise in the same way.

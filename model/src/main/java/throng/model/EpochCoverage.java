@@ -72,11 +72,11 @@ public record EpochCoverage(int admitted, int reached, List<District> districts,
         double ofPatch = shareOfPatch.applyAsDouble(each.patch);
         listed += each.phones;
         inside += ofPatch * each.phones;
-        doubt.add(each.phones, ofPatch, lost);
+        doubt.add(district, each.phones, ofPatch, lost);
       }
       double all = Math.max(listed, (double) present + missing);
       if (all - listed > NOISE_OF_UNLISTED * all) {
-        doubt.add(all - listed, share, lost);
+        doubt.add(district, all - listed, share, lost);
       }
       // Noise may leave the district no other phones, and an area that is only there needs its
       // ratio.
@@ -121,15 +121,16 @@ public record EpochCoverage(int admitted, int reached, List<District> districts,
 
   /**
    * The coverage of an area that holds these shares of each district and patch; NaN if it is
-   * unknown, for the epoch or for that area.
+   * unknown, for the epoch or for that area. {@code holdback} is the epoch's setting.
    */
-  public double of(IntToDoubleFunction shareOfDistrict, LongToDoubleFunction shareOfPatch) {
+  public double of(
+      double holdback, IntToDoubleFunction shareOfDistrict, LongToDoubleFunction shareOfPatch) {
     if (!known()) {
       return Double.NaN;
     }
     double present = 0;
     double missing = 0;
-    CoverageDoubt doubt = new CoverageDoubt();
+    CoverageDoubt doubt = new CoverageDoubt(holdback);
     for (District each : districts) {
       double weight =
           each.weight(shareOfDistrict.applyAsDouble(each.district), shareOfPatch, doubt);

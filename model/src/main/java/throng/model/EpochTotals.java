@@ -83,7 +83,7 @@ public sealed interface EpochTotals {
 
     @Override
     public double overallCoverage() {
-      return coverage.of(district -> 1, patch -> 1);
+      return coverage.of(rules.holdback(), district -> 1, patch -> 1);
     }
   }
 }

@@ -20,20 +20,20 @@ class EpochCoverageTest {
 
   @Test
   void anAreaAcrossBothIsWeighedByTheCrowdsInIt() {
-    assertThat(coverage.of(district -> 0.01, patch -> patch == 1 ? 1 : 0))
+    assertThat(coverage.of(1, district -> 0.01, patch -> patch == 1 ? 1 : 0))
         .isCloseTo(1_010 / 10_010.0, within(1e-5));
-    assertThat(coverage.of(district -> 0.01, patch -> patch == 2 ? 1 : 0))
+    assertThat(coverage.of(1, district -> 0.01, patch -> patch == 2 ? 1 : 0))
         .isCloseTo(1, within(1e-5));
   }
 
   @Test
   void wholeDistrictsWeighAllTheirPhones() {
-    assertThat(coverage.of(district -> 1, patch -> 1)).isCloseTo(0.7, within(1e-9));
+    assertThat(coverage.of(1, district -> 1, patch -> 1)).isCloseTo(0.7, within(1e-9));
   }
 
   @Test
   void anEmptyPartOfADeadDistrictStillShowsItsLoss() {
-    assertThat(coverage.of(district -> district == 0 ? 0.01 : 0, patch -> 0))
+    assertThat(coverage.of(1, district -> district == 0 ? 0.01 : 0, patch -> 0))
         .isCloseTo(0.1, within(1e-9));
   }
 }

@@ -6,6 +6,8 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import throng.checker.scan.ScanArea.Overlap;
 import throng.model.Box;
 import throng.model.EpochCoverage;
@@ -18,6 +20,9 @@ import throng.model.Rules;
 final class AreaTiles {
   /** The most that the mixed pool holds back, at the default holdback. */
   private static final int MOST_HELD_BACK = 160;
+
+  /** How far noise may put a patch's loss off, at the default holdback. */
+  private static final int PATCH_NOISE = 45;
 
   private static final double SHARE_STEPS = 0x1p32;
 
@@ -32,7 +37,7 @@ final class AreaTiles {
   private final long leftOver;
 
   /** A patch, or a district's other phones: the area's share of it, and the share that it lost. */
-  private record Ground(double phones, double share, double lost) {}
+  private record Ground(int district, double phones, double share, double lost) {}
 
   AreaTiles(Parameters parameters, Frame frame, ScanArea area) {
     this.frame = frame;
@@ -112,7 +117,12 @@ final class AreaTiles {
             current.coverage().fine() ? doubt(met, missing, present + missing) : 0);
   }
 
-  private static double doubt(List<Ground> met, double missing, double all) {
+  /** Noise counts only up to half of the area's missing phones, or of its counted ones. */
+  private double doubt(List<Ground> met, double missing, double all) {
+    double noise =
+        met.stream().collect(Collectors.groupingBy(Ground::district)).values().stream()
+            .mapToDouble(this::noise)
+            .sum();
     met.removeIf(each -> each.share == 0);
     DoubleSummaryStatistics losses = met.stream().mapToDouble(Ground::lost).summaryStatistics();
     double sum = 0;
@@ -124,7 +134,25 @@ final class AreaTiles {
               * (1 - each.share)
               * (Math.pow(each.lost - missing / all, 2) + mixed);
     }
-    return Math.sqrt(sum) / Math.max(ScanCoverage.FEWEST_PHONES, all);
+    double noisy = Math.min(Math.sqrt(sum + noise), Math.min(missing, all - missing) / 2);
+    return Math.max(Math.sqrt(sum), noisy) / Math.max(ScanCoverage.FEWEST_PHONES, all);
+  }
+
+  private double noise(List<Ground> district) {
+    DoubleSummaryStatistics losses =
+        district.stream().mapToDouble(Ground::lost).summaryStatistics();
+    double range = losses.getMax() - losses.getMin();
+    ToDoubleFunction<Ground> v =
+        each -> Math.pow(Math.min(PATCH_NOISE * frame.rules().holdback(), each.phones * range), 2);
+    double all = district.stream().mapToDouble(v).sum();
+    if (all == 0) {
+      return 0;
+    }
+    double mean =
+        district.stream().mapToDouble(each -> v.applyAsDouble(each) * each.share).sum() / all;
+    return district.stream()
+        .mapToDouble(each -> v.applyAsDouble(each) * Math.pow(each.share - mean, 2))
+        .sum();
   }
 
   /** The area's share of a district's phones: by its listed tiles, and by area for the others. */
@@ -140,14 +168,19 @@ final class AreaTiles {
     double inArea = 0;
     double lost = district.missing() / Math.max(1.0, district.present() + district.missing());
     for (EpochCoverage.Patch patch : district.patches()) {
-      Ground ground = new Ground(patch.phones(), share(frame.grid().patchBox(patch.patch())), lost);
+      Ground ground =
+          new Ground(
+              district.district(),
+              patch.phones(),
+              share(frame.grid().patchBox(patch.patch())),
+              lost);
       listed += ground.phones;
       inArea += ground.share * ground.phones;
       met.add(ground);
     }
     double all = Math.max(district.present() + district.missing(), listed);
     if (all - listed > all / 10) {
-      met.add(new Ground(all - listed, share, lost));
+      met.add(new Ground(district.district(), all - listed, share, lost));
     }
     return (share * Math.max(1, all - listed) + inArea) / Math.max(1, all);
   }

@@ -277,7 +277,10 @@ public final class Area {
     return totals instanceof EpochTotals.V2 second
         ? second
             .coverage()
-            .of(district -> cover().shareOfDistrict(district), patch -> cover().shareOfPatch(patch))
+            .of(
+                second.rules().holdback(),
+                district -> cover().shareOfDistrict(district),
+                patch -> cover().shareOfPatch(patch))
         : totals.overallCoverage();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cloak.Holdback;
 import throng.model.Bounds;
 import throng.model.Box;
@@ -34,6 +36,8 @@ class CoverageCloakTest {
   private Grid grid = grid(new Bounds(9.62, 44.73, 10.38, 45.27));
   private final int middle = 30_000 * METRE;
 
+  private byte secret = 1;
+
   private record Phone(int x, int y) {
     boolean in(Box box) {
       return x >= box.west() && x < box.east() && y >= box.south() && y < box.north();
@@ -46,15 +50,42 @@ class CoverageCloakTest {
     Predicate<Phone> lost = phone -> phone.x + phone.y / 3 > middle + middle / 3;
     EpochCoverage coverage = cloak(lost);
     List<Double> errors = new ArrayList<>();
-    for (int i = 0; i < 200; i++) {
+    for (int i = 0; i < 300; i++) {
       Box area = square(near(middle, 1500), near(middle, 1500), 1200 + random.nextInt(3000));
-      double said = Town.coverage(coverage, grid, area);
+      double said = stated(coverage, area);
       if (!Double.isNaN(said) && phones.stream().filter(each -> each.in(area)).count() >= 8000) {
         errors.add(Math.abs(said - truth(area, lost)));
       }
     }
 
     assertThat(errors).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
+  }
+
+  @Test
+  void soIsOneInATownWhoseBlocksLostDifferentShares() {
+    Set<Phone> lost = new HashSet<>();
+    for (int block = 0; block < 60; block++) {
+      town(near(middle, 1400), near(middle, 1400), 60, 400);
+      int gone = List.of(0, 0, 80, 200, 400).get(block % 5);
+      lost.addAll(phones.subList(phones.size() - gone, phones.size()));
+    }
+
+    assertThat(statedErrors(lost)).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
+  }
+
+  @Test
+  void soAreNearlyAllInACrowdWhoseLossRisesFromWestToEast() {
+    List<Double> errors = statedErrors(slope());
+
+    assertThat(errors).filteredOn(error -> error > 0.02).hasSizeLessThan(errors.size() / 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-4: thin ground at a crowd's rim is spread over its patch",
+      withExceptions = AssertionError.class)
+  void soAreThoseThatCutItsThinRim() {
+    assertThat(statedErrors(slope())).allMatch(error -> error < 0.02);
   }
 
   @Test
@@ -66,7 +97,7 @@ class CoverageCloakTest {
     for (int i = 0; i < 200; i++) {
       Box area = square(near(middle, 1000), near(middle, 1000), 1500 + random.nextInt(3000));
 
-      assertThat(Town.coverage(coverage, grid, area)).isCloseTo(truth(area, lost), within(0.02));
+      assertThat(stated(coverage, area)).isCloseTo(truth(area, lost), within(0.02));
     }
   }
 
@@ -88,9 +119,7 @@ class CoverageCloakTest {
                 new Box(district.west(), district.south(), half, district.north()),
                 new Box(half, district.south(), district.east(), district.north())))
         .allSatisfy(
-            area ->
-                assertThat(Town.coverage(coverage, grid, area))
-                    .isCloseTo(truth(area, lost), within(0.02)));
+            area -> assertThat(stated(coverage, area)).isCloseTo(truth(area, lost), within(0.02)));
   }
 
   @Test
@@ -100,8 +129,7 @@ class CoverageCloakTest {
     town(tile.east() + 1400 * METRE, tile.north() - 200 * METRE, 30, 9000);
     Box area = square(tile.east() + 100 * METRE, tile.south() + 300 * METRE, 1400);
 
-    assertThat(Town.coverage(cloak(phone -> phone.x > tile.east()), grid, area))
-        .isGreaterThan(0.98);
+    assertThat(stated(cloak(phone -> phone.x > tile.east()), area)).isGreaterThan(0.98);
   }
 
   @Test
@@ -116,8 +144,8 @@ class CoverageCloakTest {
     CoverageCloak cloak = new CoverageCloak(grid, noise(), present, Map.of(first, 8000.0));
     EpochCoverage coverage = fine(cloak.byTiles());
 
-    assertThat(Town.coverage(coverage, grid, grid.tileBox(first))).isLessThan(0.02);
-    assertThat(Town.coverage(coverage, grid, grid.tileBox(first + 1))).isGreaterThan(0.98);
+    assertThat(stated(coverage, grid.tileBox(first))).isLessThan(0.02);
+    assertThat(stated(coverage, grid.tileBox(first + 1))).isGreaterThan(0.98);
     assertThat(patches(coverage)).hasSizeLessThanOrEqualTo(EpochCoverage.maxPatches(grid));
   }
 
@@ -154,6 +182,79 @@ class CoverageCloakTest {
     assertThat(cloak.byCells(Set.of(tile), cells)).hasSizeGreaterThan(1).isEqualTo(without);
   }
 
+  /** Two secrets hide different phones behind the same noisy numbers of a dead tile. */
+  @Test
+  void aSmallerPartShowsNothingButItsPiecesNoisyNumbers() {
+    int live = grid.nearestTile(middle, middle);
+    int dead = live + 1;
+    Set<Integer> exact = new HashSet<>();
+    Set<EpochCoverage.District> shown = new HashSet<>();
+    for (secret = 1; secret <= 2; secret++) {
+      int all = 2 * 3000 - noise().shownTile(dead, 3000);
+      double missing = 2 * 2500 - noise().missingOfPatch(Grid.tilePatch(dead), 2500);
+      Map<Integer, Integer> present = Map.of(live, 20_000, dead, all - (int) missing);
+      exact.add(all);
+      new CoverageCloak(grid, noise(), present, Map.of(dead, missing))
+          .byTiles().stream().filter(part -> part.missing() > part.present()).forEach(shown::add);
+    }
+
+    assertThat(exact).hasSize(2);
+    assertThat(shown).hasSize(1);
+  }
+
+  /** With each secret, a tile's noisy number falls from 100 to 99, and it is no longer listed. */
+  @Test
+  @ExpectedToFail(
+      value = "cover-24: its square's number steps by its exact phones",
+      withExceptions = AssertionError.class)
+  void aTileThatIsListedOnlyAtTimesShowsOnlyThroughItsOwnNumber() {
+    int square = grid.quarterPatch(grid.nearestTile(middle, middle));
+    int tile = Grid.tileOfPatch(square);
+    Set<Integer> steps = new HashSet<>();
+    for (secret = 1; secret <= 2; secret++) {
+      int justListed = 3000 - noise().shownTile(tile, 3000) + 100;
+      List<Integer> ofSquare = new ArrayList<>();
+      for (int own : List.of(justListed, justListed - 1)) {
+        Map<Integer, Integer> present = Map.of(tile, own, tile + 1, 50, tile + 2, 50, tile + 3, 50);
+        patches(fine(new CoverageCloak(grid, noise(), present, Map.of()).byTiles())).stream()
+            .filter(patch -> patch.patch() == square)
+            .forEach(patch -> ofSquare.add(patch.phones()));
+      }
+      steps.add(ofSquare.get(1) - ofSquare.get(0));
+    }
+
+    assertThat(steps).hasSize(1);
+  }
+
+  private Set<Phone> slope() {
+    town(middle, middle, 500, 24_000);
+    Set<Phone> lost = new HashSet<>(phones);
+    lost.removeIf(phone -> random.nextDouble() > 0.3 + (phone.x - middle) / (2000.0 * METRE));
+    return lost;
+  }
+
+  /** Each secret errs in its own way. An area that holds the whole town must get a number. */
+  private List<Double> statedErrors(Set<Phone> lost) {
+    Map<Box, Double> truths = new HashMap<>();
+    while (truths.size() < 200) {
+      Phone centre = phones.get(random.nextInt(phones.size()));
+      Box area = square(centre.x, centre.y, 800 + random.nextInt(5000));
+      if (phones.stream().filter(each -> each.in(area)).count() >= 8000) {
+        truths.put(area, truth(area, lost::contains));
+      }
+    }
+    Box town = square(middle, middle, 14_000);
+    List<Double> errors = new ArrayList<>();
+    for (secret = 1; secret <= 12; secret++) {
+      EpochCoverage coverage = cloak(lost::contains);
+      truths.forEach((area, truth) -> errors.add(Math.abs(stated(coverage, area) - truth)));
+
+      assertThat(stated(coverage, town)).isCloseTo(truth(town, lost::contains), within(0.02));
+    }
+    errors.removeIf(error -> error.isNaN());
+    return errors;
+  }
+
   private void town(int x, int y, int metres, int people) {
     for (int i = 0; i < people; i++) {
       phones.add(new Phone(near(x, metres), near(y, metres)));
@@ -179,6 +280,10 @@ class CoverageCloakTest {
     return fine(cloak.byCells(Set.copyOf(cloak.tiles()), cells));
   }
 
+  private double stated(EpochCoverage coverage, Box area) {
+    return Town.coverage(coverage, 1, grid, area);
+  }
+
   private double truth(Box area, Predicate<Phone> lost) {
     return phones.stream()
         .filter(phone -> phone.in(area))
@@ -188,7 +293,7 @@ class CoverageCloakTest {
   }
 
   private TileNoise noise() {
-    return new TileNoise(new Holdback(new byte[] {1}, 1), grid, K, 1000);
+    return new TileNoise(new Holdback(new byte[] {secret}, 1), grid, K, 1000);
   }
 
   private static EpochCoverage fine(List<EpochCoverage.District> districts) {

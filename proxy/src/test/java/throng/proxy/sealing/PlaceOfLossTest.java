@@ -99,7 +99,7 @@ class PlaceOfLossTest extends TwoTowns {
     int x = (int) grid.x(Town.EAST);
     Box strip = new Box(x - 500, 0, x + 500, grid.extent().north());
 
-    assertThat(Town.coverage(ProxyCluster.coverage(newest()), grid, strip)).isLessThan(DOUBT);
+    assertThat(Town.coverage(ProxyCluster.coverage(newest()), 0, grid, strip)).isLessThan(DOUBT);
   }
 
   @Test

@@ -10,6 +10,7 @@ import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Manifest;
+import throng.model.Rules;
 import throng.proxy.ProxyCluster;
 import throng.testkit.World;
 
@@ -69,14 +70,16 @@ final class Town {
   }
 
   private double coverage(Manifest manifest, boolean wholeTile) {
-    Grid grid = cluster.parameters.grid(((EpochTotals.V2) manifest.totals()).rules());
+    Rules rules = ((EpochTotals.V2) manifest.totals()).rules();
+    Grid grid = cluster.parameters.grid(rules);
     long cell = grid.nearestCell((int) grid.x(longitude), (int) grid.y(LATITUDE));
     Box area = grid.servedBox(grid.regionOfCell(cell, wholeTile ? grid.topLevel() : 0));
-    return coverage(ProxyCluster.coverage(manifest), grid, area);
+    return coverage(ProxyCluster.coverage(manifest), rules.holdback(), grid, area);
   }
 
-  static double coverage(EpochCoverage coverage, Grid grid, Box area) {
+  static double coverage(EpochCoverage coverage, double holdback, Grid grid, Box area) {
     return coverage.of(
+        holdback,
         district -> share(area, grid.districtBox(district)),
         patch -> share(area, grid.patchBox(patch)));
   }
