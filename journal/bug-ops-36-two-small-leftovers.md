@@ -1,8 +1,8 @@
 # ops-36: a removed node can keep running, and a mended audit disk stays a problem
 
-**Found by** the `t-ops` tester, a model.
+**Found by** the `t-ops` tester, a model. Neither lost data or changed an answer.
 
-- `node remove` was killed just after its last change. The node kept running, and a second `node remove` said "there is no node". `down` stops it.
-- After a full audit disk was mended, `status --check` kept failing until the next question was asked.
-
-**Open.** No fix was tried, the causes were not looked for, and there is no test yet. Neither loses data or changes an answer.
+| How it showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| `node remove` was killed just after its last change. The node kept running, and a second `node remove` said "there is no node". | The command stops the node last, and knew only those in the catalog. | If the name is revoked and its folder is still in `nodes/`, a second run stops it and moves the folder. | `AdminClientTest.aRemovalThatWasCutShortIsFinishedByRunningItAgain` |
+| After a full audit disk was mended, `status --check` failed until the next question. | Only a write cleared the problem, and only a question made one. | While there is a problem, the gateway writes, syncs and deletes 64 KiB beside the log each second. | `AuditLogTest.aMendedDiskIsNoProblemThoughNobodyAsks` |

@@ -17,8 +17,10 @@ import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.LocalPorts;
+import throng.cluster.folder.TopologyRules;
 import throng.cluster.partner.GatewayClient;
 import throng.cluster.partner.GatewaySelector;
+import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -146,11 +148,20 @@ public final class LocalCluster implements Closeable {
     status().troubles().forEach(trouble -> progress.accept("not healthy yet: " + trouble));
   }
 
-  /** As {@link NodeAdmin#remove}; then stops the node, and moves its folder to removed/. */
+  /**
+   * As {@link NodeAdmin#remove}; then stops the node, and moves its folder to removed/. It also
+   * finishes a run that was cut short between the two.
+   */
   public void removeNode(String name, boolean force, Consumer<String> progress) throws IOException {
-    List<NodeProcess> process = nodes().stream().filter(node -> node.name().equals(name)).toList();
-    new NodeAdmin(admin).remove(name, force, progress);
-    NodeProcess.stop(process);
+    Catalog catalog = admin.catalog();
+    if (catalog.node(name).isEmpty()
+        && catalog.revoked().contains(name)
+        && FolderResolver.hasSettings(folder.node(name))) {
+      admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+    } else {
+      new NodeAdmin(admin).remove(name, force, progress);
+    }
+    stopIn(List.of(folder.node(name)));
     folder.setAside(name);
   }
 
@@ -179,10 +190,15 @@ public final class LocalCluster implements Closeable {
    * A node that was removed from an operator's folder runs on here, though the catalog lacks it.
    */
   public void stopRemoved() throws IOException {
-    List<NodeProcess> removed = new ArrayList<>();
     List<Path> current = nodes().stream().map(NodeProcess::folder).toList();
-    for (Path home : folder.members()) {
-      if (!current.contains(home) && Files.exists(home.resolve(NodeProcess.PID_FILE))) {
+    stopIn(folder.members().stream().filter(home -> !current.contains(home)).toList());
+  }
+
+  /** Stops what runs from these folders, which the catalog need not name. */
+  private static void stopIn(List<Path> homes) throws IOException {
+    List<NodeProcess> removed = new ArrayList<>();
+    for (Path home : homes) {
+      if (Files.exists(home.resolve(NodeProcess.PID_FILE))) {
         Credentials own = Credentials.load(home);
         Node node = new Node(own.name(), own.role(), "", 0, "", false, true);
         removed.add(new NodeProcess(node, home, ProcessBuilder::new));

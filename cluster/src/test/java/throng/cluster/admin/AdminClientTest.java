@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
+import throng.cluster.NodeMain;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.admin.ClusterStatus.State;
 import throng.cluster.folder.FolderResolver;
@@ -272,6 +273,27 @@ class AdminClientTest extends StubbedCluster {
     assertThat(catalog).isEqualTo(entered);
     run("storage-5");
     assertThat(cluster.admin().ask(catalog.node("storage-5").orElseThrow()).ready()).isTrue();
+  }
+
+  @Test
+  void aRemovalThatWasCutShortIsFinishedByRunningItAgain() throws IOException {
+    run("proxy-1", "proxy-2", "gateway-2");
+    Path home = cluster.folder().node("gateway-1");
+    // A process that passes for the node's, and ends with this JVM's pipe at the latest.
+    Process node =
+        new ProcessBuilder("sh", "-c", "read line", NodeMain.class.getName(), home.toString())
+            .start();
+    Files.writeString(home.resolve("node.pid"), node.pid() + "\n");
+    assertThat(Polling.until(Duration.ofMinutes(1), cluster.node("gateway-1")::running)).isTrue();
+    new NodeAdmin(cluster.admin()).remove("gateway-1", false, line -> {});
+
+    cluster.removeNode("gateway-1", false, line -> {});
+
+    assertThat(node.onExit()).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(home).doesNotExist();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> cluster.removeNode("gateway-1", false, line -> {}))
+        .withMessageContaining("there is no node");
   }
 
   @Test

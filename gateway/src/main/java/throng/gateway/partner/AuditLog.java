@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Lists;
@@ -42,6 +43,7 @@ public final class AuditLog implements AutoCloseable {
 
   private static final int BYTES_PER_ENTRY = 256;
   private static final int LINES_PER_WRITE = 500;
+  private static final int PROBE_BYTES = 64 << 10;
   private static final long FLUSH_MILLIS = 1000;
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
 
@@ -74,6 +76,7 @@ public final class AuditLog implements AutoCloseable {
   private boolean writing;
   private final AtomicLong dropped = new AtomicLong();
   private @Nullable String problem;
+  private int lastWriteBytes;
 
   public AuditLog(Loop loop, Path folder, long maxFileBytes) {
     this.loop = loop;
@@ -95,7 +98,7 @@ public final class AuditLog implements AutoCloseable {
     return dropped.get();
   }
 
-  /** Why the last write failed, if it did. */
+  /** Why the last write failed, if it did and another would too. */
   public @Nullable String problem() {
     return problem;
   }
@@ -111,13 +114,13 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private void flush() {
-    if (writing || pending.isEmpty()) {
+    if (writing || (pending.isEmpty() && problem == null)) {
       return;
     }
     writing = true;
     List<Entry> batch = takePending();
     loop.when(
-        loop.offload(() -> write(batch)),
+        loop.offload(() -> batch.isEmpty() ? probe() : write(batch)),
         file -> {
           writing = false;
           problem = null;
@@ -162,11 +165,8 @@ public final class AuditLog implements AutoCloseable {
       lines.writeBytes(AnswerJson.write(entry));
       lines.write('\n');
     }
-    Files.createDirectories(folder);
-    long size = cutTornLine();
-    if (size > 0 && size + lines.size() > maxFileBytes) {
-      rotate();
-    }
+    lastWriteBytes = lines.size();
+    makeRoom();
     try (FileChannel file = FileChannel.open(file(0), CREATE, APPEND)) {
       long before = file.size();
       try {
@@ -176,6 +176,25 @@ public final class AuditLog implements AutoCloseable {
         file.truncate(before);
         throw e;
       }
+    }
+  }
+
+  /** Fails as the last write would now. It writes beside the log, which a shipper may follow. */
+  private synchronized Path probe() throws IOException {
+    makeRoom();
+    Path probe = folder.resolve("probe");
+    try {
+      return Files.write(probe, new byte[PROBE_BYTES], CREATE, WRITE, SYNC);
+    } finally {
+      Files.deleteIfExists(probe);
+    }
+  }
+
+  private void makeRoom() throws IOException {
+    Files.createDirectories(folder);
+    long size = cutTornLine();
+    if (size > 0 && size + lastWriteBytes > maxFileBytes) {
+      rotate();
     }
   }
 

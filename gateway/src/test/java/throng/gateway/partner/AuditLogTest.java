@@ -83,6 +83,23 @@ class AuditLogTest {
   }
 
   @Test
+  void aMendedDiskIsNoProblemThoughNobodyAsks() throws IOException {
+    Path inTheWay = Files.createDirectories(folder.resolve("questions.jsonl"));
+    add("lost");
+    world.runFor(10_000);
+    assertThat(log.problem()).contains("audit log");
+
+    Files.delete(inTheWay);
+    world.runFor(2000);
+
+    assertThat(log.problem()).isNull();
+    assertThat(log.dropped()).isEqualTo(1);
+    try (Stream<Path> files = Files.list(folder)) {
+      assertThat(files).singleElement().satisfies(file -> assertThat(file).isEmptyFile());
+    }
+  }
+
+  @Test
   void aTornLineSpoilsNoLaterOne() throws IOException {
     Path file = Files.createDirectories(folder).resolve("questions.jsonl");
     for (String whole : List.of("", "{}\n")) {
@@ -107,6 +124,8 @@ class AuditLogTest {
 
     assertThat(Files.readAllLines(folder.resolve("questions.jsonl"))).hasSize(500);
     assertThat(log.dropped()).isEqualTo(100);
+    world.runFor(10_000);
+    assertThat(log.problem()).contains("audit log");
   }
 
   @Test
