@@ -10,8 +10,9 @@ The developers, who are models, found these with the privacy study and by readin
 | A power cut could lose many seconds of that log | It was never synced | Each second's lines are synced. | None: the simulated disk does not lose unsynced bytes |
 | Strangers who used up a node's connections closed the partners' | The idlest of all was closed | The client with the most connections loses one, and strangers are one client. | `HttpIdleTest.aFloodOfConnectionsClosesItsOwnAndNotAnotherClients` |
 | Two stolen proxy keys won a feed with old settings, even with every honest proxy up | The feed believed two of its three proxies at once, before the third could lead it to the others. And a tie went to the higher version, which a thief makes up. | A starting feed gives silent proxies a second. If any disagrees, it asks all that are named. A tie between different proxies is no agreement. | `StolenKeyTest.twoThievesWhoAreMostOfTheSettingsDoNotWinByAnsweringFirst` and `twoThievesDoNotWinATieWithTwoHonestProxies`, which failed before |
+| Two stolen proxy keys won an operator with old settings, with every honest proxy up | `CatalogReader` took the first catalog that two gave, and asked the highest version first. | It asks all that answer, and if any disagrees, all that are named. Most voices win, and a tie is refused. | `OldSettingsTest`, whose three cases failed before |
 
-**Cost.** A feed starts a second later while a proxy is paused or cut off. Two stolen keys can keep one from starting while only two honest proxies answer. Each time an audit file fills, up to 64 MiB are read twice and 32 MiB written, off the loop. A crash just then can leave lines twice. With no room for that, the oldest file is dropped whole, as before.
+**Cost.** An operator's command reads the catalog from every proxy, and takes 2 s longer while one disagrees. A feed starts a second later while a proxy is paused or cut off. Two stolen keys can keep one from starting while only two honest proxies answer. Each time an audit file fills, up to 64 MiB are read twice and 32 MiB written, off the loop. A crash just then can leave lines twice. With no room for that, the oldest file is dropped whole, as before.
 
 ## No fix is possible
 
@@ -20,7 +21,7 @@ The developers, who are models, found these with the privacy study and by readin
 | A daily habit shows within a month, to an observer who knows every other report. So do many walks or drives into a place. | Take a phone that is there on half of D days, and an observer who knows which. It subtracts the other days' counts from those days'. The phone adds D / 2, and noise that does not know the days only grows like √D. So any noise that leaves counts useful loses to some habit; twice the noise takes four times as long. Noise that repeats each day would hide only a habit that never skips one. | `ObserversTest.aFortnightsHabitIsProvedNoMoreOftenThanOneStay` |
 | A cell crossing, a phone lost in a failover, and the visitor with whom `visits` leaves blank, show a little more often than by luck | A count that is right on average must move with each phone, so each event shifts the odds a little. None comes near odds of 20 to 1. | None: it is within a few points of luck, which only the whole study can tell |
 | A few regions in a million really held fewer than k phones | GPS error put neighbours' reports in the cell, and proxies see only reports. Two worlds with the same reports get the same release, and in one the phones are elsewhere. A larger holdback makes it rarer. | None: no system could pass it |
-| Two stolen proxy keys can win a feed with old settings that hears from no honest proxy in that second, or reaches only one | Such a feed lists three proxies, of which two answer and agree. That is also what it sees when one honest proxy is dead, and then it must go on. Only newer settings tell them apart. [stolen-proxy-key.md](stolen-proxy-key.md) has the options that lost. | `StolenKeyTest.twoThievesWhoAreNotOutnumberedGetNoReport` |
+| Two stolen proxy keys can win a feed or an operator with old settings that hears from no honest proxy in time, or reaches only one | It lists three proxies, of which two answer and agree. That is also what it sees when one honest proxy is dead, and then it must go on. Only newer settings tell them apart. [stolen-proxy-key.md](stolen-proxy-key.md) has the options that lost. | `StolenKeyTest.twoThievesWhoAreNotOutnumberedGetNoReport` |
 | Strangers can slow each other's health checks, and a partner's new connections | Until a request shows a key or a certificate, nothing tells its sender from the flood: an address says nothing behind a load balancer. | None: it depends on timing |
 | A key's own audit lines last only 13 minutes at 1,000 questions a second, and it loses some over 25,000 a second | Any bounded log is short at some rate, and answers are promised not to wait for it. A crash loses the last second for the same reason. | None |
 
@@ -38,5 +39,3 @@ The developers, who are models, found these with the privacy study and by readin
 so renewing a feed that runs on several machines would lose its reports. After a restart of the nodes the old copy worked again, so it withdrew nothing either.
 Writing the renewal into the catalog would cut off every node at `cert renew`, before its new file is in place. A grace period would leave a thief as long. Only the operator knows when every holder has the new file, and saying so is a command.
 A stolen folder also has the phone key, and a proxy's the signing key, which no renewal changes.
-
-**An operator with old settings** still takes the first catalog that two proxies give, the highest version first, so two stolen keys can win it (from reading `CatalogReader`). Counting voices there, as feeds do, was not tried.
