@@ -137,9 +137,7 @@ public final class Backup {
 
     Attempt(StorageHeads tips) {
       signed = tips.signedManifest().orElseThrow();
-      signedCatalog =
-          StorageHeads.newestCatalog(
-              StorageHeads.present(tips.signedCatalog().orElse(null), folder.index().catalog()));
+      signedCatalog = tips.signedCatalog();
       Manifest newest = StorageHeads.manifestIn(signed);
       head = newest.id();
       // Only gaps that a restore will know of may be stepped over.
@@ -169,8 +167,18 @@ public final class Backup {
         next = done.before();
       }
       requireNothingDropped(kept);
+      requireNoLaterCatalog();
       folder.commit(signed, signedCatalog.orElse(null), kept);
       return new Result(head.epoch(), kept.size(), copied.get());
+    }
+
+    /** The cluster may have given that up in a restore, or have lost it and need it back. */
+    private void requireNoLaterCatalog() throws IOException {
+      Signed saved = folder.index().catalog();
+      long live = signedCatalog.isPresent() ? catalog.version() : Catalog.FIRST_VERSION;
+      if (saved != null && StorageHeads.catalogIn(saved).version() > live) {
+        throw refusal("has changes to nodes, keys, places or settings that the cluster lacks");
+      }
     }
 
     private boolean crossesGap(CheckedSpan done) {

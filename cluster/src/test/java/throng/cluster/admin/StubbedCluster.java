@@ -18,6 +18,7 @@ import throng.cluster.folder.ClusterSpec;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Parameters;
 import throng.model.Signed;
 import throng.net.CallException;
@@ -28,6 +29,7 @@ import throng.net.tls.Credentials;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Current;
 import throng.protocol.BackupProtocol;
+import throng.protocol.RepairProtocol;
 import throng.proxy.publishing.LedgerReconciler;
 
 /** A cluster's folder, and nodes for it that only keep a catalog and say how they are. */
@@ -52,6 +54,9 @@ abstract class StubbedCluster {
 
   /** Sees each proposal before it is decided, and may refuse it. */
   volatile Consumer<Catalog> onProposal = proposal -> {};
+
+  /** All of the history that storage has, if any. */
+  volatile Manifest onlyManifest;
 
   final AtomicInteger timesLeaderWasAsked = new AtomicInteger();
 
@@ -84,6 +89,9 @@ abstract class StubbedCluster {
               context.router().answer(AdminProtocol.PROPOSE, this::decide);
               context.router().answer(AdminProtocol.REOPEN, fed -> fed);
               context.router().answer(BackupProtocol.TIP, request -> tipOf(shown.get()));
+              context
+                  .router()
+                  .answer(RepairProtocol.MANIFESTS, any -> List.of(onlyManifest.encode()));
               return new Stub(name, shown);
             }));
     // A caller that was refused does not dial again for 50 ms. No real node starts so quickly.
@@ -92,7 +100,8 @@ abstract class StubbedCluster {
 
   private BackupProtocol.Tip tipOf(Catalog shown) {
     Signed signed = Signed.sign(shown.encode(), signingKey);
-    return new BackupProtocol.Tip(null, signed, shown.version(), true);
+    Signed head = onlyManifest == null ? null : Signed.sign(onlyManifest.encode(), signingKey);
+    return new BackupProtocol.Tip(head, signed, shown.version(), true);
   }
 
   private Current decide(Catalog proposal) {
