@@ -14,9 +14,11 @@
 `status` is silent where no single move of a vote helps, as with only two racks.
 
 **What can't be told.** A gateway that starts while its own clock and most of storage's are ahead alike gives 503 until they are mended: it sees just what it would if the proxies were that far behind.
-Steady arrivals are no proof of freshness for the same reason. `StorageClocksTest.aGatewayThatStartsWhileItsOwnClockIsAheadTooAnswers` is expected to fail.
-A partial fix was worked out on paper, and not built. The proxies queue at most eight releases, so more epochs than that in a row, none a gap, bound how far behind they are. That would end the 503 after
-some ten epochs, and only for clocks that are minutes ahead. It would tie the gateway's freshness to the proxies' limits.
+`StorageClocksTest.aGatewayThatStartsWhileItsOwnClockIsAheadTooAnswers` is expected to fail.
+
+**Tried, and no fix is possible.** The proxies queue at most eight releases, so a gateway was patched to go by the epochs once more than eight had arrived at an even pace. It answered after twelve epochs.
+But it also served hour-old counts as `now` when every clock of its own side was right and the cluster's time was an hour behind, as it is after every proxy's machine was suspended, until `clock accept`.
+In both cases it reads the same clocks and gets the same epochs at the same pace, so any rule that answers in one is wrong in the other. It refuses in both (`aGatewayThatStartsWhileTheProxiesAreAnHourBehindServesNothingAsFresh`).
 
 **A suspended gateway** finds every clock ahead on waking, its own too. It took that for a jump, and served stale data as fresh for one more `max_staleness`. Now it asks storage afresh, and believes the clocks until an epoch
 arrives over 3 s later (`StorageClocksTest.aGatewayThatWasSuspendedServesNothingAsFreshUntilAnEpochArrives`). So if all clocks do jump together, `now` gets 503 for about an epoch.

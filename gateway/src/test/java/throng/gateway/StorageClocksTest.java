@@ -102,6 +102,22 @@ class StorageClocksTest {
     assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
   }
 
+  /** It sees just what the one above does, but here its clocks are right, and the epochs old. */
+  @Test
+  void aGatewayThatStartsWhileTheProxiesAreAnHourBehindServesNothingAsFresh() {
+    cluster.gateways.get(0).crash();
+    cluster.world.runFor(3_600_000);
+    cluster.gateways.get(0).start();
+    cluster.world.runFor(5000);
+
+    for (long epoch = START; epoch < START + 20; epoch++) {
+      cluster.publisher.publish(epoch);
+      cluster.world.runFor(5000);
+      assertThat(cluster.count(NEWEST).status()).isEqualTo(503);
+      cluster.world.runFor(5000);
+    }
+  }
+
   private List<String> problems() {
     return cluster.gateways.get(0).service().status().problems();
   }
