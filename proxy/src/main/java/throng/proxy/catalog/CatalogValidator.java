@@ -47,6 +47,14 @@ public final class CatalogValidator {
 
   /** Checks a catalog by itself. */
   public static void check(Parameters parameters, Catalog catalog) {
+    check(parameters, catalog, Set.of());
+  }
+
+  /**
+   * Stored places are not held to the service area again: a restore can go back to before it was
+   * widened for them.
+   */
+  private static void check(Parameters parameters, Catalog catalog, Set<Integer> stored) {
     Set<String> names = new HashSet<>();
     for (Node node : catalog.nodes()) {
       require(names.add(node.name()), "two nodes are named " + node.name());
@@ -70,6 +78,9 @@ public final class CatalogValidator {
     PlaceShapes shapes = new PlaceShapes(places);
     Set<Integer> ids = new HashSet<>();
     for (PlaceShapes.Shape shape : shapes.all()) {
+      if (!stored.contains(shape.place().id())) {
+        requireServed(parameters.bounds(), shape);
+      }
       checkAlone(parameters, shape.place(), shape.outline());
       require(ids.add(shape.place().id()), "two places have the id " + shape.place().id());
     }
@@ -79,7 +90,7 @@ public final class CatalogValidator {
 
   /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
   static void checkChange(Parameters parameters, Catalog current, Catalog next, long slot) {
-    check(parameters, next);
+    check(parameters, next, Maps.uniqueIndex(current.places(), Place::id).keySet());
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     List<Place> before = current.places();
     int newest = before.stream().mapToInt(Place::id).max().orElse(0);
@@ -111,11 +122,14 @@ public final class CatalogValidator {
     require(
         place.minStayMillis() >= 0 && place.minStayMillis() <= Place.MAX_MIN_STAY_MILLIS,
         "the min_stay of " + quoted(place) + " must be from 0s to 24h");
-    Bounds bounds = parameters.bounds();
-    Envelope served = new Envelope(bounds.west(), bounds.east(), bounds.south(), bounds.north());
-    Envelope box = shape.getEnvelopeInternal();
-    require(served.covers(box), quoted(place) + " is not inside the service area");
     requireMinimumArea(parameters, quoted(place), inMetres(shape));
+  }
+
+  private static void requireServed(Bounds bounds, PlaceShapes.Shape shape) {
+    Envelope served = new Envelope(bounds.west(), bounds.east(), bounds.south(), bounds.north());
+    require(
+        served.covers(shape.outline().getEnvelopeInternal()),
+        quoted(shape.place()) + " is not inside the service area");
   }
 
   /**
