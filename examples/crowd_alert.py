@@ -47,16 +47,28 @@ def count(url, key, question):
             sys.exit(f"no answer from {url}: {failure}")
 
 
+def is_short(caveats):
+    """Whether reports may have been lost, so that even the bounds can be too low."""
+    return caveats["coverage"] is None or caveats["coverage"] < 0.99
+
+
 def is_withheld(numbers, caveats):
     """Whether an estimate is null because too few are there, not because too little is known."""
     few = caveats["withheld_at_most"] > 0 or numbers["max"] == 0
-    return few and numbers["min"] == 0 and caveats["coverage"] is not None
+    return few and numbers["min"] == 0
 
 
 def describe(point):
     """One point of a series, in words."""
     if point["count"] is None:
         return "no data"
+    if not is_short(point):
+        return numbers_of(point)
+    known = numbers_of(point) if point.get("estimate") else f"at least {point['min']:,.0f}"
+    return f"{known}; some reports may have been lost"
+
+
+def numbers_of(point):
     if "estimate" not in point:  # stored by a release that had none
         return f"{point['count']:,.0f} ({point['min']:,.0f} to {point['max']:,.0f})"
     estimate = point["estimate"]
@@ -73,7 +85,7 @@ def verdict(answer, threshold):
     peak = answer["peak"].get("estimate")
     if peak and peak["value"] > threshold:
         return f"CROWD: about {peak['value']:,} people"
-    if answer["coverage"] is None or answer["coverage"] < 0.99:
+    if is_short(answer):
         return "UNKNOWN: some reports may have been lost"
     if answer["clipped"]:
         return "UNKNOWN: part of the circle is outside the service area"

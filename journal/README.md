@@ -155,6 +155,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-25: a report that missed its epoch and was then shed was `late` or `unavailable`](bug-feed-25-a-shed-second-try-was-late.md)
 - [feed-26: whether a thin last epoch is a loss depends on the rows' order](bug-feed-26-a-thin-ending-depends-on-the-order.md)
 - [feed-27: a part of the input that could not be read gave exit 0](bug-feed-27-an-unreadable-part-exits-0.md)
+- [feed-28: a unit inside a chosen column's name was ignored](bug-feed-28-a-unit-inside-a-name.md)
 
 ### The operator's tools
 
@@ -272,6 +273,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-27: after a fault, a place with a `min_stay` read half its seated crowd](bug-est-27-a-fault-ends-stays.md)
 - [est-30: the map painted ground that was not yet served as empty](bug-est-30-the-map-paints-unserved-ground.md)
 - [est-31: a client that refused CSV got CSV](bug-est-31-refused-csv-was-sent.md)
+- [est-39: the example alert printed a lost minute as withheld](bug-est-39-a-lost-minute-read-as-withheld.md)
 
 ### Tests and the release
 

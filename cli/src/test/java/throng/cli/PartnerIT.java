@@ -157,6 +157,19 @@ class PartnerIT {
     }
 
     @Test
+    void pythonTellsALostMinuteFromOneThatIsWithheld() throws Exception {
+      String line =
+          "from crowd_alert import describe; print(describe({'coverage': 0, 'count': 0, 'min': 0,"
+              + " 'max': 74, 'withheld_at_most': 74, 'estimate': None}))";
+
+      assertThat(run(key, "python3", "-B", "-c", line).out())
+          .contains("lost")
+          .doesNotContain("withheld", "at most");
+      assertThat(run(key, "python3", "-B", "-c", line.replace("age': 0", "age': 1")).out())
+          .startsWith("withheld, at most 74");
+    }
+
+    @Test
     void camaraGetsATokenAndCallsBothApis() throws Exception {
       String devices = value(reference.circle(now - 1, now, "").get("people"));
 

@@ -53,6 +53,13 @@ public enum ReportField {
           "[mcd]m|mi|miles?|nmi?|yds?|yards?|in|inch(es)?|s|secs?|seconds?|mins?|minutes?|h|hr|hours?"
               + "|[mc]mp?s|ftp?s|fp[sm]|[mc](rad|deg)|grads?|gon|mils?|e\\d+");
 
+  /** A unit other than the default that is run into a name's other words, or stands amid them. */
+  private static final Map<ReportField, Pattern> BURIED_UNITS =
+      Map.of(
+          SPEED, Pattern.compile("km ?h|kph|mph|knot"),
+          HEADING, Pattern.compile("rad(ians)?\\b"),
+          ACCURACY, Pattern.compile("(ft|feet|km)\\b"));
+
   /** A column that holds N or S, or E or W. */
   private static final Pattern HEMISPHERE =
       Pattern.compile(
@@ -106,11 +113,14 @@ public enum ReportField {
         return Character.isDigit(words.get(first - 1).charAt(0));
       }
     }
-    return !required()
-        && words.size() > 1
-        && unit(words).isEmpty()
-        && (UNIT_MARK.matchesAnyOf(name)
-            || OTHER_UNIT.matcher(words.get(words.size() - 1)).matches());
+    Pattern buried = BURIED_UNITS.get(this);
+    if (buried == null || unit(words).isPresent()) {
+      return false;
+    }
+    return buried.matcher(String.join(" ", words)).find()
+        || (words.size() > 1
+            && (UNIT_MARK.matchesAnyOf(name)
+                || OTHER_UNIT.matcher(words.get(words.size() - 1)).matches()));
   }
 
   /** Whether a text by itself may be a unit of this field, known or not. */

@@ -61,7 +61,12 @@ class ReportLayoutTest {
     "speed (ft/s), SPEED",
     "speed_cms, SPEED",
     "speed (0.1 km/h), SPEED",
+    "speedkmh, SPEED",
+    "SPEEDKPH, SPEED",
+    "speed_kmh_avg, SPEED",
     "heading_mrad, HEADING",
+    "headingrad, HEADING",
+    "accuracyft, ACCURACY",
     "accuracy (yd), ACCURACY"
   })
   void aUnitThatIsNotKnownIsDoubtedEvenInAColumnThatIsChosen(String name, ReportField field) {
