@@ -48,6 +48,21 @@ class ClockJumpTest {
     assertCountsAt(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 60", "1, 60", "2, 60", "0, 3600", "1, 3600", "2, 3600"})
+  void oneProxyWhoseElapsedTimeLeapsClosesNothingAndMisleadsNoFeed(int victim, long seconds) {
+    Feed running = cluster.feed("a");
+    cluster.world.runFor(12_000);
+    // Ticks, heartbeats and a feed's calls each get their turn to come first after a leap.
+    for (int leaps = 0; leaps < 40; leaps++) {
+      cluster.proxies.get(victim).leap(seconds * 1000);
+      cluster.world.runFor(1013);
+    }
+
+    assertThat(newest().epoch()).isLessThan(cluster.world.nowMillis() / 10_000);
+    assertCountsAt(running, 0);
+  }
+
   @Test
   void reportsAreCountedWhileEveryClockIsWrong() {
     cluster.proxies.forEach(proxy -> proxy.setClockOffset(DAYS_40));
@@ -117,7 +132,10 @@ class ClockJumpTest {
   }
 
   private void assertCountsAt(long offsetMillis) {
-    Feed feed = cluster.feed("a");
+    assertCountsAt(cluster.feed("a"), offsetMillis);
+  }
+
+  private void assertCountsAt(Feed feed, long offsetMillis) {
     List<Sent> sent = cluster.sendCrowd(feed, 100, cluster.world.nowMillis() + offsetMillis);
     cluster.finish(feed);
 

@@ -23,8 +23,8 @@ final class SimLoop implements Loop {
   private final RandomGenerator random;
   private final LongSupplier wallClock;
   private final Consumer<Throwable> onBug;
-  private final long startMicros;
   private final Queue<Runnable> overdue = new ArrayDeque<>();
+  private long startMicros;
   private boolean paused;
   private boolean dead;
 
@@ -130,6 +130,10 @@ final class SimLoop implements Loop {
   void kill() {
     dead = true;
     overdue.clear();
+  }
+
+  void leap(long millis) {
+    startMicros -= millis * MICROS_PER_MILLI;
   }
 
   void pause() {

@@ -146,6 +146,12 @@ public final class SimMachine<S extends Service> {
     clockOffsetMillis = millis;
   }
 
+  /** Moves elapsed time and the wall clock ahead together, as a bad migration can. */
+  public void leap(long millis) {
+    running().process.loop().leap(millis);
+    clockOffsetMillis += millis;
+  }
+
   @Nullable SimProcess process() {
     return run == null ? null : run.process;
   }

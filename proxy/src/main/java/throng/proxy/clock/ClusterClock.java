@@ -27,7 +27,10 @@ public sealed interface ClusterClock permits WallClock, FeedClock {
   /** The cluster's time, or {@link #NO_TIME}. */
   long nowMillis();
 
-  /** The epoch that holds the cluster's time, or {@link Epochs#NONE}. */
+  /**
+   * The epoch that holds the cluster's time, or {@link Epochs#NONE}. Just after a pause this may
+   * rest on this proxy's own reading, so nothing may be closed by it.
+   */
   long current();
 
   /** The newest epoch that is due to be sealed, or {@link Epochs#NONE}. */

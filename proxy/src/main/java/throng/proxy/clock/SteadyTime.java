@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import throng.net.CallException;
 import throng.net.loop.Loop;
+import throng.net.loop.StallDetector;
 import throng.net.rpc.Empty;
 import throng.protocol.AdminProtocol.Time;
 import throng.protocol.PublishProtocol;
@@ -20,6 +21,9 @@ import throng.proxy.wire.ProxyProtocol.Heartbeat;
  * <p>Each proxy's own reading runs by elapsed time, and drifts toward what most voters' clocks say
  * if that is near. It starts from a running proxy's reading. If none runs, it starts from those
  * clocks, once most storage servers' agree. Only an operator makes it jump.
+ *
+ * <p>Elapsed time itself can leap, and a process can't tell that from a pause. So after either, it
+ * knows no time until it has heard its peers again.
  */
 final class SteadyTime {
   /** Clocks this close say the same. */
@@ -37,6 +41,7 @@ final class SteadyTime {
   private final StorageClient storage;
   private final VoterReadings steady;
   private final VoterReadings machines;
+  private final StallDetector stalls;
 
   /** This proxy's reading, less the elapsed time. */
   private long offset = NO_TIME;
@@ -50,10 +55,12 @@ final class SteadyTime {
     this.storage = storage;
     steady = new VoterReadings(self, this::ownMillis, loop::elapsedMillis);
     machines = new VoterReadings(self, loop::wallMillis, loop::elapsedMillis);
+    stalls = new StallDetector(loop, AGREE_MILLIS);
     tickedAt = loop.elapsedMillis();
   }
 
   long nowMillis() {
+    noticeStall();
     return steady.majority();
   }
 
@@ -77,6 +84,7 @@ final class SteadyTime {
 
   /** Takes the readings of a heartbeat that was not held up on its way. */
   void heard(Heartbeat heartbeat) {
+    noticeStall();
     steady.put(heartbeat.proxy(), heartbeat.clockMillis());
     machines.put(heartbeat.proxy(), heartbeat.machineMillis());
     if (offset == NO_TIME && heartbeat.clockMillis() != NO_TIME) {
@@ -87,7 +95,7 @@ final class SteadyTime {
   void tick() {
     long limit = (loop.elapsedMillis() - tickedAt) / SLEW;
     tickedAt = loop.elapsedMillis();
-    long clocks = machines.settled(AGREE_MILLIS);
+    long clocks = clocks();
     if (clocks == NO_TIME) {
       return;
     }
@@ -110,12 +118,26 @@ final class SteadyTime {
 
   /** Takes the operator's word that most voters' clocks are right. */
   Time acceptClocks() {
-    long clocks = machines.settled(AGREE_MILLIS);
+    long clocks = clocks();
     if (clocks == NO_TIME) {
       throw new CallException(CallException.Code.UNAVAILABLE, "most proxies' clocks are unheard");
     }
     set(clocks);
     return new Time(clocks);
+  }
+
+  /** What most voters' machines say. */
+  private long clocks() {
+    noticeStall();
+    return machines.settled(AGREE_MILLIS);
+  }
+
+  /** Peers' readings run on by this proxy's elapsed time, so they would all leap with it. */
+  private void noticeStall() {
+    if (stalls.check() > 0) {
+      steady.forgetAll();
+      machines.forgetAll();
+    }
   }
 
   private void set(long millis) {

@@ -41,6 +41,10 @@ final class VoterReadings {
     offsets.remove(proxy);
   }
 
+  void forgetAll() {
+    offsets.clear();
+  }
+
   /** A proxy's reading, or {@link ClusterClock#NO_TIME}. */
   long of(String proxy) {
     if (proxy.equals(self)) {

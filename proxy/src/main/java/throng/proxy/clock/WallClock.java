@@ -42,7 +42,9 @@ final class WallClock implements ClusterClock {
 
   @Override
   public long current() {
-    return epochAt(0);
+    long agreed = nowMillis();
+    long now = agreed == NO_TIME ? ownMillis() : agreed;
+    return now == NO_TIME ? Epochs.NONE : epochs.at(now);
   }
 
   @Override
@@ -78,7 +80,7 @@ final class WallClock implements ClusterClock {
 
   @Override
   public Optional<Receipt> refusal(long epoch) {
-    long current = current();
+    long current = epochAt(0);
     if (current == Epochs.NONE) {
       return Optional.of(Receipt.RETRY);
     }
