@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.net.http.Response;
 import throng.proxy.intake.JsonIntake;
@@ -102,6 +103,18 @@ class JsonFaultsTest {
   void oneThatKeepsStandingStillAnswers503() {
     stutter(35, 450);
     assertThat(world.await(post(follower, "a")).status()).isEqualTo(503);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-43: a request's own patience leaps with its proxy's elapsed time",
+      withExceptions = AssertionError.class)
+  void aRequestThatWaitsWhileItsProxysClockLeapsIsCounted() {
+    world.runFor(3000);
+    CompletableFuture<Response> response = post(follower, "a");
+    world.runFor(500);
+    cluster.proxies.get(follower).leap(3_600_000);
+    assertCounted(world.await(response));
   }
 
   private void stutter(int times, int millis) {
