@@ -123,6 +123,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-39: a leader that lost one link, sealed and died took acknowledged phones with it](bug-core-39-a-leader-with-one-bad-link.md)
 - [core-40: after `carry` was raised, a phone's older report beat its newer one](bug-core-40-a-raised-carry-revives-older-reports.md)
 - [core-41: "All is well" while a follower could not have taken over](bug-core-41-followers-were-not-asked.md)
+- [core-43: A leap of one proxy's elapsed time closed the future](bug-core-43-one-proxys-elapsed-time-leaps.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 

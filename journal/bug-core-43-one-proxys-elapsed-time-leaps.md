@@ -19,3 +19,6 @@ Its own reading can then only raise the majority's, so the right one wins. What 
 
 **Cost.** A proxy that wakes from a pause of 2 s or more takes no report and seals nothing for one heartbeat's round trip. A leap of under 2 s is not seen, and can close one epoch that much early.
 A feed whose own machine leaps is outside the fault budget. It refuses its reports as `late`, and must be started again.
+
+**Left.** A JSON request is a small feed inside its proxy, so its patience leaps too. On real processes, an hour's leap on the leader and a minute's on a follower now closed nothing early and lost no phone,
+but 142 waiting JSON reports got `unknown` from the first. `JsonFaultsTest.aRequestThatWaitsWhileItsProxysClockLeapsIsCounted` is expected to fail. No fix was tried.
