@@ -292,3 +292,5 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-12: the checker expected `distinct` of a window that reaches the future](bug-test-12-distinct-was-expected-of-an-open-window.md)
 - [test-13: the checker excused more than the promises do](bug-test-13-the-checker-excused-too-much.md)
 - [test-14: a test needed two lost hours to be read in one page](bug-test-14-two-lost-hours-in-one-page.md)
+- [test-15: a run's first fault did not wait for a healthy cluster](bug-test-15-the-first-fault-did-not-wait.md)
+- [test-16: the checker used the ladder of a part with one epoch](bug-test-16-a-part-of-one-epoch.md)

@@ -236,4 +236,4 @@ Later runs, on five cores each unless a row says otherwise:
 | 70 s, seeds 6107 to 6110 | `f472573` | 3.5 to 4.4 s | Pass |
 
 21 of the 29 planted bugs were run on `72a54f1`, eight at a time on a full machine. 19 were caught by a finding that was not checked further. `P3-stay-unknown` was **missed**, probably because the checker
-[times unknown coverage from a round's recovery](bug-test-13-the-checker-excused-too-much.md). The first finding of `P3-count-a-visitor-twice` was not about its bug: coverage was unknown for six epochs within the budget. Its record was not kept, and the cause is not known.
+[times unknown coverage from a round's recovery](bug-test-13-the-checker-excused-too-much.md). The first finding of `P3-count-a-visitor-twice` was not about its bug: coverage was unknown for six epochs within the budget. Both are explained since, the second as [test-15](bug-test-15-the-first-fault-did-not-wait.md).

@@ -148,7 +148,7 @@ public final class ChaosRun {
     long firstEpoch = workload.start();
     try (Stalls watch =
         new Stalls(folder.resolve("stalls"), (what, millis) -> noteStall(what, millis, notes))) {
-      FaultTimes times = nemesis.run(firstEpoch, clock.now() + plan.duration().toMillis());
+      FaultTimes times = nemesis.run(firstEpoch, plan.duration().toMillis());
       workload.stop();
       return times;
     }

@@ -36,6 +36,7 @@ import throng.checker.promise.CountCheck;
 import throng.checker.promise.CoverageCheck;
 import throng.checker.promise.Findings;
 import throng.checker.promise.LeakCheck;
+import throng.checker.promise.PatchCheck;
 import throng.checker.promise.Promise;
 import throng.checker.promise.ReportCheck;
 import throng.checker.promise.RouteCheck;
@@ -212,12 +213,15 @@ final class CheckedWorkload implements Closeable, LoadControl {
         new CarryModel(parameters, reports, times, shed(), findings)
             .phones(stored.isEmpty() ? firstEpoch : stored.lastKey());
     new ReportCheck(parameters, findings).check(reports, phones, stored);
+    if (!usedBefore) {
+      new PatchCheck(parameters, findings).check(reports, phones, stored);
+    }
     CountCheck counts = new CountCheck(history, catalog.places(), phones, findings);
     counts.check(asked);
     counts.checkPlaces(usedBefore);
     new RouteCheck(history, findings).check(asked);
     CoverageCheck coverage = new CoverageCheck(history, phones, times, findings);
-    coverage.check(questions.areas());
+    coverage.check(questions.areas(), reports.troubledEpochs());
     coverage.checkCounted(population, reports.epochs().last());
     List<TimeInterval> unpromised = new ArrayList<>(times.beyondBudget());
     unpromised.add(

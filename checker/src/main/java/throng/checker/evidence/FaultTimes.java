@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param all every round, from its start to the recovery
  * @param beyondBudget when neither speed nor service is
+ * @param inForce those times, each up to when its faults were healed and every node was ready again
  * @param carryAtRisk those of them that were not just a feed's, when the proxies may forget phones
  * @param lossless when not one report may be lost
  * @param ledgerLost when every proxy was dead, and lost its disk
@@ -15,6 +16,7 @@ import java.util.List;
 public record FaultTimes(
     List<TimeInterval> all,
     List<TimeInterval> beyondBudget,
+    List<TimeInterval> inForce,
     List<TimeInterval> carryAtRisk,
     List<TimeInterval> lossless,
     List<TimeInterval> ledgerLost) {
@@ -25,12 +27,14 @@ public record FaultTimes(
         new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>(),
+        new ArrayList<>(),
         new ArrayList<>());
   }
 
   /** Notes a time in which only safety is promised. */
   public void addBeyondBudget(TimeInterval interval) {
     beyondBudget.add(interval);
+    inForce.add(interval);
     carryAtRisk.add(interval);
   }
 }

@@ -10,6 +10,9 @@ public record FeedSpec(String name, int firstPhone, int phones, boolean unruly) 
   /** Begins every phone's name. It must never turn up on a server. */
   public static final String PHONE_PREFIX = "chaos-phone-";
 
+  /** The name of the feed that posts JSON, about twice an epoch. */
+  public static final String JSON = "json";
+
   /** One more than the last phone. */
   public int endPhone() {
     return firstPhone + phones;

@@ -37,6 +37,9 @@ public final class Nemesis {
   private final FaultTimes times = new FaultTimes();
   private final HourlyCounts oldCounts;
 
+  /** Since when every node has been ready, in the last round's recovery. */
+  private long readySince;
+
   public Nemesis(
       TestBed testBed,
       LoadControl load,
@@ -56,17 +59,22 @@ public final class Nemesis {
   }
 
   /**
-   * Runs rounds until a time, or until the cluster fails to recover.
+   * Runs rounds for some time, or until the cluster fails to recover.
    *
    * @param firstEpoch the first whose copies are counted
    */
-  public FaultTimes run(long firstEpoch, long untilMillis) throws IOException {
+  public FaultTimes run(long firstEpoch, long durationMillis) throws IOException {
     if (schedule.isOnceEach()) {
       awaitCarry(firstEpoch);
     }
     if (schedule.uses(FaultKind.OLD_DISK)) {
       backUp();
     }
+    if (schedule.hasNext(durationMillis > 0)) {
+      // A cold cluster may have passed over a proxy as slow, and a fault would then be the second.
+      Await.healthy(cluster);
+    }
+    long untilMillis = clock.now() + durationMillis;
     boolean recovered = true;
     while (recovered && schedule.hasNext(clock.now() < untilMillis)) {
       Round round = schedule.next();
@@ -75,6 +83,7 @@ public final class Nemesis {
         continue;
       }
       long started = clock.now();
+      readySince = Long.MAX_VALUE;
       try {
         awaitRecovery(inflict(round, untilMillis), firstEpoch);
       } catch (IOException e) {
@@ -90,6 +99,7 @@ public final class Nemesis {
       if (!round.withinBudget()) {
         TimeInterval excused = new TimeInterval(started, clock.now() + epochs.lengthMillis());
         times.beyondBudget().add(excused);
+        times.inForce().add(new TimeInterval(started, Math.min(readySince, clock.now())));
         if (round.risksCarry()) {
           times.carryAtRisk().add(excused);
         }
@@ -169,6 +179,7 @@ public final class Nemesis {
   private void nurse(List<Fault> faults) throws IOException {
     for (NodeProcess node : cluster.nodes()) {
       if (!node.running()) {
+        readySince = Long.MAX_VALUE;
         each(faults, Fault::nurse);
       }
       if (!node.running()) {
@@ -180,6 +191,8 @@ public final class Nemesis {
   private Optional<String> obstacle(List<Fault> faults, long firstEpoch, long healed, long answered)
       throws IOException {
     ClusterStatus status = cluster.status();
+    boolean ready = status.nodes().stream().allMatch(ClusterStatus.Member::ready);
+    readySince = ready ? Math.min(readySince, clock.now()) : Long.MAX_VALUE;
     long newest = status.newest();
     if (epochs.endMillis(Math.max(firstEpoch, newest)) > clock.now()) {
       throw new BrokenPromiseException(

@@ -105,7 +105,7 @@ public final class Population {
 
   /** It has no phones in a very small run. */
   public Map.Entry<FeedSpec, Traffic> jsonFeed() {
-    return Map.entry(new FeedSpec("json", 0, jsonPhones, true), new Unruly());
+    return Map.entry(new FeedSpec(FeedSpec.JSON, 0, jsonPhones, true), new Unruly());
   }
 
   /** In this tick all are punctual, since no coverage can miss a phone that was never heard. */

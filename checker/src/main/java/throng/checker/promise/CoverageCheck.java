@@ -76,9 +76,12 @@ public final class CoverageCheck {
 
   /**
    * Checks the coverage that the scan finds for some areas, since their answers are held to that.
+   *
+   * @param troubled the epochs in which some feed did not get its reports through
    */
-  public void check(Map<String, ScanArea> areas) {
-    new UnknownCoverageCheck(history, times, findings).check(phones.keySet(), lostWhileWarmingUp());
+  public void check(Map<String, ScanArea> areas, Set<Long> troubled) {
+    new UnknownCoverageCheck(history, times, findings)
+        .check(phones.keySet(), lostWhileWarmingUp(), troubled);
     areas.entrySet().parallelStream()
         .forEach(
             area -> {
@@ -132,7 +135,7 @@ public final class CoverageCheck {
     findings.count("coverages_withheld", withheld ? 1 : 0);
     boolean wrong =
         (in.all >= FEWEST_PHONES && (coverage < lowest - DOUBT || coverage > highest + DOUBT))
-            || (withheld && !recent(times.beyondBudget(), epoch));
+            || (withheld && (nobody || !recent(times.beyondBudget(), epoch)));
     findings.count("coverages_checked_under_1", in.all >= FEWEST_PHONES && coverage < 1 ? 1 : 0);
     return wrong || (nobody && scanned.value() < 1 && !recent(times.carryAtRisk(), epoch))
         ? Optional.of(

@@ -1,9 +1,13 @@
 package throng.checker.promise;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import throng.checker.evidence.Message;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Placement;
@@ -13,36 +17,60 @@ import throng.protocol.Slice;
 
 /**
  * Checks that what a proxy asks of storage tells it nothing (P5). A proxy may read back one epoch:
- * that of the headcount in a manifest that storage gets, once that is half an hour old.
+ * that of the headcount in a manifest that storage gets, once that is half an hour old. It reads
+ * the summary, and then each partition of cells in turn, so that which it reads is no choice.
  */
 final class ReadBackCheck {
   private static final long WAIT_MILLIS = 1_800_000;
 
   private record Read(ManifestId anchor, long from, long to, long millis) {}
 
+  /** The summary is step 0, and the partitions follow. */
+  private record Step(String caller, ManifestId anchor, int number) {}
+
+  private record Asked(Step step, String server) {}
+
   private final long epochMillis;
+  private final List<Integer> partitions;
   private final Findings findings;
   private final Set<Read> reads = new HashSet<>();
+  private final Multiset<Step> steps = HashMultiset.create();
+  private final Multiset<Asked> asked = HashMultiset.create();
 
-  ReadBackCheck(long epochMillis, Findings findings) {
+  ReadBackCheck(long epochMillis, List<Integer> partitions, Findings findings) {
     this.epochMillis = epochMillis;
+    this.partitions = partitions;
     this.findings = findings;
   }
 
-  void onSummaries(AnchoredRead<Range> call, long millis) {
-    reads.add(new Read(call.anchor(), call.request().from(), call.request().to(), millis));
+  void onSummaries(AnchoredRead<Range> call, Message message) {
+    reads.add(
+        new Read(call.anchor(), call.request().from(), call.request().to(), message.millis()));
+    steps.add(new Step(message.caller(), call.anchor(), 0));
   }
 
-  void onBlocks(AnchoredRead<List<Slice>> call, long millis) {
-    for (Slice slice : call.request()) {
-      long first = slice.span() * (Placement.SPAN_MILLIS / epochMillis);
-      reads.add(
-          new Read(
-              call.anchor(),
-              first + slice.epochs().nextSetBit(0),
-              first + slice.epochs().length(),
-              millis));
+  /** Throws unless the call is the next step of a reading. */
+  void onBlocks(AnchoredRead<List<Slice>> call, Message message) {
+    if (call.request().size() != 1) {
+      throw new IllegalArgumentException("a read of " + call.request().size() + " slices");
     }
+    Slice slice = Iterables.getOnlyElement(call.request());
+    long first = slice.span() * (Placement.SPAN_MILLIS / epochMillis);
+    reads.add(
+        new Read(
+            call.anchor(),
+            first + slice.epochs().nextSetBit(0),
+            first + slice.epochs().length(),
+            message.millis()));
+    int before = partitions.indexOf(slice.partition());
+    Step step = new Step(message.caller(), call.anchor(), before + 1);
+    // A reading may ask several servers, but each only once.
+    int earlier = asked.add(new Asked(step, message.server()), 1);
+    if (slice.isEmpty()
+        || earlier >= steps.count(new Step(message.caller(), call.anchor(), before))) {
+      throw new IllegalArgumentException("a read out of turn, of " + slice);
+    }
+    steps.add(step);
   }
 
   /** Takes the manifests that storage was sent, by epoch. */

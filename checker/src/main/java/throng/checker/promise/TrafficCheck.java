@@ -61,11 +61,11 @@ public final class TrafficCheck implements Consumer<Message> {
   private final int minCell;
   private final int motions;
   private final long epochMillis;
-  private final long epochsKept;
   private final Grid grid;
   private final Findings findings;
   private final NoticeCheck notices;
   private final ReadBackCheck readsBack;
+  private final ExpiryCheck expiry;
 
   private final Map<Part, Long> blockMillis = new HashMap<>();
   private final Map<Part, Digest> digests = new HashMap<>();
@@ -73,6 +73,7 @@ public final class TrafficCheck implements Consumer<Message> {
   private final Map<Long, Long> manifestMillis = new HashMap<>();
   private final Map<Long, List<Part>> unanswered = new HashMap<>();
   private final Table<Part, String, Long> syncedMillis = HashBasedTable.create();
+  private long startMillis = Long.MAX_VALUE;
 
   /** A check of a cluster that starts with so many storage servers. */
   public TrafficCheck(Parameters parameters, int servers, Findings findings) {
@@ -80,11 +81,11 @@ public final class TrafficCheck implements Consumer<Message> {
     minCell = parameters.minCell();
     motions = parameters.motions().size();
     epochMillis = parameters.epochMillis();
-    epochsKept = parameters.retentionMillis() / epochMillis;
     grid = parameters.grid(parameters.initialRules());
     this.findings = findings;
     notices = new NoticeCheck(servers, findings);
-    readsBack = new ReadBackCheck(epochMillis, findings);
+    readsBack = new ReadBackCheck(epochMillis, Partitions.cells(grid), findings);
+    expiry = new ExpiryCheck(parameters, findings);
   }
 
   /** Takes the messages in the order in which they were passed on. */
@@ -93,6 +94,7 @@ public final class TrafficCheck implements Consumer<Message> {
     if (message.callerRole() != Role.PROXY && message.callerRole() != Role.FEED) {
       return;
     }
+    startMillis = Math.min(startMillis, message.millis());
     if (message.inbound()) {
       try {
         read(message);
@@ -120,6 +122,7 @@ public final class TrafficCheck implements Consumer<Message> {
     acknowledgedMillis.forEach(this::checkDurableBy);
     manifests.values().forEach(this::checkChain);
     readsBack.finish(manifests);
+    expiry.finish(manifests, manifestMillis, ledgerLost);
     digests.forEach(
         (part, digest) -> {
           StoredEpoch epoch = stored.get(part.epoch());
@@ -199,18 +202,15 @@ public final class TrafficCheck implements Consumer<Message> {
       exactly(bytes, notice.encode());
       notices.onNotice(message, notice.epoch());
     } else if (method == PublishProtocol.EXPIRY.id()) {
-      long mark = request(PublishProtocol.EXPIRY, message).expiredBefore();
-      if (mark > message.millis() / epochMillis - epochsKept) {
-        findings.add(Promise.P1, "%s expires what is still to be kept", message.caller());
-      }
+      expiry.onOffer(request(PublishProtocol.EXPIRY, message), message, startMillis);
     } else if (method == PublishProtocol.TIP.id()) {
       request(PublishProtocol.TIP, message);
     } else if (method == PublishProtocol.CLOCK.id()) {
       request(PublishProtocol.CLOCK, message);
     } else if (method == ReadProtocol.SUMMARIES.id()) {
-      readsBack.onSummaries(request(ReadProtocol.SUMMARIES, message), message.millis());
+      readsBack.onSummaries(request(ReadProtocol.SUMMARIES, message), message);
     } else if (method == ReadProtocol.BLOCKS.id()) {
-      readsBack.onBlocks(request(ReadProtocol.BLOCKS, message), message.millis());
+      readsBack.onBlocks(request(ReadProtocol.BLOCKS, message), message);
     } else {
       throw new IllegalArgumentException("a call of method " + method);
     }
@@ -267,9 +267,6 @@ public final class TrafficCheck implements Consumer<Message> {
           "epoch %d was published %d ms before its end",
           epoch,
           (epoch + 1) * epochMillis - millis);
-    }
-    if (manifest.expiredBefore() > epoch + 1 - epochsKept) {
-      findings.add(Promise.P1, "epoch %d: its manifest expires what is still to be kept", epoch);
     }
     int rest = manifest.totals().restWeight();
     if (rest > 0) {

@@ -15,8 +15,8 @@ import throng.protocol.EpochSummary;
 
 /**
  * Checks that coverage is unknown only when it may be (P3): for a carry and two epochs after a
- * fault beyond the budget, or an overload. After a lost ledger that time starts when the count is
- * back.
+ * fault beyond the budget, or an overload. That time starts when every node is ready and the feeds
+ * are back, and after a lost ledger when the count first is.
  */
 final class UnknownCoverageCheck {
   private static final int EPOCHS_AFTER_CARRY = 2;
@@ -35,8 +35,13 @@ final class UnknownCoverageCheck {
     epochs = history.parameters().epochs();
   }
 
-  /** Takes a run's epochs in order, and those of them that were overloaded without shedding. */
-  void check(Iterable<Long> run, Set<Long> overloaded) {
+  /**
+   * Takes a run's epochs in order.
+   *
+   * @param overloaded those that were overloaded without shedding
+   * @param troubled those in which some feed did not get its reports through
+   */
+  void check(Iterable<Long> run, Set<Long> overloaded, Set<Long> troubled) {
     long allowed =
         EPOCHS_AFTER_CARRY
             + LongMath.divide(
@@ -46,8 +51,12 @@ final class UnknownCoverageCheck {
     double lastKnownPhones = 0;
     List<Long> wrong = new ArrayList<>();
     for (long epoch : run) {
-      lastCause =
-          meets(times.beyondBudget(), epoch) || overloaded.contains(epoch) ? epoch : lastCause;
+      boolean feedsAway = troubled.contains(epoch) || !history.isStored(epoch);
+      if (meets(times.inForce(), epoch)
+          || (feedsAway && sealedWithin(times.beyondBudget(), epoch))
+          || overloaded.contains(epoch)) {
+        lastCause = epoch;
+      }
       ledgerLostIn = meets(times.ledgerLost(), epoch) ? epoch : ledgerLostIn;
       EpochSummary manifest = history.manifest(epoch);
       if (manifest == null
@@ -70,15 +79,25 @@ final class UnknownCoverageCheck {
       if (ledgerLostIn >= epoch - LONGEST_WAIT_MILLIS / epochs.lengthMillis()
           && history.weight(epoch) <= SHARE_BACK * lastKnownPhones) {
         lastCause = epoch;
+      } else {
+        ledgerLostIn = Epochs.NONE;
       }
       findings.count("coverages_unknown", 1);
       if (lastCause < epoch - allowed) {
         wrong.add(epoch);
+      } else {
+        findings.highest("most_epochs_unknown_after_a_cause", epoch - lastCause);
       }
     }
     if (!wrong.isEmpty()) {
       findings.add(Promise.P3, "coverage is unknown in epochs %s, with no cause so recent", wrong);
     }
+  }
+
+  /** An epoch that is sealed later may have been troubled by the next round. */
+  private boolean sealedWithin(List<TimeInterval> intervals, long epoch) {
+    long sealed = epochs.endMillis(epoch + 1);
+    return TimeInterval.anyOverlaps(intervals, sealed, sealed);
   }
 
   /** Whether a time met an epoch, or the next, in which it is sealed. */

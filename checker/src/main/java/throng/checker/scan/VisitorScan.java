@@ -59,6 +59,9 @@ final class VisitorScan {
   Numbers visitors() {
     PlaceSample a = samples.firstEntry().getValue();
     PlaceSample b = samples.lastEntry().getValue();
+    if (a.epoch() == b.epoch()) {
+      return a.present();
+    }
     double min = Math.max(a.entry().present(), b.entry().present());
     double max = a.present().max() + mayCome(a, b);
     double byLadder = Double.POSITIVE_INFINITY;
@@ -90,7 +93,7 @@ final class VisitorScan {
       count = (double) (inner.getValue() + between + came(l, b));
     }
     boolean endsWithLadder = !b.entry().visitors().isEmpty();
-    max = a.epoch() == b.epoch() ? max : withWakers(max, seen);
+    max = withWakers(max, seen);
     max = Math.min(max, endsWithLadder ? byLadder : withWakers(byLadder, seen));
     return new Numbers(Math.max(min, Math.min(max, count)), min, max);
   }

@@ -8,6 +8,7 @@ import static throng.client.Verdict.UNKNOWN;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ import throng.model.Json;
 
 /** An epoch of 10,000 phones in one cell, which is the area, and some in the next. */
 class CoverageCheckTest {
+  private final Set<Long> troubled = new HashSet<>();
   private SmallRun run;
 
   @BeforeEach
@@ -74,15 +76,30 @@ class CoverageCheckTest {
     assertThat(broken(10_000, 0.9999)).isEmpty();
   }
 
-  @Test
-  void anAreasCoverageMayBeWithheldOnlyBeyondTheBudget() {
+  /** Half of the cell's phones are missing, and nothing says where in it. */
+  private List<District> unevenLoss() {
     Grid grid = run.parameters.grid(run.parameters.initialRules());
     Reading middle = run.at(0, 0, 0);
     long cell = grid.nearestCell((int) grid.x(middle.longitude()), (int) grid.y(middle.latitude()));
     int district = grid.district(grid.tileOfCell(cell));
     List<Patch> crowd = List.of(new Patch(Grid.innerPatch(grid.regionOfCell(cell, 0)), 5_000));
-    List<District> parts =
-        List.of(new District(district, 5_000, 0, crowd), new District(district, 0, 5_000, crowd));
+    return List.of(
+        new District(district, 5_000, 0, crowd), new District(district, 0, 5_000, crowd));
+  }
+
+  @Test
+  void noFaultExcusesAWithheldCoverageIfNobodyWasKeptOut() {
+    int whole = EpochCoverage.WHOLE;
+    run.send(10_000, 0, 0, COUNTED);
+    run.times.addBeyondBudget(TimeInterval.ALWAYS);
+
+    assertThat(broken(10_000, new EpochCoverage(whole, whole, unevenLoss(), true)))
+        .containsExactly(Promise.P3);
+  }
+
+  @Test
+  void anAreasCoverageMayBeWithheldOnlyBeyondTheBudget() {
+    List<District> parts = unevenLoss();
     int whole = EpochCoverage.WHOLE;
     run.send(10_000, 0, 0, COUNTED);
     run.send(500, 0, 0, UNAVAILABLE);
@@ -114,6 +131,50 @@ class CoverageCheckTest {
   }
 
   @Test
+  void aSlowRecoveryAddsNoTimeOnceTheFeedsAreBack() {
+    endAFaultInEpoch0AndRecoverIn10();
+
+    assertThat(brokenIfUnknown(5, 10_000)).isEmpty();
+    assertThat(brokenIfUnknown(6, 10_000)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void theTimeRunsFromWhenTheFeedsAreBack() {
+    endAFaultInEpoch0AndRecoverIn10();
+    troubled.add(3L);
+
+    assertThat(brokenIfUnknown(8, 10_000)).isEmpty();
+    assertThat(brokenIfUnknown(9, 10_000)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void troubleAfterTheRecoveryIsNoCause() {
+    endAFaultInEpoch0AndRecoverIn10();
+    troubled.add(9L);
+
+    assertThat(brokenIfUnknown(12, 10_000)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void anEpochIsTroubledIfItsReportsAreLostOrTakenLater(@TempDir Path folder) throws IOException {
+    run = new SmallRun(folder, 1, 4);
+    run.send(0, run.at(5_000, 0, 0), COUNTED, 1);
+    run.send(0, run.at(25_000, 0, 0), UNAVAILABLE, 2);
+    run.sheet(3).send(0, run.at(35_000, 0, 0), 35_000);
+    run.sheet(3).answer(0, COUNTED, 4, 51_000);
+
+    assertThat(run.reports.troubledEpochs()).containsExactlyInAnyOrder(2L, 3L);
+  }
+
+  private void endAFaultInEpoch0AndRecoverIn10() {
+    run.times.inForce().add(new TimeInterval(1_000, 2_000));
+    run.times.beyondBudget().add(new TimeInterval(1_000, 105_000));
+    for (long epoch = 0; epoch <= 12; epoch++) {
+      run.publish(epoch, 10_000, EpochCoverage.FULL);
+    }
+  }
+
+  @Test
   void sheddingIsNoCauseByItself() {
     run.publish(6, 10_000, EpochCoverage.unknown(EpochCoverage.WHOLE - 1));
 
@@ -131,6 +192,17 @@ class CoverageCheckTest {
     assertThat(brokenIfUnknown(20, 9_800)).isEmpty();
     assertThat(brokenIfUnknown(25, 9_950)).isEmpty();
     assertThat(brokenIfUnknown(26, 9_950)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void aCountThatFallsAgainAfterALostLedgerIsNoCause() {
+    run.publish(0, 10_000, EpochCoverage.FULL);
+    TimeInterval lost = new TimeInterval(21_000, 22_000);
+    run.times.addBeyondBudget(lost);
+    run.times.ledgerLost().add(lost);
+    assertThat(brokenIfUnknown(5, 9_950)).isEmpty();
+
+    assertThat(brokenIfUnknown(8, 9_800)).containsExactly(Promise.P3);
   }
 
   @Test
@@ -165,7 +237,7 @@ class CoverageCheckTest {
     run.publish(epoch, weight, EpochCoverage.unknown(EpochCoverage.WHOLE));
     Findings findings = new Findings();
     new UnknownCoverageCheck(history(), run.times, findings)
-        .check(LongStream.rangeClosed(0, epoch).boxed().toList(), Set.of());
+        .check(LongStream.rangeClosed(0, epoch).boxed().toList(), Set.of(), troubled);
     return findings.broken().keySet();
   }
 
@@ -193,7 +265,9 @@ class CoverageCheckTest {
             30);
     Findings findings = new Findings();
     new CoverageCheck(history(), run.phones(findings), run.times, findings)
-        .check(Map.of("the cell", ScanArea.read(Json.MAPPER.<JsonNode>valueToTree(circle), 0)));
+        .check(
+            Map.of("the cell", ScanArea.read(Json.MAPPER.<JsonNode>valueToTree(circle), 0)),
+            troubled);
     return findings.broken().keySet();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import throng.checker.evidence.Message;
+import throng.checker.evidence.TimeInterval;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Digest;
@@ -21,79 +23,244 @@ import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Parameters;
+import throng.model.Partitions;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AnchoredRead;
 import throng.protocol.PublishProtocol;
+import throng.protocol.PublishProtocol.Expiry;
 import throng.protocol.ReadProtocol;
 import throng.protocol.ReadProtocol.Range;
 import throng.protocol.Slice;
 
-/** What a proxy that has lost its ledger may ask of storage. */
+/** What a proxy may tell storage beside its releases: its reads, and what has expired. */
 class TrafficCheckTest {
   private static final Parameters PARAMETERS =
       Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
-  private static final ManifestId NO_PARENT = new ManifestId(Epochs.NONE, Digest.NONE);
+  private static final Epochs EPOCHS = PARAMETERS.epochs();
+  private static final List<Integer> PARTITIONS =
+      Partitions.cells(PARAMETERS.grid(PARAMETERS.initialRules()));
 
   /** The last epoch with a coverage, which is the sixth of the second hour. */
   private static final long KNOWN = 365;
 
-  private final Manifest newest = manifest(KNOWN + 100);
-  private long nowMillis = PARAMETERS.epochs().endMillis(KNOWN + 180);
+  private final List<Message> sent = new ArrayList<>();
+  private final List<TimeInterval> ledgerLost = new ArrayList<>();
+  private long nowMillis;
+  private String server = "storage1";
+  private final Manifest newest = publish(KNOWN + 100, ManifestId.NONE);
 
   @Test
   void itMayReadBackTheLastEpochWithACoverage() {
-    assertThat(broken(ReadProtocol.SUMMARIES, newest.id(), new Range(KNOWN, KNOWN + 1))).isEmpty();
-    assertThat(broken(ReadProtocol.BLOCKS, newest.id(), slice(5, 6))).isEmpty();
+    readSummary();
+    PARTITIONS.forEach(partition -> readBlocks(slice(partition, 5, 6)));
+
+    assertThat(broken()).isEmpty();
   }
 
   @Test
-  void itMayReadNoOtherEpoch() {
-    assertThat(broken(ReadProtocol.SUMMARIES, newest.id(), new Range(KNOWN, KNOWN + 2)))
-        .containsExactly(Promise.P5);
-    assertThat(broken(ReadProtocol.BLOCKS, newest.id(), slice(6, 7))).containsExactly(Promise.P5);
-    assertThat(broken(ReadProtocol.BLOCKS, newest.id(), slice(4, 6))).containsExactly(Promise.P5);
+  void itMayReadNoOtherSummary() {
+    nowMillis = EPOCHS.endMillis(KNOWN + 200);
+    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(newest.id(), new Range(KNOWN, KNOWN + 2)));
+
+    assertThat(broken()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void itMayReadOneBlockOfOneEpochAtATime() {
+    int first = PARTITIONS.get(0);
+
+    assertThat(brokenByBlocks(slice(first, 5, 6))).isEmpty();
+    assertThat(brokenByBlocks(slice(first, 6, 7))).containsExactly(Promise.P5);
+    assertThat(brokenByBlocks(slice(first, 4, 6))).containsExactly(Promise.P5);
+    assertThat(brokenByBlocks()).containsExactly(Promise.P5);
+    assertThat(brokenByBlocks(slice(first, 5, 6), slice(first, 5, 6))).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void itMayNotChooseItsPartitions() {
+    int last = PARTITIONS.get(PARTITIONS.size() - 1);
+
+    assertThat(brokenByBlocks(slice(PARTITIONS.get(1), 5, 6))).containsExactly(Promise.P5);
+    assertThat(brokenByBlocks(slice(last + 1, 5, 6))).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void aReadingAsksEachServerForABlockOnlyOnce() {
+    Slice slice = slice(PARTITIONS.get(0), 5, 6);
+    readSummary();
+    readBlocks(slice);
+    server = "storage2";
+    readBlocks(slice);
+    readSummary();
+    readBlocks(slice);
+    assertThat(broken()).isEmpty();
+
+    readBlocks(slice);
+    assertThat(broken()).containsExactly(Promise.P5);
   }
 
   @Test
   void itMayNameNoManifestThatStorageLacks() {
-    ManifestId other = new ManifestId(newest.epoch(), Digest.NONE);
+    nowMillis = EPOCHS.endMillis(KNOWN + 200);
+    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(forged(), new Range(KNOWN, KNOWN + 1)));
 
-    assertThat(broken(ReadProtocol.BLOCKS, other, slice(5, 6))).containsExactly(Promise.P5);
+    assertThat(broken()).containsExactly(Promise.P5);
   }
 
   @Test
   void itMayNotReadBeforeHalfAnHour() {
-    nowMillis--;
+    nowMillis = EPOCHS.endMillis(KNOWN + 180) - 1;
+    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(newest.id(), new Range(KNOWN, KNOWN + 1)));
 
-    assertThat(broken(ReadProtocol.BLOCKS, newest.id(), slice(5, 6))).containsExactly(Promise.P5);
+    assertThat(broken()).containsExactly(Promise.P5);
   }
 
-  private static Manifest manifest(long epoch) {
-    EpochTotals.V2 totals = EpochTotals.V2.ofGap(PARAMETERS.initialRules());
-    return Manifest.of(epoch, NO_PARENT, Map.of(), totals, Epochs.NONE, new Headcount(KNOWN, 900));
+  @Test
+  void aStuckProxyMayOfferTheMarkOfAManifestToCome() {
+    offer(20_000, mark(newest.epoch() + 1), newest.id());
+    offer(20_000, mark(newest.epoch() + 3), newest.id());
+    publishMore(1, 3);
+
+    assertThat(broken()).isEmpty();
   }
 
-  private static List<Slice> slice(int from, int to) {
+  @Test
+  void anOfferNamesAManifestThatStorageHas() {
+    offer(20_000, mark(newest.epoch() + 1), forged());
+    publishMore(1);
+
+    assertThat(broken()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void anOffersMarkIsNoOlderThanItsManifests() {
+    offer(20_000, mark(newest.epoch()), newest.id());
+    publishMore(1);
+
+    assertThat(broken()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void anOffersMarkIsThatOfAManifestUnlessTheLedgerIsLostFirst() {
+    offer(20_000, mark(newest.epoch() + 2), newest.id());
+    long offered = nowMillis;
+    publishMore(1, 3);
+    ledgerLost.add(new TimeInterval(nowMillis + 1, nowMillis + 2));
+    assertThat(broken()).containsExactly(Promise.P5);
+
+    ledgerLost.add(new TimeInterval(offered + 1, offered + 2));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void anOfferExpiresNothingEarly() {
+    offer(20_000, mark(newest.epoch() + 3), newest.id());
+
+    assertThat(broken()).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void offersAreTwentySecondsApart() {
+    offer(20_000, mark(newest.epoch() + 1), newest.id());
+    offer(19_999, mark(newest.epoch() + 1), newest.id());
+    publishMore(1);
+
+    assertThat(broken()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void aCutMayPassOffersOnTogether() {
+    offer(40_000, mark(newest.epoch() + 1), newest.id());
+    offer(0, mark(newest.epoch() + 1), newest.id());
+    publishMore(1);
+
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aManifestsMarkGainsAMinuteAtMostAndIsNeverLower() {
+    assertThat(brokenByMark(1, 1)).isEmpty();
+    assertThat(brokenByMark(1, 0)).containsExactly(Promise.P5);
+    assertThat(brokenByMark(1, 2)).containsExactly(Promise.P1);
+    assertThat(brokenByMark(100, 7)).isEmpty();
+    assertThat(brokenByMark(100, 6)).containsExactly(Promise.P5);
+  }
+
+  private Set<Promise> brokenByMark(int epochsLater, int gain) {
+    sent.subList(1, sent.size()).clear();
+    publish(newest.epoch() + epochsLater, newest.id(), newest.expiredBefore() + gain);
+    return broken();
+  }
+
+  private Set<Promise> brokenByBlocks(Slice... slices) {
+    sent.subList(1, sent.size()).clear();
+    readSummary();
+    readBlocks(slices);
+    return broken();
+  }
+
+  private void readSummary() {
+    nowMillis = EPOCHS.endMillis(KNOWN + 180);
+    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(newest.id(), new Range(KNOWN, KNOWN + 1)));
+  }
+
+  private void readBlocks(Slice... slices) {
+    call(ReadProtocol.BLOCKS, new AnchoredRead<>(newest.id(), List.of(slices)));
+  }
+
+  private static Slice slice(int partition, int from, int to) {
     BitSet epochs = new BitSet();
     epochs.set(from, to);
-    return List.of(new Slice(0, 1, epochs));
+    return new Slice(partition, 1, epochs);
   }
 
-  private <Q> Set<Promise> broken(RpcMethod<AnchoredRead<Q>, ?> method, ManifestId anchor, Q what) {
-    Findings findings = new Findings();
-    TrafficCheck check = new TrafficCheck(PARAMETERS, 3, findings);
-    check.accept(call(PublishProtocol.MANIFEST, new Signed(newest.encode(), new byte[64])));
-    check.accept(call(method, new AnchoredRead<>(anchor, what)));
-    check.finish(new TreeMap<>(), Map.of(), List.of());
-    return findings.broken().keySet();
+  private ManifestId forged() {
+    return new ManifestId(newest.epoch(), Digest.NONE);
   }
 
-  private <Q> Message call(RpcMethod<Q, ?> method, Q request) {
+  private void offer(long afterMillis, long mark, ManifestId published) {
+    nowMillis += afterMillis;
+    call(PublishProtocol.EXPIRY, new Expiry(mark, published));
+  }
+
+  private static long mark(long epoch) {
+    return epoch + 1 - PARAMETERS.retentionMillis() / EPOCHS.lengthMillis();
+  }
+
+  private void publishMore(int... epochsLater) {
+    ManifestId parent = newest.id();
+    for (int later : epochsLater) {
+      parent = publish(newest.epoch() + later, parent).id();
+    }
+  }
+
+  private Manifest publish(long epoch, ManifestId parent) {
+    return publish(epoch, parent, mark(epoch));
+  }
+
+  private Manifest publish(long epoch, ManifestId parent, long mark) {
+    EpochTotals.V2 totals = EpochTotals.V2.ofGap(PARAMETERS.initialRules());
+    Manifest manifest =
+        Manifest.of(epoch, parent, Map.of(), totals, mark, new Headcount(KNOWN, 900));
+    nowMillis = Math.max(nowMillis, EPOCHS.endMillis(epoch));
+    call(PublishProtocol.MANIFEST, new Signed(manifest.encode(), new byte[64]));
+    return manifest;
+  }
+
+  private <Q> void call(RpcMethod<Q, ?> method, Q request) {
     ByteBuf frame = Unpooled.buffer().writeInt(0).writeByte(0).writeByte(method.id()).writeInt(1);
     method.request().write(request, frame);
-    return new Message(
-        nowMillis, 0, "proxy1", Role.PROXY, "storage1", true, ByteBufUtil.getBytes(frame));
+    sent.add(
+        new Message(nowMillis, 0, "proxy1", Role.PROXY, server, true, ByteBufUtil.getBytes(frame)));
+  }
+
+  private Set<Promise> broken() {
+    Findings findings = new Findings();
+    TrafficCheck check = new TrafficCheck(PARAMETERS, 3, findings);
+    sent.forEach(check);
+    check.finish(new TreeMap<>(), Map.of(), ledgerLost);
+    return findings.broken().keySet();
   }
 }
