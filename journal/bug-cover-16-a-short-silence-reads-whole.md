@@ -31,3 +31,4 @@ Sound batching feeds read 0.96 for 1 with no fault (seed 196), and 0 after a cle
 Seed 2216 has the library's first epoch: its silence begins half a second before an epoch ends, so the hole is in the next. It is expected to fail.
 Of 400 seeds, 11 have an epoch after their first 50 s that is over 0.1 too high. Ten follow a silence: eight in a feed that sends in batches, and two in a run that had been well for under a carry.
 Taking a sudden fall of such a source's phones for a loss would also take a crowd that switches off for one, so that was left.
+Counting a hole in any even source that is over five epochs old, steady or not, was tried on 2,000 seeds. It mended two (260 and 393) and broke one (944, 1.000 for a true 0.761), so it was left too.
