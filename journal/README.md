@@ -196,6 +196,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-34: an operator's folder kept changes that a restore gave up](bug-ops-34-a-folder-keeps-abandoned-changes.md)
 - [ops-35: release 0.3.0 dropped the parts of a change that it does not know](bug-ops-35-mixed-releases-drop-changes.md)
 - [ops-36: a removed node can keep running, and a mended audit disk stays a problem](bug-ops-36-two-small-leftovers.md)
+- [ops-37: a proxy that crashed during an upgrade stopped the others](bug-ops-37-an-upgrades-first-proxy-stops-the-others.md)
+- [ops-38: a backup kept an abandoned catalog](bug-ops-38-a-backup-keeps-an-abandoned-catalog.md)
+- [ops-39: a place on wider ground stopped revocations after a restore](bug-ops-39-a-restored-place-stops-revocations.md)
 
 ### Coverage
 

@@ -44,12 +44,38 @@ Nor is it with no catalog and epochs of an earlier release, which may have seale
 Now a server without a catalog says so if it found one damaged, or if its settings have a later one than the first. While any does, none stands for the first (`ClosedPlacesTest.epochsThatHaveLostTheirCatalogAreNotTakenForTheFirstOnes`).
 It says that by an unsigned, empty catalog in its tip, which earlier releases take for none.
 
-**Left.** So if the cluster was never changed, and a storage server that has no catalog starts with old settings too, an empty ledger takes those. The servers' answers are the same as when the catalog is lost and the settings are right.
-Only the blocks of places could tell the two apart, which was not tried. `ClosedPlacesTest.oldSettingsOnAStorageServerTooAlterNoEpochOfAClusterThatWasNeverChanged` is expected to fail.
-The other way round, a `catalog` file that vanishes from every disk that is left goes unnoticed if all storage servers have their first settings. An empty ledger then goes back to the first places. That was right before this fix, which stays since the case that it closed is likelier. `ClosedPlacesTest.epochsWhoseCatalogIsGoneWithoutATraceKeepTheirPlaces` is expected to fail.
-
 **Options that lost.** Publishing the first catalog: nodes may list different addresses in it. Refusing whenever the live catalog is the first: an operator who no longer has those settings would have no way on.
+
+`CatalogArbiterTest` shows that a verdict is not kept when the ledger's state changes; both of its cases fail if it is.
 
 **Tests.** `ClosedPlacesTest`, `OldCatalogTest.anEmptiedServerTakesNoEpochWithoutItsCatalog`, and the gateway's `RestoreTest.aGatewayHandsOnNoManifestAheadOfItsCatalog`.
 
 **Cost.** No format changes. After a lost ledger, an old disk can make the cluster wait while other servers are down. Half of the servers, if they lie together just then, can bring back an earlier list of places.
+
+## Epochs with no catalog beside them
+
+**How it showed.** The ledger was lost, and the `catalog` file was gone from every disk. With their first settings, the servers stood for the first catalog, and the live places were lost: a regression of the fix above.
+The other way round, a cluster had never been changed, and one server and the proxies had settings that a restore gave up. Those were taken.
+
+**Cause.** The servers' answers are the same whether the catalog never changed or has been lost, so the ledger guessed by their settings.
+
+**Fix.** It asks the epochs. A block of places lists those in force, and the signed manifest vouches for it. The ledger rules once as if such servers had never had a catalog, and once as if they had lost it.
+If that makes a difference, or no server has a catalog, `StoredPlaces` reads the newest epoch:
+
+| Its places and rules | The ledger |
+|---|---|
+| Fit one of the two | Takes that. |
+| Fit neither, as when the proxies have their first settings too | Waits for a `restore`, or for the right settings. |
+| Fit both, or can't be read for 10 s, or it is a gap | Keeps a catalog that it has recorded. Otherwise it waits until the proxies and all servers have first settings, or all have later ones. |
+
+**Tests.** `LostCatalogTest`, of which seven cases failed before, and the two of `ClosedPlacesTest` that were expected to fail.
+
+**Cost.** An empty ledger of a cluster that was never changed reads one block for each 1,024 places, and waits 10 s if those are lost. After a gap, an old disk or old settings can make it wait for an operator, where it went on before.
+If the catalog is lost from every disk, folder and backup, the cluster no longer goes on with its first places.
+The fault run's check of P5 is wider by that read. It holds its epoch and partition to a stored manifest, but not which manifest that is, which of its blocks of places is read, how often, or that the ledger was empty.
+
+**Left.**
+
+- If the epoch does not tell, and every node has the same abandoned settings, they are taken. That looks just like a lost catalog with the right settings, and refusing would leave no way on (`LostCatalogTest.oldSettingsOnEveryNodeAreNotTakenIfTheBlocksAreLost`).
+- A gateway that starts while no server has a catalog goes by the first one until the proxies publish the live one. While they waited, a redrawn place's closed count read 91 for 299, and was right again after `restore`
+  (the gateway's `RestoreTest.aStartingGatewayDoesNotGoBackToTheFirstPlacesIfEveryCatalogIsGone`). It would have to read the blocks too before it answers; that was not tried.

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.question;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
@@ -285,6 +288,27 @@ class RestoreTest {
     cluster.world.runFor(5000);
 
     assertThat(cluster.get("/v1/places").text()).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ops-26: until proxies publish it again, a catalog that all have lost is not missed",
+      withExceptions = AssertionError.class)
+  void aStartingGatewayDoesNotGoBackToTheFirstPlacesIfEveryCatalogIsGone() throws IOException {
+    publisher.change(backdated().places(), backdated().keys());
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(10_000);
+    String before = cluster.get("/v1/places").text();
+    for (SimMachine<StorageService> server : cluster.servers) {
+      Files.delete(server.context().data().resolve("catalog"));
+    }
+    cluster.servers.forEach(SimMachine::restart);
+
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(10_000);
+
+    var after = cluster.get("/v1/places");
+    assertThat(after.status() == 503 ? before : after.text()).isEqualTo(before);
   }
 
   @Test

@@ -61,6 +61,11 @@ public record Catalog(
     this(version, nodes, places, keys, revoked, List.of(), List.of());
   }
 
+  /** Whether this is a later version than the first. */
+  public boolean wasChanged() {
+    return version > FIRST_VERSION;
+  }
+
   public List<Node> nodes(Role role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
   }

@@ -126,6 +126,11 @@ public final class FakeStorage {
     return blocks.keySet().stream().anyMatch(key -> key.epoch == epoch);
   }
 
+  /** Has every server lack the blocks of places so far. */
+  public void losePlaceBlocks() {
+    blocks.keySet().removeIf(key -> Partitions.holdsPlaces(key.partition));
+  }
+
   public void forgetManifests(String server) {
     tips.remove(server);
   }
@@ -182,8 +187,15 @@ public final class FakeStorage {
     return new SliceResult<>(
         slice,
         slice.epochs().stream()
-            .mapToObj(epoch -> blocks.get(new Key(first + epoch, slice.partition())).bytes)
+            .mapToObj(epoch -> held(new Key(first + epoch, slice.partition())))
             .toList());
+  }
+
+  private byte[] held(Key key) {
+    if (!blocks.containsKey(key)) {
+      throw new CallException(CallException.Code.UNAVAILABLE, "no such block");
+    }
+    return blocks.get(key).bytes;
   }
 
   private static Key keyOf(byte[] bytes) {

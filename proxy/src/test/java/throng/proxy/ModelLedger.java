@@ -64,6 +64,10 @@ public final class ModelLedger {
     return voters;
   }
 
+  public boolean isEmpty() {
+    return log.isEmpty();
+  }
+
   /** Loses the whole log. Every proxy must be down. */
   public void wipe() {
     log.clear();

@@ -10,6 +10,7 @@ import java.util.Set;
 import throng.checker.evidence.Message;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.Partitions;
 import throng.model.Placement;
 import throng.protocol.AnchoredRead;
 import throng.protocol.ReadProtocol.Range;
@@ -18,12 +19,15 @@ import throng.protocol.Slice;
 /**
  * Checks that what a proxy asks of storage tells it nothing (P5). A proxy may read back one epoch:
  * that of the headcount in a manifest that storage gets, once that is half an hour old. It reads
- * the summary, and then each partition of cells in turn, so that which it reads is no choice.
+ * the summary, and then each partition of cells in turn, so that which it reads is no choice. An
+ * empty ledger may also read the blocks of places that a stored manifest names.
  */
 final class ReadBackCheck {
   private static final long WAIT_MILLIS = 1_800_000;
 
   private record Read(ManifestId anchor, long from, long to, long millis) {}
+
+  private record PlacesRead(Read read, int partition) {}
 
   /** The summary is step 0, and the partitions follow. */
   private record Step(String caller, ManifestId anchor, int number) {}
@@ -34,6 +38,7 @@ final class ReadBackCheck {
   private final List<Integer> partitions;
   private final Findings findings;
   private final Set<Read> reads = new HashSet<>();
+  private final Set<PlacesRead> placesRead = new HashSet<>();
   private final Multiset<Step> steps = HashMultiset.create();
   private final Multiset<Asked> asked = HashMultiset.create();
 
@@ -56,12 +61,17 @@ final class ReadBackCheck {
     }
     Slice slice = Iterables.getOnlyElement(call.request());
     long first = slice.span() * (Placement.SPAN_MILLIS / epochMillis);
-    reads.add(
+    Read read =
         new Read(
             call.anchor(),
             first + slice.epochs().nextSetBit(0),
             first + slice.epochs().length(),
-            message.millis()));
+            message.millis());
+    if (Partitions.holdsPlaces(slice.partition())) {
+      placesRead.add(new PlacesRead(read, slice.partition()));
+      return;
+    }
+    reads.add(read);
     int before = partitions.indexOf(slice.partition());
     Step step = new Step(message.caller(), call.anchor(), before + 1);
     // A reading may ask several servers, but each only once.
@@ -75,6 +85,11 @@ final class ReadBackCheck {
 
   /** Takes the manifests that storage was sent, by epoch. */
   void finish(Map<Long, Manifest> manifests) {
+    for (PlacesRead places : placesRead) {
+      if (!isOfItsAnchor(places, manifests)) {
+        findings.add(Promise.P5, "a proxy asked storage what it may not: %s", places);
+      }
+    }
     for (Read read : reads) {
       Manifest anchor = manifests.get(read.anchor.epoch());
       if (anchor == null
@@ -85,5 +100,17 @@ final class ReadBackCheck {
         findings.add(Promise.P5, "a proxy asked storage what it may not: %s", read);
       }
     }
+  }
+
+  /** The anchor was sent, or ends the hours that were written before the run, with one block. */
+  private static boolean isOfItsAnchor(PlacesRead places, Map<Long, Manifest> manifests) {
+    Read read = places.read;
+    Manifest sent = manifests.get(read.anchor.epoch());
+    return read.from == read.anchor.epoch()
+        && read.to == read.from + 1
+        && (sent == null
+            ? places.partition == Partitions.FIRST_OF_PLACES
+                && manifests.values().stream().anyMatch(next -> next.parent().equals(read.anchor))
+            : sent.id().equals(read.anchor) && sent.blocks().containsKey(places.partition));
   }
 }

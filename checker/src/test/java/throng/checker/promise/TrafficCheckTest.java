@@ -79,6 +79,28 @@ class TrafficCheckTest {
   }
 
   @Test
+  void anEmptyLedgerMayReadOnlyThePlacesOfTheManifestThatItGoesOnFrom() {
+    ManifestId head = new ManifestId(KNOWN, Digest.of(new byte[1]));
+    int places = Partitions.FIRST_OF_PLACES;
+
+    assertThat(brokenByPlaces(head, head, slice(places, 5, 6))).isEmpty();
+    assertThat(brokenByPlaces(head, head, slice(places, 4, 5))).containsExactly(Promise.P5);
+    assertThat(brokenByPlaces(head, head, slice(places, 5, 7))).containsExactly(Promise.P5);
+    assertThat(brokenByPlaces(head, head, slice(places + 1, 5, 6))).containsExactly(Promise.P5);
+    assertThat(brokenByPlaces(head, new ManifestId(KNOWN, Digest.NONE), slice(places, 5, 6)))
+        .containsExactly(Promise.P5);
+    assertThat(brokenByPlaces(head, newest.id(), slice(places, 105, 106)))
+        .containsExactly(Promise.P5);
+  }
+
+  private Set<Promise> brokenByPlaces(ManifestId head, ManifestId anchor, Slice slice) {
+    sent.clear();
+    call(ReadProtocol.BLOCKS, new AnchoredRead<>(anchor, List.of(slice)));
+    publish(newest.epoch(), head);
+    return broken();
+  }
+
+  @Test
   void itMayNotChooseItsPartitions() {
     int last = PARTITIONS.get(PARTITIONS.size() - 1);
 

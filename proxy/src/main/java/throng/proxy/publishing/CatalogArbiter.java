@@ -11,10 +11,11 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Quorum;
 import throng.model.Revocations;
 import throng.model.Role;
-import throng.net.Settings;
+import throng.net.node.NodeContext;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.storage.StorageHighWatermark;
 
@@ -23,7 +24,8 @@ import throng.proxy.storage.StorageHighWatermark;
  * restore or a recovery, two may have grown apart from one. The one that more servers hold goes on,
  * above both versions, with all that either has revoked. One that only adds to the ledger's is
  * taken, unless it would alter epochs that the ledger has since published. A ledger that has
- * published none goes by the {@link Witnesses}, and takes no catalog while they leave it open.
+ * published none goes by the {@link Witnesses} and the {@link StoredPlaces}, and takes no catalog
+ * while they leave it open.
  */
 final class CatalogArbiter {
   /**
@@ -34,6 +36,7 @@ final class CatalogArbiter {
 
   private record Question(Catalog ledgers, @Nullable Catalog decided, long sealed) {}
 
+  private final NodeContext context;
   private final Witnesses witnesses;
   private final Catalog settings;
   private final Epochs epochs;
@@ -44,11 +47,15 @@ final class CatalogArbiter {
 
   private @Nullable Question asked;
 
-  CatalogArbiter(Settings settings) {
-    epochs = settings.parameters().epochs();
-    this.settings = settings.catalog();
-    witnesses = new Witnesses(settings);
-    revocations = Revocations.of(settings.catalog());
+  /** The epoch that the last ruling rests on, if no catalog vouches for it. */
+  private @Nullable StoredPlaces evidence;
+
+  CatalogArbiter(NodeContext context) {
+    this.context = context;
+    epochs = context.settings().parameters().epochs();
+    settings = context.settings().catalog();
+    witnesses = new Witnesses(context.settings().parameters(), settings);
+    revocations = Revocations.of(settings);
   }
 
   /** Notes a server's answer, and returns whether it has news that rivals the ledger's catalog. */
@@ -80,6 +87,11 @@ final class CatalogArbiter {
     return ruling;
   }
 
+  /** Reads the blocks that the last ruling rests on, and returns whether to wait for them. */
+  boolean awaitsBlocks(Catalog members) {
+    return evidence != null && evidence.poll(members);
+  }
+
   /** Further epochs only rule out changes, so they matter only to a ruling that asks for one. */
   private static boolean stillHolds(Ruling ruling, Question old, Question now) {
     boolean settled =
@@ -98,14 +110,7 @@ final class CatalogArbiter {
         rivals.add(catalog);
       }
     }
-    Catalog best =
-        rivals.stream()
-            .filter(
-                each -> each.equals(ledgers) || !altersClosedEpochs(each, ledgers, question.sealed))
-            .max(Comparator.comparingLong(this::support).thenComparingLong(Catalog::version))
-            .orElseThrow();
-    Optional<Catalog> live =
-        question.sealed == Epochs.NONE ? fitForStoredEpochs(best, question) : Optional.of(best);
+    Optional<Catalog> live = live(rivals, question);
     if (live.isEmpty()) {
       return new Ruling(Optional.empty(), Optional.of(dispute()));
     }
@@ -119,6 +124,49 @@ final class CatalogArbiter {
         Optional.empty());
   }
 
+  /**
+   * Servers with epochs and no catalog stand for the first, unless they have lost a later one. If
+   * that makes a difference, or no server has a catalog, their newest epoch has the last word.
+   */
+  private Optional<Catalog> live(List<Catalog> rivals, Question question) {
+    StoredPlaces before = evidence;
+    evidence = null;
+    Optional<Catalog> likeliest = choose(witnesses.likeliest(), rivals, question);
+    Manifest newest = witnesses.newestBare().orElse(null);
+    if (question.sealed != Epochs.NONE || newest == null) {
+      return likeliest;
+    }
+    Optional<Catalog> ifUnchanged = choose(witnesses, rivals, question);
+    Optional<Catalog> ifLost = choose(witnesses.withCatalogs(), rivals, question);
+    boolean same = ifUnchanged.equals(ifLost);
+    if (same && (question.decided != null || !witnesses.published().isEmpty())) {
+      return likeliest;
+    }
+    StoredPlaces stored =
+        before != null && before.isOf(newest)
+            ? before
+            : new StoredPlaces(context, newest, () -> ruling = null);
+    evidence = stored;
+    if (stored.rulesOut(ifUnchanged.orElseGet(settings::asCreated))) {
+      return ifLost.filter(each -> !stored.rulesOut(each));
+    }
+    if (same || ifLost.filter(stored::rulesOut).isPresent()) {
+      return ifUnchanged;
+    }
+    return likeliest.filter(each -> question.decided != null || !witnesses.anyKnowsOnlyTheFirst());
+  }
+
+  private Optional<Catalog> choose(Witnesses heard, List<Catalog> rivals, Question question) {
+    Catalog best =
+        rivals.stream()
+            .filter(each -> each.equals(question.ledgers) || !altersEpochs(heard, each, question))
+            .max(Comparator.comparingLong(this::support).thenComparingLong(Catalog::version))
+            .orElseThrow();
+    return question.sealed == Epochs.NONE
+        ? fitForStoredEpochs(heard, best, question)
+        : Optional.of(best);
+  }
+
   /** A catalog as it is if it is the one highest of the rivals, and else above them all. */
   private static Catalog above(Catalog catalog, List<Catalog> rivals) {
     long highest = rivals.stream().mapToLong(Catalog::version).max().orElseThrow();
@@ -128,40 +176,42 @@ final class CatalogArbiter {
     return standsAlone ? catalog : catalog.withVersion(highest + 1);
   }
 
-  private boolean altersClosedEpochs(Catalog rival, Catalog ledgers, long sealed) {
+  private boolean altersEpochs(Witnesses heard, Catalog rival, Question question) {
+    Catalog ledgers = question.ledgers;
     // An earlier release may have sealed by its settings without recording them.
     boolean inUse =
         rival.equals(settings)
             && isMajority(Collections.frequency(witnesses.published(), rival), rival);
     return !inUse
         && rival.follows(ledgers)
-        && (rival.backdates(ledgers, epochs, sealed) || witnesses.refute(rival, ledgers));
+        && (rival.backdates(ledgers, epochs, question.sealed) || heard.refute(rival, ledgers));
   }
 
   /**
    * The best catalog, if storage's epochs allow it. It may be from settings or a disk that a
    * restore gave up, and then the live one may have a lower version, or never have been published.
    */
-  private Optional<Catalog> fitForStoredEpochs(Catalog best, Question question) {
-    Catalog first = withLaterRules(best);
+  private static Optional<Catalog> fitForStoredEpochs(
+      Witnesses heard, Catalog best, Question question) {
+    Catalog first = withLaterRules(heard, best);
     Catalog decided = question.decided;
-    int backers = witnesses.backing(first).size();
-    boolean refuted = witnesses.refute(first, best);
+    int backers = heard.backing(first).size();
+    boolean refuted = heard.refute(first, best);
     if ((decided != null && decided.withRulesOf(first).equals(decided))
-        || witnesses.uphold(first, best)
+        || heard.uphold(first, best)
         || (!refuted && isMajority(backers, best))) {
       return Optional.of(first);
     }
     return decided != null
-        ? Optional.of(decided).filter(own -> refuted || witnesses.uphold(own, best))
-        : witnesses.upheld(best).filter(other -> witnesses.backing(other).size() > backers);
+        ? Optional.of(decided).filter(own -> refuted || heard.uphold(own, best))
+        : heard.upheld(best).filter(other -> heard.backing(other).size() > backers);
   }
 
   /** A catalog, with the places and rules that a server's epochs need, if they only add to it. */
-  private Catalog withLaterRules(Catalog best) {
-    for (String server : witnesses.objectingTo(best)) {
-      Catalog added = best.withRulesOf(witnesses.catalogOf(server));
-      if (added.withVersion(best.version() + 1).follows(best) && !witnesses.refute(added, best)) {
+  private static Catalog withLaterRules(Witnesses heard, Catalog best) {
+    for (String server : heard.objectingTo(best)) {
+      Catalog added = best.withRulesOf(heard.catalogOf(server));
+      if (added.withVersion(best.version() + 1).follows(best) && !heard.refute(added, best)) {
         return added;
       }
     }
@@ -169,6 +219,12 @@ final class CatalogArbiter {
   }
 
   private String dispute() {
+    if (evidence != null && witnesses.published().isEmpty()) {
+      return "it can't tell which places and parameters the stored epochs have, since no storage"
+          + " server that answers has a catalog. Start those that are down, or restore a backup. Or"
+          + " restart every proxy and storage server with the settings.json that was in force when"
+          + " the newest of those epochs closed";
+    }
     return ("it can't tell which places and parameters the stored epochs have, since these servers"
             + " disagree: %s. Start the storage servers that are down. If that is not enough, stop"
             + " each one whose disk is from before a restore, move its data/ away, and start it")

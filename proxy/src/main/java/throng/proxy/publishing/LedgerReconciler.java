@@ -90,7 +90,7 @@ public final class LedgerReconciler {
     this.ledgerClient = ledgerClient;
     this.storage = storage;
     loop = context.loop();
-    catalogs = new CatalogArbiter(context.settings());
+    catalogs = new CatalogArbiter(context);
     lease = new RevocationLease(loop);
     catalogAgreedAt = loop.elapsedMillis();
     context.router().answer(BackupProtocol.RECONCILE, call -> askAgain());
@@ -129,15 +129,17 @@ public final class LedgerReconciler {
     if (lost.isEmpty() || cannotAppend()) {
       catalogAgreedAt = loop.elapsedMillis();
     }
-    if (heardEnough && !appending && dispute().isEmpty()) {
-      if (ledgerClient.ledger().leading()) {
+    boolean leading = ledgerClient.ledger().leading();
+    boolean mayAppend = heardEnough && (leading || ledgerClient.ledger().problems().isEmpty());
+    if (mayAppend && !catalogs.awaitsBlocks(catalog()) && !appending && dispute().isEmpty()) {
+      if (leading) {
         lost.<LedgerEntry>map(Change::new)
             .or(this::lostHistory)
             .or(this::endOfRecovery)
             .ifPresent(this::append);
       } else if (loop.elapsedMillis() - catalogAgreedAt > PROBE_MILLIS) {
-        // The leader may never be shown what this proxy has seen.
-        lost.map(Change::new).ifPresent(this::append);
+        // The leader may never be shown the change that this proxy has seen.
+        lost.filter(Catalog::wasChanged).map(Change::new).ifPresent(this::append);
       }
     }
   }

@@ -3,6 +3,7 @@ package throng.proxy.publishing;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,7 +22,6 @@ import throng.model.Parameters;
 import throng.model.Quorum;
 import throng.model.Role;
 import throng.model.Rules;
-import throng.net.Settings;
 import throng.proxy.storage.StorageHighWatermark;
 
 /**
@@ -32,22 +32,50 @@ final class Witnesses {
   /**
    * @param published null if it has none, and so stands for the first version
    * @param held the newest epoch that it had when it first showed that
+   * @param bare its newest manifest then, if it has no catalog to go with that
    */
-  private record Witness(@Nullable Catalog published, long held) {}
+  private record Witness(@Nullable Catalog published, long held, @Nullable Manifest bare) {}
+
+  /** Earlier releases may have sealed by settings that they never published. */
+  private static final int FIRST_PUBLISHED_RULES = 3;
 
   private final Map<String, Witness> byServer = new TreeMap<>();
 
-  /**
-   * While any server has lost its catalog, so may those without one have that copied its epochs.
-   */
+  /** The servers that have lost their catalog, or have later settings than the first. */
   private final Set<String> lostCatalog = new HashSet<>();
 
   private final Parameters parameters;
   private final Catalog created;
 
-  Witnesses(Settings settings) {
-    parameters = settings.parameters();
-    created = settings.catalog().asCreated();
+  Witnesses(Parameters parameters, Catalog settings) {
+    this.parameters = parameters;
+    created = settings.asCreated();
+  }
+
+  /** These without the servers that have no catalog, as if those had all lost it. */
+  Witnesses withCatalogs() {
+    Witnesses others = new Witnesses(parameters, created);
+    others.byServer.putAll(Maps.filterValues(byServer, witness -> witness.published != null));
+    return others;
+  }
+
+  /** While any server may have lost its catalog, so may those that copied its epochs. */
+  Witnesses likeliest() {
+    return lostCatalog.isEmpty() ? this : withCatalogs();
+  }
+
+  /** The newest manifest of the servers that have no catalog. */
+  Optional<Manifest> newestBare() {
+    return byServer.values().stream()
+        .map(Witness::bare)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(Manifest::epoch));
+  }
+
+  /** Whether a server has epochs, and no sign that the catalog was ever changed. */
+  boolean anyKnowsOnlyTheFirst() {
+    return !lostCatalog.containsAll(
+        servers(witness -> witness.published == null && witness.held != Epochs.NONE));
   }
 
   /** Notes a server's answer, and returns whether it is news. */
@@ -66,22 +94,26 @@ final class Witnesses {
     if (before != null && Objects.equals(before.published, published) && before.held <= held) {
       return news;
     }
-    byServer.put(server, new Witness(published, held));
+    Optional<Manifest> bare =
+        tip.manifest().filter(newest -> published == null && isRecent(newest));
+    byServer.put(server, new Witness(published, held, bare.orElse(null)));
     return true;
   }
 
-  /**
-   * Whether an epoch can have been made under a catalog. Earlier releases may have sealed by
-   * settings that they never published.
-   */
+  /** Whether an epoch can have been made under a catalog. */
   private boolean fits(Manifest manifest, @Nullable Catalog published) {
+    return isRecent(manifest)
+        ? statesRulesOf(manifest, Objects.requireNonNullElse(published, created), parameters)
+        : published != null;
+  }
+
+  private boolean isRecent(Manifest manifest) {
+    return manifest.rules(parameters).version() >= FIRST_PUBLISHED_RULES;
+  }
+
+  static boolean statesRulesOf(Manifest manifest, Catalog catalog, Parameters parameters) {
     Rules stated = manifest.rules(parameters);
-    return stated.version() < 3
-        ? published != null
-        : Objects.requireNonNullElse(published, created)
-            .rulesAt(parameters, manifest.epoch())
-            .inVersion(stated.version())
-            .equals(stated);
+    return catalog.rulesAt(parameters, manifest.epoch()).inVersion(stated.version()).equals(stated);
   }
 
   /** The catalog of each server that has one. */
@@ -95,7 +127,7 @@ final class Witnesses {
 
   /** The servers that hold epochs, in groups that agree on their places and rules. */
   List<List<String>> sides() {
-    return servers(witness -> held(witness) != Epochs.NONE).stream()
+    return servers(witness -> witness.held != Epochs.NONE).stream()
         .collect(groupingBy(server -> objectingTo(catalogOf(server)), LinkedHashMap::new, toList()))
         .values()
         .stream()
@@ -106,7 +138,7 @@ final class Witnesses {
   List<String> backing(Catalog catalog) {
     return servers(
         witness ->
-            (witness.published != null || held(witness) != Epochs.NONE)
+            (witness.published != null || witness.held != Epochs.NONE)
                 && (witness.published == null || catalog.follows(witness.published))
                 && !objects(witness, catalog));
   }
@@ -142,11 +174,7 @@ final class Witnesses {
   }
 
   private boolean objects(Witness witness, Catalog catalog) {
-    return catalog.backdates(catalogOf(witness), parameters.epochs(), held(witness));
-  }
-
-  private long held(Witness witness) {
-    return witness.published == null && !lostCatalog.isEmpty() ? Epochs.NONE : witness.held;
+    return catalog.backdates(catalogOf(witness), parameters.epochs(), witness.held);
   }
 
   private List<String> servers(Predicate<Witness> test) {

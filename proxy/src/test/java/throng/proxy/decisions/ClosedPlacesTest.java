@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -107,7 +106,6 @@ class ClosedPlacesTest {
   }
 
   @Test
-  @ExpectedToFail("ops-26: a server with old settings looks like one that has lost its catalog")
   void oldSettingsOnAStorageServerTooAlterNoEpochOfAClusterThatWasNeverChanged() {
     countAndLoseTheLedger(false);
     cluster.archive.claim(
@@ -122,9 +120,6 @@ class ClosedPlacesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-26: epochs with no catalog beside them are taken for the first one's",
-      withExceptions = AssertionError.class)
   void epochsWhoseCatalogIsGoneWithoutATraceKeepTheirPlaces() {
     assertCounts(cluster, EPOCH * 10_000);
     Catalog live = propose(catalog(2, retired));
@@ -137,6 +132,26 @@ class ClosedPlacesTest {
     cluster.world.runFor(20_000);
 
     assertEverywhere(live);
+  }
+
+  /** The leader may be of an earlier release, which records none, and can't read the entry. */
+  @Test
+  void aFollowerLeavesItToTheLeaderToRecordTheFirstCatalog() {
+    cluster.world.runFor(5000);
+    loseTheLedger(cluster);
+    cluster.storage.forEach(SimMachine::crash);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(5000);
+    assertThat(cluster.ledger.isEmpty()).isTrue();
+    cluster.storage.forEach(server -> cluster.world.cut(cluster.ledger.leader(), server.name()));
+    cluster.storage.forEach(SimMachine::start);
+
+    cluster.world.runFor(20_000);
+    assertThat(cluster.ledger.isEmpty()).isTrue();
+
+    cluster.world.heal();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.ledger.isEmpty()).isFalse();
   }
 
   @Test
