@@ -225,6 +225,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-21: a feed that died in a second outage read 0 at coverage 1](bug-cover-21-a-second-outage-forgets-a-new-feed.md)
 - [cover-22: a feed's next run that was minutes behind read as a copy](bug-cover-22-a-rewound-run-reads-as-a-copy.md)
 - [cover-23: as a feed's second silence ended, a short count read whole](bug-cover-23-a-second-silence-ends-as-whole.md)
+- [cover-24: in an outage, a tile of about 100 phones shows through less noise than it should](bug-cover-24-a-tile-moves-in-and-out-of-its-square.md)
 
 ### Leaks and ways in
 
