@@ -42,6 +42,15 @@ class PlaceVisitorsTest {
     assertHolds(station.ask(0, 170).get("people"), 5000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 114, 120})
+  void aCrowdThatStepsOutAfterTheLastLadderMayBeBack(int from) {
+    StationCrowds station = new StationCrowds(1, 0).stay("seated", 1500, 0, ALWAYS);
+    station.stay("out", 1500, 0, 122).stay("out", 1500, 140, ALWAYS).publish(0, 147);
+
+    assertHolds(station.ask(from, 147).get("people"), 3000);
+  }
+
   @Test
   void aCrowdInAPlaceThatWasEmptyIsNotTooFew() {
     StationCrowds station = new StationCrowds(1, 0).stay("fans", 5000, 125, ALWAYS);

@@ -13,8 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.EpochCoverage;
+import throng.model.EpochCoverage.District;
+import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.RuleChange;
 
@@ -94,6 +97,41 @@ class UnprovedStaysTest {
       assertHolds(mean(station, epoch), 3000);
     }
     assertSure(mean(station, end + MIN_STAY + 7), 3000);
+  }
+
+  /** They were missed at the edge of the service area, so the place's coverage stays 1. */
+  @Test
+  void thoseWhoWereMissingElsewhereMayHaveComeMeanwhile() {
+    StationCrowds station = faultUntil(120);
+    Parameters parameters = station.cluster.world.parameters();
+    Grid grid = parameters.grid(parameters.initialRules());
+    int away = grid.district(0);
+    station.publish(40, 100);
+    station.cluster.publisher.districts = List.of(new District(away, 0, 2500));
+    station.publish(100, 120);
+    station.cluster.publisher.districts = List.of();
+    station.publish(120, 180);
+
+    assertThat(station.ask(110, 111).get("coverage").asDouble()).isOne();
+    for (String field : List.of("people", "peak", "mean")) {
+      assertHolds(station.ask(130, 150).get(field), 3000);
+    }
+    assertHolds(station.ask(100, 150).get("mean"), 500 + 2500 * 20 / 50);
+    assertSure(mean(station, 120 + MIN_STAY + 7), 3000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "est-35: a place whose stays were lost reads just as one with too few",
+      withExceptions = AssertionError.class)
+  void aFullPlaceIsNotSaidToHaveTooFewAfterARestart() {
+    StationCrowds station =
+        new StationCrowds(1, MIN_STAY * 10_000L).stay("all", 3000, MIN_STAY, ALWAYS);
+    station.since = 0;
+    station.publish(0, 20);
+
+    assertThat(station.ask(19, 20).get("withheld_at_most").asInt())
+        .matches(most -> most == 0 || most >= 3000, "no bound, or one that holds");
   }
 
   @Test

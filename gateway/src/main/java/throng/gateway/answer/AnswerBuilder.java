@@ -89,8 +89,8 @@ public final class AnswerBuilder {
       for (EpochSummary summary : run.present()) {
         PlaceSample sample = requireNonNull(hours.at(summary.epoch()));
         proved.see(area, summary);
-        EpochEstimate estimate =
-            PlaceEstimator.estimate(place, sample, summary).ofShare(proved.share(sample));
+        EpochEstimate counted = PlaceEstimator.estimate(place, sample, summary);
+        EpochEstimate estimate = counted.ofShare(proved.share(sample, counted.present().high()));
         PresenceSum own = requireNonNull(estimate.own());
         addEpoch(
             summary.epoch(),

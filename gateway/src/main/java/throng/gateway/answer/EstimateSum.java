@@ -30,6 +30,9 @@ final class EstimateSum {
   /** The highest that a range reaches with those who have yet to prove their stay. */
   private double peakOnceProved;
 
+  /** The sum of those whom each epoch may lack for that reason, where it can be bounded. */
+  private long waiting;
+
   private Grounds grounds = Grounds.NONE;
 
   // The highest value, and the highest of each end of the ranges.
@@ -56,6 +59,7 @@ final class EstimateSum {
     unproved += endsUnproved ? 1 : 0;
     if (!endsUnproved && estimate.proved() < 1) {
       peakOnceProved = Math.max(peakOnceProved, present.high() / estimate.proved());
+      waiting += Math.round(present.high() / estimate.proved() - present.high());
     }
     grounds = grounds.or(estimate.grounds());
     if (Double.isNaN(share) && grounds.basis() != Basis.COUNT) {
@@ -76,6 +80,7 @@ final class EstimateSum {
     above += later.above;
     reached += later.reached;
     unproved += later.unproved;
+    waiting += later.waiting;
     endsUnproved = later.epochs == 0 ? endsUnproved : later.endsUnproved;
     peakOnceProved = Math.max(peakOnceProved, later.peakOnceProved);
     grounds = grounds.or(later.grounds);
@@ -130,6 +135,8 @@ final class EstimateSum {
   @Nullable Estimate statedMean(double min, double max) {
     Grounds all = grounds();
     boolean blank = own.epochs() == epochs && own.isBlank() && all.basis() == Basis.RELEASED;
-    return (blank ? all.with(Basis.BLANK) : all).state(mean().ofShare(reached()), min, max);
+    Approximation mean = mean();
+    return (blank ? all.with(Basis.BLANK) : all)
+        .state(mean.ofShare(reached()).holding(mean.high() + (double) waiting / epochs), min, max);
   }
 }

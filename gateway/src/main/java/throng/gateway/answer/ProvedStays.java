@@ -1,16 +1,18 @@
 package throng.gateway.answer;
 
-import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import org.locationtech.jts.geom.Envelope;
 import throng.gateway.read.RulesRun;
 import throng.index.area.Area;
 import throng.index.estimate.AreaEstimator;
 import throng.index.geometry.ReferenceFrames;
 import throng.index.places.PlaceSample;
 import throng.index.places.SettledHistory;
+import throng.model.Box;
+import throng.model.EpochCoverage;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
+import throng.model.Grid;
 import throng.model.Place;
 import throng.model.Rules;
 import throng.protocol.EpochSummary;
@@ -21,8 +23,8 @@ import throng.protocol.EpochSummary;
  * gaps, which reached nobody.
  */
 public final class ProvedStays {
-  /** A stay outlasts a loss of up to so many carries. */
-  private static final int HARMLESS_CARRIES = 4;
+  /** Phones that were missing within so many cells of a place may have come to it meanwhile. */
+  private static final int NEAR_CELLS = 256;
 
   private final Place place;
   private final Epochs epochs;
@@ -33,17 +35,14 @@ public final class ProvedStays {
   /** The epochs of a carry, by the latest rules. */
   private long carry;
 
-  /** The share that was reached in the last few carries' epochs. */
-  private final NavigableMap<Long, Double> recent = new TreeMap<>();
+  /** Of the place's own phones, by the share that was reached. */
+  private final Losses own;
 
-  /** The share that was reached throughout the carry that ended in an epoch. */
-  private final NavigableMap<Long, Double> brief = new TreeMap<>();
+  /** By the phones that were missing near it, as a negative number. */
+  private final Losses around;
 
-  /** The same for a loss that a stay does not outlast. They rise. */
-  private final NavigableMap<Long, Double> lasting = new TreeMap<>();
-
-  /** The share that was not shed. They rise. */
-  private final NavigableMap<Long, Double> admitted = new TreeMap<>();
+  private double missing;
+  private final Losses.RecentLow admitted;
 
   /** Knows nothing of the epochs before the {@code first}. */
   public ProvedStays(Place place, Epochs epochs, long first) {
@@ -52,6 +51,9 @@ public final class ProvedStays {
     this.first = first;
     next = first;
     settling = SettledHistory.settlingEpochs(epochs, place.minStayMillis());
+    own = new Losses(first, settling, 1);
+    around = new Losses(first, settling, 0);
+    admitted = new Losses.RecentLow(settling);
   }
 
   /** The earliest that has a say in an epoch that was made under these rules. */
@@ -77,41 +79,49 @@ public final class ProvedStays {
     }
     long epoch = summary.epoch();
     long harmless = harmless(epochs, outline.frame().rules());
-    carry = harmless / HARMLESS_CARRIES;
+    carry = harmless / Losses.HARMLESS_CARRIES;
     for (long gap = Math.max(next, epoch - 1 - harmless); gap < epoch; gap++) {
-      add(gap, 0, harmless);
+      own.add(gap, 0, harmless);
+      around.add(gap, 0, harmless);
     }
     next = epoch + 1;
     double taken = AreaEstimator.admitted(summary.totals());
     double reached = outline.coverage(summary.totals()) / taken;
-    add(epoch, Double.isNaN(reached) ? 0 : Math.min(1, reached), harmless);
-    addRising(admitted, epoch, taken);
+    own.add(epoch, Double.isNaN(reached) ? 0 : Math.min(1, reached), harmless);
+    missing = (double) missingNear(outline, summary.totals()) / taken;
+    around.add(epoch, -missing, harmless);
+    admitted.add(epoch, taken);
   }
 
-  private void add(long epoch, double reached, long harmless) {
-    recent.put(epoch, reached);
-    recent.headMap(epoch - harmless).clear();
-    addRising(lasting, epoch, reachedSince(epoch - harmless));
-    brief.put(epoch, reachedSince(epoch - carry));
-    brief.headMap(epoch - settling).clear();
-  }
-
-  /** The highest share. No loss is seen to have lasted from before the first epoch. */
-  private double reachedSince(long epoch) {
-    return epoch < first ? 1 : Collections.max(recent.tailMap(epoch).values());
-  }
-
-  /** Keeps the lowest share of the last {@code min_stay} first. */
-  private void addRising(NavigableMap<Long, Double> shares, long epoch, double share) {
-    while (!shares.isEmpty() && shares.lastEntry().getValue() >= share) {
-      shares.pollLastEntry();
+  private static long missingNear(Area outline, EpochTotals totals) {
+    if (!(totals instanceof EpochTotals.V2 second) || second.coverage().districts().isEmpty()) {
+      return 0;
     }
-    shares.put(epoch, share);
-    shares.headMap(epoch - settling).clear();
+    Grid grid = outline.frame().grid();
+    Envelope degrees = outline.geometry().getEnvelopeInternal();
+    Envelope near =
+        new Envelope(
+            grid.x(degrees.getMinX()),
+            grid.x(degrees.getMaxX()),
+            grid.y(degrees.getMinY()),
+            grid.y(degrees.getMaxY()));
+    near.expandBy((double) NEAR_CELLS * grid.cellHeight());
+    long missing = 0;
+    for (EpochCoverage.District each : second.coverage().districts()) {
+      if (each.missing() > 0) {
+        Box box = grid.districtBox(each.district());
+        Envelope ground = new Envelope(box.west(), box.east(), box.south(), box.north());
+        missing += near.intersects(ground) ? each.missing() : 0;
+      }
+    }
+    return missing;
   }
 
-  /** For the last epoch that was seen. Where stays were only lately begun, it may be none. */
-  double share(PlaceSample sample) {
+  /**
+   * For the last epoch that was seen, in which up to {@code high} were counted. Where stays were
+   * only lately begun, it may be none.
+   */
+  double share(PlaceSample sample, double high) {
     if (settling == 0) {
       return 1;
     }
@@ -119,16 +129,15 @@ public final class ProvedStays {
     if (counted < Math.max(first, sample.since()) || !place.countedIn(epochs.slot(counted))) {
       return 0;
     }
-    // A brief loss only delays those who came in it, so they are missed once they are due.
     long due = sample.epoch() - place.minStayMillis() / epochs.lengthMillis() + carry;
-    double reached =
-        brief.headMap(due, true).values().stream()
-            .reduce(lasting.firstEntry().getValue(), Math::min);
+    // A phone is missed where it last was, so any that is heard again may have come here.
+    double back = Math.max(0, -around.worst(due) - missing);
+    double reached = Math.min(own.worst(due), back == 0 ? 1 : high / (high + back));
     // The sample allows for the shedding of its own hour.
-    return reached * Math.min(1, admitted.firstEntry().getValue() / sample.kept().low());
+    return reached * Math.min(1, admitted.lowest() / sample.kept().low());
   }
 
   private static long harmless(Epochs epochs, Rules rules) {
-    return HARMLESS_CARRIES * rules.carryMillis() / epochs.lengthMillis();
+    return Losses.HARMLESS_CARRIES * rules.carryMillis() / epochs.lengthMillis();
   }
 }

@@ -6,6 +6,9 @@ import throng.model.Epochs;
 
 /** The visits that began or ended between two samples, from the visits since midnight. */
 record VisitFlow(Epochs epochs, PlaceHistory history) {
+  /** In deviations of the holdback. */
+  private static final double NOISE = 2;
+
   /** As stored: none if either number is blank, or midnight came between. */
   long storedArrivals(PlaceSample after, PlaceSample through) {
     return crossesMidnight(after, through) || after.visits().blank()
@@ -52,6 +55,26 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
     PlaceSample before = last(after, midnight(through));
     PlaceSample first = first(midnight(through), through);
     return Math.min(before.present().estimate().high(), first.present().estimate().high());
+  }
+
+  /**
+   * The arrivals that may be people who left after the first sample, and came back: those by whom
+   * the phones present rose again after a fall. Swings within the holdback's noise are left out.
+   */
+  double mayBeBack(PlaceSample after, PlaceSample through) {
+    double level = after.present().expected();
+    double away = 0;
+    double back = 0;
+    for (PlaceSample sample : history.between(after.epoch() + 1, through.epoch() + 1).toList()) {
+      double present = sample.present().expected();
+      double noise = NOISE * sample.present().spec().sd();
+      double fall = Math.max(0, level - present - noise);
+      double rise = Math.max(0, present - level - noise);
+      back += Math.min(rise, away);
+      away = Math.max(0, away + fall - rise);
+      level += rise - fall;
+    }
+    return back;
   }
 
   /** The expected visits whose last epoch is from one sample's to before another's. */

@@ -77,8 +77,9 @@ final class VisitorWindow {
     long count = had + shedding.came(until, last);
     Approximation staying = first.present().estimate().max(last.present().estimate());
     double again = Math.min((double) retaken, Math.max(0, flow.arrivals(until, last).value()));
+    double back = Math.max(0, flow.mayBeBack(until, last) - again);
     Approximation counted =
-        seen.plusAlike(new Approximation(-again, 0, again + flow.unseenAtMidnight(until, last)))
+        seen.plusAlike(new Approximation(-again, back, again + flow.unseenAtMidnight(until, last)))
             .max(staying)
             .within((double) min, (double) max);
     double passing = unit(1 - staying.value() / Math.max(1, counted.value()));
