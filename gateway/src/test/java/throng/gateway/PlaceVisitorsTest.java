@@ -51,6 +51,16 @@ class PlaceVisitorsTest {
     assertHolds(station.ask(from, 147).get("people"), 3000);
   }
 
+  /** One crowd leaves for good and one steps out, on either side of the window's start. */
+  @ParameterizedTest
+  @CsvSource({"18, 54, 3000", "54, 18, 6000"})
+  void thoseWhoCameBackMayAllBeOnOneSideOfTheStart(int leaves, int stepsOut, int truth) {
+    StationCrowds station = new StationCrowds(1, 0).stay("first", 3000, 0, leaves);
+    station.stay("second", 3000, 0, stepsOut).stay("second", 3000, 72, ALWAYS).publish(0, 240);
+
+    assertHolds(station.ask(42, 240).get("people"), truth);
+  }
+
   @Test
   void aCrowdInAPlaceThatWasEmptyIsNotTooFew() {
     StationCrowds station = new StationCrowds(1, 0).stay("fans", 5000, 125, ALWAYS);

@@ -134,6 +134,39 @@ class UnprovedStaysTest {
         .matches(most -> most == 0 || most >= 3000, "no bound, or one that holds");
   }
 
+  /** The proxies lose their memory in epoch 100, and a crowd is gone before it is proved again. */
+  private static StationCrowds restartedAround(int comes) {
+    StationCrowds station =
+        new StationCrowds(1, MIN_STAY * 10_000L)
+            .stay("staff", 500, 0, 100)
+            .stay("staff", 500, 100 + MIN_STAY, ALWAYS);
+    if (comes + MIN_STAY < 100) {
+      station.stay("crowd", 2500, comes + MIN_STAY, 100);
+    }
+    station.publish(0, 100);
+    station.since = 100;
+    station.publish(100, 200);
+    return station;
+  }
+
+  @Test
+  void aWindowThatStartsAfterARestartCannotRuleOutACrowdThatLeft() {
+    StationCrowds station = restartedAround(0);
+
+    assertThat(station.ask(106, 200).findValues("estimate")).hasSize(3).allMatch(JsonNode::isNull);
+    assertNear(station.ask(0, 200).get("peak"), 3000, 0.03);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "est-35: a crowd that was never proved is not in a longer window's range",
+      withExceptions = AssertionError.class)
+  void aCrowdMayComeBeforeARestartAndLeaveSoonAfter() {
+    JsonNode estimate = restartedAround(80).ask(60, 200).at("/peak/estimate");
+
+    assertThat(estimate.path("high").asInt(Integer.MAX_VALUE)).isGreaterThanOrEqualTo(3000);
+  }
+
   @Test
   void anEpochHasOneEstimateWhereverItsWindowStarts() {
     StationCrowds station = faultUntil(HOUR);

@@ -90,7 +90,9 @@ public final class AnswerBuilder {
         PlaceSample sample = requireNonNull(hours.at(summary.epoch()));
         proved.see(area, summary);
         EpochEstimate counted = PlaceEstimator.estimate(place, sample, summary);
-        EpochEstimate estimate = counted.ofShare(proved.share(sample, counted.present().high()));
+        EpochEstimate estimate =
+            counted.ofShare(
+                proved.share(sample, counted.present().high()), proved.wasInterrupted(sample));
         PresenceSum own = requireNonNull(estimate.own());
         addEpoch(
             summary.epoch(),

@@ -27,6 +27,9 @@ final class EstimateSum {
   /** Whether the last is one of them, so that no later one shows whom they lack. */
   private boolean endsUnproved;
 
+  /** Whether the first is, after a fault, so that no earlier one does. */
+  private boolean startsInterrupted;
+
   /** The highest that a range reaches with those who have yet to prove their stay. */
   private double peakOnceProved;
 
@@ -47,6 +50,7 @@ final class EstimateSum {
   void add(EpochEstimate estimate, double coverage) {
     Approximation present = estimate.present();
     double share = Math.min(estimate.proved(), coverage / estimate.grounds().admitted());
+    startsInterrupted |= epochs == 0 && estimate.interrupted();
     epochs++;
     if (estimate.own() != null) {
       own.add(estimate.own());
@@ -73,6 +77,7 @@ final class EstimateSum {
   }
 
   void add(EstimateSum later) {
+    startsInterrupted |= epochs == 0 && later.startsInterrupted;
     epochs += later.epochs;
     own.add(later.own);
     values += later.values;
@@ -95,7 +100,7 @@ final class EstimateSum {
   }
 
   Grounds grounds() {
-    return endsUnproved ? grounds.or(Basis.UNKNOWN) : grounds;
+    return startsInterrupted || endsUnproved ? grounds.or(Basis.UNKNOWN) : grounds;
   }
 
   /** The mean share of the phones that no fault kept out. There must be an epoch. */

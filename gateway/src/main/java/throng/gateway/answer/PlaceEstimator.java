@@ -24,6 +24,6 @@ final class PlaceEstimator {
     PresenceSum own = PresenceSum.of(sample, place.errors());
     Basis basis = own.isBlank() ? Basis.BLANK : Basis.RELEASED;
     return new EpochEstimate(
-        own.estimate(), Grounds.of(basis, sample.k(), summary.totals()), own, 1);
+        own.estimate(), Grounds.of(basis, sample.k(), summary.totals()), own, 1, false);
   }
 }

@@ -32,6 +32,11 @@ public final class ProvedStays {
   private final long settling;
   private long next;
 
+  /** The epochs on both sides of the latest gap. The first is none if no data came before it. */
+  private long beforeGap = Epochs.NONE;
+
+  private long afterGap;
+
   /** The epochs of a carry, by the latest rules. */
   private long carry;
 
@@ -50,6 +55,7 @@ public final class ProvedStays {
     this.epochs = epochs;
     this.first = first;
     next = first;
+    afterGap = first;
     settling = SettledHistory.settlingEpochs(epochs, place.minStayMillis());
     own = new Losses(first, settling, 1);
     around = new Losses(first, settling, 0);
@@ -83,6 +89,10 @@ public final class ProvedStays {
     for (long gap = Math.max(next, epoch - 1 - harmless); gap < epoch; gap++) {
       own.add(gap, 0, harmless);
       around.add(gap, 0, harmless);
+    }
+    if (next < epoch) {
+      beforeGap = next == first ? Epochs.NONE : next - 1;
+      afterGap = epoch;
     }
     next = epoch + 1;
     double taken = AreaEstimator.admitted(summary.totals());
@@ -135,6 +145,13 @@ public final class ProvedStays {
     double reached = Math.min(own.worst(due), back == 0 ? 1 : high / (high + back));
     // The sample allows for the shedding of its own hour.
     return reached * Math.min(1, admitted.lowest() / sample.kept().low());
+  }
+
+  /** Whether the place was being counted until a recent gap or loss of memory. A start is none. */
+  boolean wasInterrupted(PlaceSample sample) {
+    long lately = sample.epoch() - settling;
+    return place.countedIn(epochs.slot(lately))
+        && (lately <= beforeGap || Math.max(lately, afterGap) < sample.since());
   }
 
   private static long harmless(Epochs epochs, Rules rules) {

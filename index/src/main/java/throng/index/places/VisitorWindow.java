@@ -227,6 +227,15 @@ final class VisitorWindow {
               + between / 4 * (returned + square(RETURNS_ERROR * returned));
       Approximation until =
           Approximation.normal(outer.expected() - share * gone, Math.sqrt(variance));
+      // A crowd that was seen to go and come again may be all on one side of the window's start.
+      double back = Math.min(departures - gone, flow.mayBeBack(early, sample));
+      if (gone > 0 && back > 0) {
+        double left = Math.max(0, flow.departures(early, first));
+        double fewer = Math.min(gone, left) - share * gone;
+        double more = share * gone - Math.max(0, left - returned);
+        until =
+            until.plus(new Approximation(0, back * unit(fewer / back), back * unit(more / back)));
+      }
       // A blank may stand for nobody.
       return inner.blank() ? until.holding(until.low() - share * Math.max(0, stayed)) : until;
     }
