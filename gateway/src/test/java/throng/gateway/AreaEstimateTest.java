@@ -274,9 +274,16 @@ class AreaEstimateTest {
   }
 
   @Test
-  @ExpectedToFail("est-21: phones with no position are shared out by tiles, and not by people")
   void phonesWithNoPositionMayBeInTheCitysCentre() {
     assertHolds(ask(circle(cityWithCoarseFixes(), 300), 0, 1).get("people"), 12_000 * 4 / 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "est-21: phones with no position are shared out by tiles, and not by people",
+      withExceptions = AssertionError.class)
+  void theValueHasThemToo() {
+    assertNear(ask(circle(cityWithCoarseFixes(), 300), 0, 1).get("people"), 12_000 * 4 / 3, 0.1);
   }
 
   /** Gives the centre of a city of 20,000, of which 5,000 have no position. */

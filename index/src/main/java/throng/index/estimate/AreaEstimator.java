@@ -73,6 +73,12 @@ public final class AreaEstimator {
   private final double inBlank;
   private final double admitted;
 
+  /** The fewest phones that a tile which releases something holds. */
+  private final double leastInTile;
+
+  /** Those of the rest object that are too many for the edge of a town: over a leftover a tile. */
+  private final double unexplained;
+
   /** Takes the number of tiles in the epoch's service area. */
   public AreaEstimator(EpochTotals.V2 totals, int tiles) {
     Rules rules = totals.rules();
@@ -86,6 +92,8 @@ public final class AreaEstimator {
     inBlank = Math.min(beyond, leftOver * blankTiles);
     inReleasing = totals.restWeight() - inBlank;
     admitted = admitted(totals);
+    leastInTile = leftOver + rules.k();
+    unexplained = Math.max(0, beyond - leftOver * releasingTiles);
   }
 
   /** The share of phones that were not shed, which estimates are scaled up by. */
@@ -139,9 +147,25 @@ public final class AreaEstimator {
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     counted = counted.within((double) min, (double) max);
     double all = counted.value();
+    // The bounds are of the phones that have a position.
+    counted = counted.holding(all + ROUGHLY * unplacedByPeople(area, inItsBlank, ofReleasing));
     return counted
         .blurred(Math.sqrt(square(UNSEEN * all) + all * (1 - admitted)))
         .times(1 / admitted);
+  }
+
+  /**
+   * The most with no position who may be in an area beyond those that it was given. Nothing here
+   * tells how many the other tiles hold, so it may have most of the people.
+   */
+  private double unplacedByPeople(Evidence area, double inItsBlank, double ofReleasing) {
+    if (unexplained == 0 || area.users <= 0) {
+      return 0;
+    }
+    double others = leastInTile * Math.max(0, releasingTiles - area.releasing);
+    double given = inItsBlank + (inReleasing - leftOver * releasingTiles) * ofReleasing;
+    double its = unexplained * area.users / (area.users + others);
+    return Math.max(0, Math.min(its - given, MOST_UNPLACED * area.users));
   }
 
   private static double square(double value) {
