@@ -278,6 +278,10 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-27: after a fault, a place with a `min_stay` read half its seated crowd](bug-est-27-a-fault-ends-stays.md)
 - [est-30: the map painted ground that was not yet served as empty](bug-est-30-the-map-paints-unserved-ground.md)
 - [est-31: a client that refused CSV got CSV](bug-est-31-refused-csv-was-sent.md)
+- [est-32: after a gap, a place with a `min_stay` read a sixth of its crowd](bug-est-32-a-gap-ends-no-stay.md)
+- [est-33: those who came to a place with a `min_stay` while their feed was out were not in its range](bug-est-33-arrivals-were-missing-elsewhere.md)
+- [est-34: a crowd that stepped out of a place and came back was surely new](bug-est-34-a-crowd-that-came-back-was-new.md)
+- [est-35: a place whose stays have yet to be proved reads as one with too few](bug-est-35-unproved-stays-read-as-too-few.md)
 - [est-39: the example alert printed a lost minute as withheld](bug-est-39-a-lost-minute-read-as-withheld.md)
 
 ### Tests and the release
