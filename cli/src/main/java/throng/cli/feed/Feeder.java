@@ -151,7 +151,7 @@ final class Feeder {
     Replay replay =
         new Replay(
             feed.parameters(),
-            feed.rules(),
+            feed::rules,
             feed.clockEpoch(),
             System.currentTimeMillis(),
             Replay.WINDOW_ROWS,

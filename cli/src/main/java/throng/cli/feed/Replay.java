@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import throng.client.Verdict;
 import throng.model.Epochs;
@@ -46,7 +47,7 @@ final class Replay {
 
   private final Parameters parameters;
   private final Epochs epochs;
-  private final long carryMillis;
+  private final Supplier<Rules> rules;
   private final int capacity;
   private final Known known;
   private final Target target;
@@ -70,7 +71,7 @@ final class Replay {
    */
   Replay(
       Parameters parameters,
-      Rules rules,
+      Supplier<Rules> rules,
       long clock,
       long nowMillis,
       int capacity,
@@ -82,8 +83,8 @@ final class Replay {
     this.known = known;
     this.target = target;
     epochs = parameters.epochs();
-    carryMillis = rules.carryMillis();
-    crowd = new CrowdFollower(parameters, rules.k(), capacity, known.end, nowMillis);
+    this.rules = rules;
+    crowd = new CrowdFollower(parameters, rules.get().k(), capacity, known.end, nowMillis);
   }
 
   void add(Row row) {
@@ -93,7 +94,7 @@ final class Replay {
         crowd.addAtClock(row);
       }
       send(row);
-    } else if (epoch < clock && row.timeMillis() < epochs.referenceMillis(clock) - carryMillis) {
+    } else if (epoch < clock && row.timeMillis() < epochs.referenceMillis(clock) - carryMillis()) {
       refuse(row, Verdict.LATE);
     } else {
       // A late row that the open epoch would take waits too: sending it would close that epoch.
@@ -142,7 +143,7 @@ final class Replay {
         ? Range.closedOpen(0L, 0L)
         : Range.closedOpen(
             epochs.startMillis(clock) - parameters.retentionMillis(),
-            epochs.startMillis(clock + 2 + carryMillis / parameters.epochMillis()));
+            epochs.startMillis(clock + 2 + carryMillis() / parameters.epochMillis()));
   }
 
   /** Ends an input that broke off. Any epoch that waits may lack rows, so none goes out. */
@@ -157,7 +158,7 @@ final class Replay {
    */
   private void refuseTheRest() {
     List<EpochBuffer> rest = waiting.values().stream().filter(EpochBuffer::anyPlaced).toList();
-    long carry = carryMillis / parameters.epochMillis();
+    long carry = carryMillis() / parameters.epochMillis();
     Set<Long> crowded =
         rest.stream()
             .map(each -> each.epoch)
@@ -181,6 +182,11 @@ final class Replay {
           row -> refuse(row, sparse ? Verdict.SPARSE : Verdict.FUTURE));
     }
     take(waiting.values(), Long.MAX_VALUE, row -> refuse(row, Verdict.FUTURE));
+  }
+
+  /** It may be set anew from any hour that the recording passes. */
+  private long carryMillis() {
+    return rules.get().carryMillis();
   }
 
   private long reach() {

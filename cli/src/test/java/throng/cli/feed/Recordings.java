@@ -13,6 +13,7 @@ import throng.client.Verdict;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Parameters;
+import throng.model.Rules;
 
 /** Recordings, and a cluster to replay them into. */
 abstract class Recordings {
@@ -30,6 +31,7 @@ abstract class Recordings {
     final Replay replay;
     final Losses losses = new Losses(PARAMETERS.k());
     final Totals totals = new Totals();
+    long longerCarryFrom = Long.MAX_VALUE;
     long clock;
     long rows;
     long taken;
@@ -40,9 +42,11 @@ abstract class Recordings {
 
     Cluster(long clock, int capacity, Replay.Known known) {
       this.clock = clock;
-      replay =
-          new Replay(
-              PARAMETERS, PARAMETERS.initialRules(), clock, NOW * 10_000, capacity, known, this);
+      replay = new Replay(PARAMETERS, this::rules, clock, NOW * 10_000, capacity, known, this);
+    }
+
+    private Rules rules() {
+      return (clock < longerCarryFrom ? PARAMETERS : PARAMETERS.withCarry(120_000)).initialRules();
     }
 
     /** An epoch's first row is of phone 1, its second of phone 2, and so on. */

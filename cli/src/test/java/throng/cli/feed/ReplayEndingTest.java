@@ -18,6 +18,25 @@ import throng.model.Epochs;
 
 /** Tells the last epochs of a recording from those of its fast clocks. */
 class ReplayEndingTest extends Recordings {
+  /** Two phones an epoch are under k in 30 s, but not in 2 minutes. */
+  @Test
+  void rowsThatAreLeftAreJudgedByTheCarryThatTheRecordingHasReached() {
+    for (long from : List.of(Long.MAX_VALUE, NOW + 10)) {
+      Cluster cluster = new Cluster(NOW, ROOMY);
+      cluster.longerCarryFrom = from;
+      cluster.add(recording(NOW, 30, 1000));
+      for (int row = 0; row < 24; row++) {
+        cluster.add(5000 + row, NOW + 40 + row / 2);
+      }
+      boolean raised = from < Long.MAX_VALUE;
+
+      assertThat(cluster.fails()).isEqualTo(raised);
+      assertThat(cluster.refused.values())
+          .hasSize(24)
+          .containsOnly(raised ? Verdict.FUTURE : Verdict.SPARSE);
+    }
+  }
+
   @Test
   void followsARecordingThatStopsEarlyInItsLastEpoch() {
     List<Long> rows = recording(NOW, 10, 1000);
