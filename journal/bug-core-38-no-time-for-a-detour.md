@@ -14,4 +14,15 @@
 
 **Cost.** Those reports are sent twice, and the proxies' metric of received reports has them twice. By default they are at least 25 s old; with `carry` 0 they are all that come in that second. It was not measured.
 
-**Left.** The `v-record` tester, a model, once saw 54 reports end `unavailable` with a follower at 10 kB/s, while a tenth of the phones sent such reports. That epoch also stored one phone fewer than its model. This was not followed up, and has no test.
+**Under load.** The `v-record` tester, a model, once saw 54 reports end `unavailable` with a follower at 10 kB/s, while a tenth of the phones sent such reports. In virtual time that load lost 85 to 263 in 6 of 48 runs.
+A feed has at most four batches under way to a proxy. The sound proxies' four were waiting for copies to the thin one, so an urgent parcel went only through that. It may now be in a fifth to eighth.
+`SlowNodeTest.lastMomentReportsAreNotLostToAThinFollowerUnderLoad` has those six runs.
+
+**Left.** One of 36 such runs still loses 102 reports. The likely cause is that they came just before the feed saw the last second begin, and went one way. A thin link that answers a batch every 0.3 s is not given up, and can hold the fourth for longer than that second.
+`SlowNodeTest.norAreThoseThatComeJustTooEarlyToGoTwoWays` is expected to fail. The real run also stored one phone fewer than its model, which was not followed up.
+
+| Option | Why not |
+|---|---|
+| No limit on urgent batches, or fuller ones | Each alone still lost reports in one run. Fuller batches with the higher limit lost none in 48, but change how every feed packs its parcels. |
+| Two ways for the last two seconds | With `carry` 0, that sends a tenth of all reports twice. |
+| Give up any batch that is 0.3 s old in that second | A loaded cluster's batches all are. |

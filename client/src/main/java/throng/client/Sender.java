@@ -170,7 +170,9 @@ final class Sender {
   private boolean board(PendingParcel parcel, Node proxy, Map<Node, Flight> filling) {
     Flight flight = filling.get(proxy);
     if (flight == null || flight.epoch != parcel.epoch || flight.rows >= BATCH_ROWS) {
-      if (flights.stream().filter(each -> each.proxy.equals(proxy)).count() >= BATCHES_PER_PROXY) {
+      // Batches that wait for a slow holder's copy must not keep an urgent parcel from its way.
+      int most = parcel.urgent ? 2 * BATCHES_PER_PROXY : BATCHES_PER_PROXY;
+      if (flights.stream().filter(each -> each.proxy.equals(proxy)).count() >= most) {
         return false;
       }
       flight = new Flight(proxy, parcel.epoch);
