@@ -27,6 +27,7 @@ final class SimLoop implements Loop {
   private long startMicros;
   private boolean paused;
   private boolean dead;
+  private int workSlowdown = 1;
 
   private final class Scheduled implements Timer, Runnable {
     private final long delayMillis;
@@ -119,6 +120,10 @@ final class SimLoop implements Loop {
     return result;
   }
 
+  void slowWork(int times) {
+    workSlowdown = times;
+  }
+
   boolean isDead() {
     return dead;
   }
@@ -168,6 +173,7 @@ final class SimLoop implements Loop {
   }
 
   private long workMicros() {
-    return random.nextInt(random.nextInt(SLOW_ONE_IN) == 0 ? SLOW_WORK_MICROS : USUAL_WORK_MICROS);
+    int most = random.nextInt(SLOW_ONE_IN) == 0 ? SLOW_WORK_MICROS : USUAL_WORK_MICROS;
+    return (long) workSlowdown * random.nextInt(most);
   }
 }

@@ -134,6 +134,11 @@ public final class SimMachine<S extends Service> {
     running().process.loop().pause();
   }
 
+  /** Makes the work that this process offloads take so many times as long. */
+  public void slowWork(int times) {
+    running().process.loop().slowWork(times);
+  }
+
   /** Does nothing unless the process is paused. */
   public void resume() {
     if (isPaused()) {
