@@ -9,6 +9,8 @@
 | "All is well" with a damaged copy | Damage in a file that nothing reads | The scrubber reads 250 kB/s, so 8 GB take nine hours. See below. |
 | A cold gateway 4 to 6 s behind | Started before the cluster had data, then 1,000 counts a second | It had nothing to [rehearse](cold-gateway.md) on. It was not tried again. |
 
+Only the third has a marked test. The others come of the time that real work takes, and in the seeded tests it takes none.
+
 ## Damage that nothing reads
 
 **Fix.** Damage that comes through the file system, such as a stray write or a copy that was cut short, changes the file's time. A server looks at its finished files' times as it starts and every 30 s,

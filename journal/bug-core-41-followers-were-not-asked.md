@@ -15,10 +15,22 @@
 A proxy is also named once its round trips have been 200 ms, and three times the others', for 5 s. With 100 ms each way the tester had measured 14.2 s.
 Moments in which the others are slow too don't start those 5 s again (`evenWhileTheOthersAreBusyNowAndThen`).
 
-**What is left.** A link that carries its follower's usual share, but not what a failover adds, delays nothing that is timed. Seeing it takes a probe as large as that load on every link, all the time. That was not built.
-`SlowNodeTest.aFollowerThatIsTooThinToStandInIsAProblem` is expected to fail.
+**A thin link.** With three proxies, a follower whose connections carry under 130% of the feeds' load does not survive the leader's loss: batches pass the feed's timeout, are sent again, and fill the link.
+In virtual time, 70% to 120% passed `status --check`, and then took 20 to 105 s and lost up to 60% of a minute's reports. A copy already takes 60 ms or more on such a link, so no probe is needed.
+Each proxy times its largest copy to each holder every second (`ThinLinks`). It names one if, by the best of eight, all its copies would keep that link busy a fifth of the time, and another holder is three times quicker.
+
+| Option | Why not |
+|---|---|
+| A probe as large as the failover's load | It needs a new call, and adds to a thin link's queue. |
+| Make feeds wait longer before they send again | Every dead or paused proxy would cost that much more. |
+| Compare copies with heartbeats | They take over 10 ms on such a link themselves, and on real processes it passed. The empty probe is used. |
+
+**What is left.** A copy counts only if it takes 10 ms and five round trips, since TCP may need as many to ramp up. So a thin link passes if it is also long, or if all batches are small, as with many JSON requests.
+Nor is one seen before it has carried copies in eight seconds. `SlowNodeTest.soIsOneInADistantSite` is expected to fail.
 
 **Tests.** `CutOffServerTest.evenIfTheLeaderReachesIt` and `SlowNodeTest.soIsOneThatIsTooSlowToStandInForAnother`, which failed before, and `VoterReachTest`. On real processes, `status --check` now fails in each of the first three cases.
+`SlowNodeTest.aFollowerThatIsTooThinToStandInIsAProblem` failed before `ThinLinks`. In one run of the tester's script with 30 kB/s, both other proxies now name the follower.
 
 **Cost.** With 40 servers, each voter makes 20 more small calls a second, and keeps a connection to each. The CPU was not measured. A server that is down shows in every voter's problems.
 `status --check` fails for as long as one proxy is 100 ms or more from the others, each way, and they are near each other.
+With five proxies, a link is named from about 100% of the load down, though only those under about 50% made counts late.

@@ -14,7 +14,7 @@ Each proxy takes the earlier shares from the ledger's decisions (`PastShares`), 
 | Refuse all that is from before the end of the last epoch that shed the phone | After a long overload, that refuses late reports which are surely the newest. |
 | Let feeds refuse them | A feed that has just started, as each JSON request's has, knows no earlier share. |
 
-**Test.** `ReadmittedPhonesTest.anOlderReportNeverBeatsOneThatWasForgotten` stored 149 phones for 20 without the fix.
+**Test.** `ReadmittedPhonesTest.anOlderReportNeverBeatsOneThatWasForgotten` stored 149 phones for 20 without the fix. In the tester's script A now reads 0, in both trials of one run.
 
 **Cost.** Such a report is refused even if it was its phone's newest. That takes a phone that is shed and taken again within a carry, and a report that is over an epoch late, or sent just after one epoch's shedding.
 A proxy that has missed one of those decisions scans as before. That takes one that is cut off from the ledger and was also left out of a freeze, or one that restarts with a carry of over 128 epochs.

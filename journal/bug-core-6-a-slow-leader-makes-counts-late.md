@@ -37,7 +37,9 @@ It then blamed one peer after another, and its successor gave it a share of the 
 The worst of those seeds takes 13.0 s (`norDoesALeaderWhoseLinksAreOnlyJustTooThin`).
 
 With five proxies 8 ms apart, a leader's site that was killed or paused at the freeze gave 12.2 to 13.0 s in four faults, of which the election was under 0.9 s. On shared cores such faults have given 13.0 to 14.7 s.
-One gave 18.5 s, on six cores that had nothing to spare while the site's four nodes started. Two new leaders in turn took their own lack of CPU for slow links, and handed over before they had sealed. That was not changed, and has no test. The `v-core` tester, a model, saw 17.7 s and seven hand-overs once, also on shared cores.
+One gave 18.5 s, on six cores that had nothing to spare while the site's four nodes started. Two new leaders in turn took their own lack of CPU for slow links, and handed over before they had sealed. The `v-core` tester, a model, saw 17.7 s and seven hand-overs once, also on shared cores.
+`SlowNodeTest.aNewLeaderThatIsBusyForAMomentMakesNoReportLate` is expected to fail: each proxy answers 200 ms late for the first 1.5 s in which it leads. Three lead in turn, and a report takes 15.4 s.
+With hand-overs switched off it takes 13.5 s. That is no fix, since a new leader can't tell such a moment from links that stay slow, and with those it must go at once ([core-28](bug-core-28-the-lead-goes-to-a-slow-site-mate.md)).
 A leader on 20 kB/s gave 14.4 s before the last change, and 12.9 s in one fault after it.
 
 ## What did not work

@@ -1,11 +1,13 @@
 package throng.proxy;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.PrivateKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol;
@@ -83,6 +85,7 @@ public final class ProxyService implements Service {
   private final LoadShedder shedder;
   private final PeerClient peers;
   private final ReportHolder holder;
+  private final ReportIntake intake;
   private final LedgerClient ledgerClient;
   private final StorageClient storage;
   private final LedgerReconciler reconciler;
@@ -146,7 +149,7 @@ public final class ProxyService implements Service {
     RulingStore rulings = new RulingStore(context, metrics);
     GeographyCache geographies = new GeographyCache(context, ledgerClient);
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
-    new ReportIntake(context, clock, peers, holder, sources, metrics);
+    intake = new ReportIntake(context, clock, peers, holder, sources, metrics);
     reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
     leaderCheck = new LeaderCheck(loop, peers, ledgerClient, reconciler);
     HoldbackSecret secret = new HoldbackSecret(signingKey);
@@ -215,8 +218,11 @@ public final class ProxyService implements Service {
     }
     LedgerRisks.ofLinks(ledgerClient.ledger().unreachableVoters(), peers::up)
         .ifPresent(problems::add);
-    if (!peers.lastinglySlow().isEmpty()) {
-      problems.add("has slow links to " + String.join(", ", peers.lastinglySlow()));
+    // Under the feed clock, feeds send as fast as the links allow, and nothing can be late.
+    Set<String> slow =
+        Sets.union(peers.lastinglySlow(), clock.hasDeadlines() ? intake.onThinLinks() : Set.of());
+    if (!slow.isEmpty()) {
+      problems.add("has slow links to " + String.join(", ", slow));
     }
     if (holder.underReplicated()) {
       problems.add("may have the only copy of some reports, until their epoch is published");

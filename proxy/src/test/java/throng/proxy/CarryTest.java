@@ -84,7 +84,8 @@ class CarryTest {
 
   @Test
   @ExpectedToFail(
-      "core-19: an epoch between batches is a gap if over 1% of the phones run out in it")
+      value = "core-19: an epoch between batches is a gap if over 1% of the phones run out in it",
+      withExceptions = AssertionError.class)
   void batchesWhosePhonesSwitchOffLeaveNoGap() {
     assertThat(weights(afterShrinkingBatches()))
         .containsExactly(1000, 1000, 1000, 970, 970, 940, 940);

@@ -3,7 +3,9 @@ package throng.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -204,9 +206,6 @@ class SlowNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-41: a follower's link that is too thin for a failover passes for well",
-      withExceptions = AssertionError.class)
   void aFollowerThatIsTooThinToStandInIsAProblem() {
     ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
     Feed feed = cluster.feed("feed");
@@ -221,6 +220,109 @@ class SlowNodeTest {
     load(cluster, feed);
 
     assertThat(slowest(cluster)).isLessThanOrEqualTo(IN_TIME_MILLIS);
+  }
+
+  /** Under 130% of the load, the leader's loss would make reports late. */
+  @ParameterizedTest
+  @CsvSource({"70, 0, false", "120, 0, false", "250, 0, true", "0, 80, true"})
+  void itIsNamedUntilItIsMendedButOneWithRoomIsNot(int percent, int millis, boolean well) {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    World world = cluster.world;
+    String thin = follower(cluster, "");
+    world.throttle(thin, LOAD_BYTES_PER_SECOND * percent / 100);
+    world.delay(thin, millis);
+    List<Boolean> looks = new ArrayList<>();
+    IntStream.rangeClosed(30, 48)
+        .filter(second -> second <= 40 || second >= 44)
+        .forEach(second -> world.schedule(1000L * second, () -> looks.add(cluster.healthy())));
+    world.schedule(40_500, () -> world.throttle(thin, 0));
+    load(cluster, cluster.feed("feed"));
+
+    assertThat(looks.subList(0, 11)).containsOnly(well);
+    assertThat(looks.subList(11, 16)).containsOnly(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-41: a thin link that is also long passes for well",
+      withExceptions = AssertionError.class)
+  void soIsOneInADistantSite() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    spreadSites(cluster.world);
+    cluster.world.throttle(follower(cluster, ""), LOAD_BYTES_PER_SECOND);
+    List<Boolean> looks = new ArrayList<>();
+    cluster.world.schedule(35_000, () -> looks.add(cluster.healthy()));
+    load(cluster, cluster.feed("feed"));
+
+    assertThat(looks).containsExactly(false);
+  }
+
+  /** The other proxies' batches then wait for copies, and take all of the feed's usual room. */
+  @ParameterizedTest
+  @CsvSource({"8, 10000", "2, 20000", "3, 20000", "8, 20000", "10, 20000", "9, 40000"})
+  void lastMomentReportsAreNotLostToAThinFollowerUnderLoad(int seed, long bytesPerSecond) {
+    assertThat(withLastMomentReports(seed, bytesPerSecond)).containsOnly(Verdict.COUNTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-38: a thin link that keeps answering holds a batch for longer than a detour",
+      withExceptions = AssertionError.class)
+  void norAreThoseThatComeJustTooEarlyToGoTwoWays() {
+    assertThat(withLastMomentReports(1, 20_000)).containsOnly(Verdict.COUNTED);
+  }
+
+  /** Each proxy answers late while it first leads. If the first stayed, it would take 13.5 s. */
+  @Test
+  @ExpectedToFail(
+      value = "core-6: new leaders that are short of CPU hand over in turn",
+      withExceptions = AssertionError.class)
+  void aNewLeaderThatIsBusyForAMomentMakesNoReportLate() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abcab", Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = cluster.feed("feed");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+    world.schedule(
+        20_900,
+        () -> {
+          world.machine(cluster.ledger.leader()).crash();
+          slowNewLeaders(cluster, new HashSet<>());
+        });
+    load(cluster, feed);
+
+    assertThat(slowest(cluster)).isLessThanOrEqualTo(15_000);
+  }
+
+  private static void slowNewLeaders(ProxyCluster cluster, Set<String> warm) {
+    for (SimMachine<ProxyService> proxy : cluster.proxies) {
+      if (proxy.isUp() && proxy.service().status().leader() && warm.add(proxy.name())) {
+        cluster.world.delay(proxy.name(), 200);
+        cluster.world.schedule(1500, () -> cluster.world.delay(proxy.name(), 0));
+      }
+    }
+    cluster.world.schedule(20, () -> slowNewLeaders(cluster, warm));
+  }
+
+  /** A tenth as many phones again send 30 s late, in the first half of each grace. */
+  private static Set<Verdict> withLastMomentReports(int seed, long bytesPerSecond) {
+    ProxyCluster cluster = ProxyCluster.inRacks(seed, "abc", Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = cluster.feed("feed");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+    world.schedule(
+        18_000 + 200L * seed, () -> world.throttle(follower(cluster, ""), bytesPerSecond));
+    load(
+        cluster,
+        feed,
+        3,
+        () -> {
+          long past = world.nowMillis() % 10_000;
+          for (int i = 0; i < 40 && past < 500; i++) {
+            long time = world.nowMillis() - past - 30_000;
+            cluster.send(feed, new Report("o" + past / 10 + "-" + i, time, 45.0005, 10.0005, 0, 0));
+          }
+        });
+    return cluster.totals().keySet();
   }
 
   private interface Fault {
@@ -275,11 +377,16 @@ class SlowNodeTest {
 
   /** Five epochs of steady reports, and their verdicts. */
   private static void load(ProxyCluster cluster, Feed feed) {
+    load(cluster, feed, 5, () -> {});
+  }
+
+  private static void load(ProxyCluster cluster, Feed feed, int epochs, Runnable everyStep) {
     World world = cluster.world;
-    for (int report = 0; report < 5 * PHONES; report++) {
+    for (int report = 0; report < epochs * PHONES; report++) {
       int phone = report % PHONES;
       cluster.send(feed, new Report("p" + phone, world.nowMillis(), 45.0005, 10.0005, 0, 0));
       if (phone % 20 == 19) {
+        everyStep.run();
         world.runFor(10_000 * 20 / PHONES);
       }
     }

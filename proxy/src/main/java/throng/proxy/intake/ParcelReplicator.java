@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import throng.client.wire.Batch;
 import throng.client.wire.Parcel;
 import throng.client.wire.Receipt;
@@ -37,6 +38,7 @@ final class ParcelReplicator {
   private final Loop loop;
   private final PeerClient peers;
   private final long hedgeMillis;
+  private final ThinLinks thinLinks;
 
   /** The holder of each copy that is late. */
   private final Multiset<Node> overdue = HashMultiset.create();
@@ -45,6 +47,11 @@ final class ParcelReplicator {
     this.peers = peers;
     loop = context.loop();
     hedgeMillis = context.settings().parameters().clock().timeoutMillis(HEDGE_MILLIS);
+    thinLinks = new ThinLinks(loop);
+  }
+
+  Set<String> onThinLinks() {
+    return thinLinks.among(peers.apart().stream().map(Node::name).collect(Collectors.toSet()));
   }
 
   /** Gives whether every parcel has a second copy. */
@@ -96,6 +103,8 @@ final class ParcelReplicator {
     Supplier<CompletableFuture<Boolean>> substitutes =
         Suppliers.memoize(() -> copy(batch, Sets.union(tried, Set.of(holder))));
     CompletableFuture<Receipt> call = peers.call(holder, ProxyProtocol.HOLD, batch);
+    long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
+    thinLinks.time(holder.name(), bytes, peers.probeMillis(holder), call);
     Runnable onSlow =
         () -> {
           overdue.add(holder);

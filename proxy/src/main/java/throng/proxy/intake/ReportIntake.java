@@ -1,6 +1,7 @@
 package throng.proxy.intake;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
@@ -45,6 +46,11 @@ public final class ReportIntake {
               sources.heard(lateness);
               return Empty.VALUE;
             });
+  }
+
+  /** The proxies whose links from here are too thin for them to stand in for another. */
+  public Set<String> onThinLinks() {
+    return replicator.onThinLinks();
   }
 
   private CompletableFuture<Receipt> receive(Batch batch) {

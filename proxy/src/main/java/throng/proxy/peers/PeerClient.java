@@ -177,6 +177,11 @@ public final class PeerClient {
         .orElse(0L);
   }
 
+  /** How long the last empty call to another proxy took. */
+  public long probeMillis(Node node) {
+    return peer(node).probes.millis();
+  }
+
   /** The others that are up, but much slower than the rest. */
   public Set<String> slow() {
     return slow(peer -> peer.saysSlow || peer.slowness.slow());
