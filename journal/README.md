@@ -123,7 +123,10 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-39: a leader that lost one link, sealed and died took acknowledged phones with it](bug-core-39-a-leader-with-one-bad-link.md)
 - [core-40: after `carry` was raised, a phone's older report beat its newer one](bug-core-40-a-raised-carry-revives-older-reports.md)
 - [core-41: "All is well" while a follower could not have taken over](bug-core-41-followers-were-not-asked.md)
+- [core-42: after an overload, a phone's older report beat its newer one](bug-core-42-a-shed-phones-older-report-wins.md)
 - [core-43: A leap of one proxy's elapsed time closed the future](bug-core-43-one-proxys-elapsed-time-leaps.md)
+- [core-44: a replay judged its last rows by the carry that it began with](bug-core-44-a-replay-read-the-carry-once.md)
+- [core-45: one follower that is short of CPU makes counts late, and the cluster shed](bug-core-45-a-follower-with-slow-tallies.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 

@@ -40,6 +40,7 @@ With five proxies 8 ms apart, a leader's site that was killed or paused at the f
 One gave 18.5 s, on six cores that had nothing to spare while the site's four nodes started. Two new leaders in turn took their own lack of CPU for slow links, and handed over before they had sealed. The `v-core` tester, a model, saw 17.7 s and seven hand-overs once, also on shared cores.
 `SlowNodeTest.aNewLeaderThatIsBusyForAMomentMakesNoReportLate` is expected to fail: each proxy answers 200 ms late for the first 1.5 s in which it leads. Three lead in turn, and a report takes 15.4 s.
 With hand-overs switched off it takes 13.5 s. That is no fix, since a new leader can't tell such a moment from links that stay slow, and with those it must go at once ([core-28](bug-core-28-the-lead-goes-to-a-slow-site-mate.md)).
+In one `chaos` run (seed 7101), cold leaders stood aside in turn, at 138 ms against 6. The first fault then lost tables, and 4,576 reports were `unknown`.
 A leader on 20 kB/s gave 14.4 s before the last change, and 12.9 s in one fault after it.
 
 ## What did not work
