@@ -24,7 +24,6 @@ import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.net.tls.Credentials;
 
 /** A cluster whose nodes are processes on this machine. They outlive this object and this JVM. */
 public final class LocalCluster implements Closeable {
@@ -199,8 +198,8 @@ public final class LocalCluster implements Closeable {
     List<NodeProcess> removed = new ArrayList<>();
     for (Path home : homes) {
       if (Files.exists(home.resolve(NodeProcess.PID_FILE))) {
-        Credentials own = Credentials.load(home);
-        Node node = new Node(own.name(), own.role(), "", 0, "", false, true);
+        // The folder alone finds the process, and its other files may be damaged.
+        Node node = new Node(home.getFileName().toString(), Role.STORAGE, "", 0, "", false, true);
         removed.add(new NodeProcess(node, home, ProcessBuilder::new));
       }
     }

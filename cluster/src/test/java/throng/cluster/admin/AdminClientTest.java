@@ -297,6 +297,18 @@ class AdminClientTest extends StubbedCluster {
   }
 
   @Test
+  void aNodeWhoseCertificateIsDamagedCanBeRemoved() throws IOException {
+    run("proxy-1", "proxy-2", "gateway-2");
+    Path home = cluster.folder().node("gateway-1");
+    Files.writeString(home.resolve("node.pid"), "");
+    Files.writeString(home.resolve("identity.pem"), "");
+
+    cluster.removeNode("gateway-1", false, line -> {});
+
+    assertThat(home).doesNotExist();
+  }
+
+  @Test
   void statusNamesASiteThatHasHalfOfStorage() throws IOException {
     run("proxy-1", "proxy-2", "proxy-3", "storage-1", "storage-2", "storage-3", "storage-4");
     CatalogDraft racked = CatalogDraft.after(catalog);
