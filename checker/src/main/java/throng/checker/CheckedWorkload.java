@@ -259,7 +259,9 @@ final class CheckedWorkload implements Closeable, LoadControl {
   }
 
   LeakCheck newLeakCheck() {
-    return new LeakCheck(List.of(hashes), reports, findings);
+    LeakCheck leaks = new LeakCheck(List.of(hashes), reports, findings);
+    catalog.places().forEach(place -> leaks.allowCornersOf(place.shape()));
+    return leaks;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -50,6 +51,16 @@ public final class LeakCheck {
             secrets.add(pair(sheet.latitudeE7(phone), sheet.longitudeE7(phone)));
           }
         });
+  }
+
+  /** An outline is public, and a phone may stand on one of its corners by chance. */
+  public void allowCornersOf(String wellKnownText) {
+    int previous = 0;
+    for (MatchResult number : NUMBER.matcher(wellKnownText).results().toList()) {
+      int units = units(Double.parseDouble(number.group()));
+      secrets.remove(pair(previous, units));
+      previous = units;
+    }
   }
 
   /** Searches every file under a folder. */
@@ -100,8 +111,7 @@ public final class LeakCheck {
       }
       Double value = Doubles.tryParse(number);
       if (value != null) {
-        int units =
-            (int) Math.round(number.contains(".") ? value * ReportSheet.UNITS_PER_DEGREE : value);
+        int units = number.contains(".") ? units(value) : (int) Math.round(value);
         if (secrets.contains(pair(previous, units))) {
           return true;
         }
@@ -118,6 +128,10 @@ public final class LeakCheck {
     boolean decimal = number.chars().noneMatch(Character::isLetter);
     return (decimal && secrets.contains(new BigInteger(number).longValue()))
         || secrets.contains(new BigInteger(number, HEX_DIGITS).longValue());
+  }
+
+  private static int units(double degrees) {
+    return (int) Math.round(degrees * ReportSheet.UNITS_PER_DEGREE);
   }
 
   private static long pair(int first, int second) {

@@ -61,6 +61,20 @@ class LeakCheckTest {
   }
 
   @Test
+  void passesAPlacesCornerOnWhichAPhoneStoodButNoOtherPosition() {
+    String elsewhere = "POLYGON ((9.7654322 45.1234567, 9 45, 9 46, 9.7654322 45.1234567))";
+    String outline = elsewhere.replace("9.7654322", "9.7654321");
+
+    check.allowCornersOf(elsewhere);
+    check.search("a log", "9.7654321 45.1234567".getBytes(UTF_8));
+    assertThat(findings.broken()).containsEntry(Promise.P5, 1L);
+
+    check.allowCornersOf(outline);
+    check.search("the settings", outline.getBytes(UTF_8));
+    assertThat(findings.broken()).containsEntry(Promise.P5, 1L);
+  }
+
+  @Test
   void passesOtherNumbers() {
     check.search("a log", "epoch 179915039 at 45.1234568, 9.7654321: deadbeef".getBytes(UTF_8));
 

@@ -57,8 +57,8 @@ public enum ReportField {
   private static final Map<ReportField, Pattern> BURIED_UNITS =
       Map.of(
           SPEED, Pattern.compile("km ?h|kph|mph|knot"),
-          HEADING, Pattern.compile("rad(ians)?\\b"),
-          ACCURACY, Pattern.compile("(ft|feet|km)\\b"));
+          HEADING, Pattern.compile("(\\b|heading|course|bearing|hdg)rad(ians)?\\b"),
+          ACCURACY, Pattern.compile("(\\b|acc|accuracy|error)(ft|feet|km)\\b"));
 
   /** A column that holds N or S, or E or W. */
   private static final Pattern HEMISPHERE =

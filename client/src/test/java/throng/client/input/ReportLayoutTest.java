@@ -79,6 +79,13 @@ class ReportLayoutTest {
     assertThat(new ReportLayout(List.of(name), none).doubts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"drift, ACCURACY", "aircraft_accuracy, ACCURACY", "kursgrad, HEADING"})
+  void aWordThatOnlyEndsLikeAUnitIsNone(String name, ReportField field) {
+    assertThat(new ReportLayout(List.of(name), new Choices(Map.of(field, name), null)).doubts())
+        .isEmpty();
+  }
+
   @Test
   void twoNamesForOneFieldAreDoubtedUntilOneIsChosen() {
     List<String> names = List.of("latitude", "lat");
