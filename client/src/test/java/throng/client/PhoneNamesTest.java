@@ -105,7 +105,9 @@ class PhoneNamesTest {
   }
 
   @Test
-  @ExpectedToFail("feed-7: a prefix other than 0 can't be told without knowing the country")
+  @ExpectedToFail(
+      value = "feed-7: a prefix other than 0 can't be told without knowing the country",
+      withExceptions = AssertionError.class)
   void orWithAPrefixThatOnlyItsOwnCountryDials() {
     assertThat(PhoneNames.canonical("8 912 345 6789"))
         .isEqualTo(PhoneNames.canonical("+7 912 345 6789"));

@@ -255,7 +255,9 @@ class AreaEstimateTest {
   }
 
   @Test
-  @ExpectedToFail("est-6: the range allows for walkers without velocities, but not for drivers")
+  @ExpectedToFail(
+      value = "est-6: the range allows for walkers without velocities, but not for drivers",
+      withExceptions = AssertionError.class)
   void peopleWithoutVectorsMayBeDriving() {
     long cell = grid.region(tile, 0, 51);
     weights.put(CloakedObjects.key(cell, Motions.STILL), 3000);

@@ -139,7 +139,9 @@ class PlaceVisitorsTest {
   }
 
   @Test
-  @ExpectedToFail("est-19: only a ladder counts phones that wake with no visit left")
+  @ExpectedToFail(
+      value = "est-19: only a ladder counts phones that wake with no visit left",
+      withExceptions = AssertionError.class)
   void crowdsThatWakeInTurnWithNoVisitAreAllVisitors() {
     StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
     station.wake("some", 1000, 0, 15).wake("others", 1000, 15, 30).publish(0, 25);
@@ -341,7 +343,8 @@ class PlaceVisitorsTest {
 
   @Test
   @ExpectedToFail(
-      "est-25: a crowd that an overload leaves blank reads just as one that was replaced")
+      value = "est-25: a crowd that an overload leaves blank reads just as one that was replaced",
+      withExceptions = AssertionError.class)
   void aSmallCrowdThatIsTakenAgainCountsOnce() {
     StationCrowds station =
         new StationCrowds(1, 0).stay("taken", 60, 0, ALWAYS).stay("shed", 140, 0, 35);
@@ -385,7 +388,9 @@ class PlaceVisitorsTest {
   }
 
   @Test
-  @ExpectedToFail("est-4: a crowd that came while the proxies were down is taken for the last one")
+  @ExpectedToFail(
+      value = "est-4: a crowd that came while the proxies were down is taken for the last one",
+      withExceptions = AssertionError.class)
   void twoCrowdsOnEitherSideOfARestartAreBothCounted() {
     StationCrowds station =
         new StationCrowds(1, 0).stay("first", 1000, 0, 60).stay("second", 1000, 60, ALWAYS);

@@ -90,7 +90,9 @@ class StorageClocksTest {
   }
 
   @Test
-  @ExpectedToFail("ops-6: clocks that are all ahead at its start look like proxies that are behind")
+  @ExpectedToFail(
+      value = "ops-6: clocks that are all ahead at its start look like proxies that are behind",
+      withExceptions = AssertionError.class)
   void aGatewayThatStartsWhileItsOwnClockIsAheadTooAnswers() {
     cluster.gateways.get(0).setClockOffset(3_600_000);
     cluster.servers.forEach(server -> server.setClockOffset(3_600_000));

@@ -113,7 +113,9 @@ class CatalogTest {
   }
 
   @Test
-  @ExpectedToFail("leak-6: no rule on shape can tell that all but the room is empty ground")
+  @ExpectedToFail(
+      value = "leak-6: no rule on shape can tell that all but the room is empty ground",
+      withExceptions = AssertionError.class)
   void soIsARoomWithAPathToAFieldNearby() {
     assertRefused(
         "minimum area",

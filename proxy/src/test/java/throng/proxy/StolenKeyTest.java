@@ -110,7 +110,9 @@ class StolenKeyTest {
   }
 
   @Test
-  @ExpectedToFail("leak-10: two thieves win a feed with old settings that reaches no other proxy")
+  @ExpectedToFail(
+      value = "leak-10: two thieves win a feed with old settings that reaches no other proxy",
+      withExceptions = AssertionError.class)
   void twoThievesWhoAreNotOutnumberedGetNoReport() {
     assertCountsOnceTheHonestAreBack(withTwoThieves());
   }

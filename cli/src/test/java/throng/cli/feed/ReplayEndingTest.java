@@ -223,7 +223,9 @@ class ReplayEndingTest extends Recordings {
   }
 
   @Test
-  @ExpectedToFail("feed-2: so many fast clocks read just as a crowd that comes and leaves later")
+  @ExpectedToFail(
+      value = "feed-2: so many fast clocks read just as a crowd that comes and leaves later",
+      withExceptions = AssertionError.class)
   void norDoAsManyAsTheRest() {
     assertThat(withFastGroup(500, HOUR, ROOMY, false).clock).isEqualTo(NOW + 59);
   }

@@ -283,14 +283,18 @@ class ReportCsvTest {
   }
 
   @Test
-  @ExpectedToFail("feed-24: a whole report in a note reads just as a row between two stray quotes")
+  @ExpectedToFail(
+      value = "feed-24: a whole report in a note reads just as a row between two stray quotes",
+      withExceptions = AssertionError.class)
   void aQuotedNoteMayHoldAWholeReport() throws IOException {
     String row = ROW.strip() + ",\"It sent\n" + ROW.strip() + ",x\"\n";
     assertThat(read(HEADER.strip() + ",note\n" + row)).containsExactly(REPORT);
   }
 
   @Test
-  @ExpectedToFail("feed-6: plain text that is cut at a line's end reads just as a shorter file")
+  @ExpectedToFail(
+      value = "feed-6: plain text that is cut at a line's end reads just as a shorter file",
+      withExceptions = AssertionError.class)
   void aFileThatIsCutAtTheEndOfALineIsAnError() {
     String whole = HEADER + ROW.repeat(20);
     assertThatIOException()

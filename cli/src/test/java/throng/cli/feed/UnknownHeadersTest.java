@@ -123,7 +123,9 @@ class UnknownHeadersTest {
   }
 
   @Test
-  @ExpectedToFail("feed-8: above rows that fit, a header of unknown names reads just as a bad row")
+  @ExpectedToFail(
+      value = "feed-8: above rows that fit, a header of unknown names reads just as a bad row",
+      withExceptions = AssertionError.class)
   void stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion() {
     String below =
         "numero,ora,nord,est,rotta,v\n" + "007,1799168403,45.5,10.25,90,1.5\n".repeat(30);

@@ -33,7 +33,9 @@ class PlaceErrorsTest {
   }
 
   @Test
-  @ExpectedToFail("est-7: a square whose people are mostly on its outline reads low, out of range")
+  @ExpectedToFail(
+      value = "est-7: a square whose people are mostly on its outline reads low, out of range",
+      withExceptions = AssertionError.class)
   void aSquareWithACrowdWalkingAlongItsEdgeMayMissAQuarterOfThosePresent() {
     double narrowness = new PlaceErrors(new Figure(880, 48_400), 0).narrowness();
 

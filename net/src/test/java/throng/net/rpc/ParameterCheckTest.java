@@ -126,7 +126,9 @@ class ParameterCheckTest extends AbstractNetTest {
   }
 
   @Test
-  @ExpectedToFail("ops-12: 0.3.0 recorded no parameters, so nodes that are edited alike agree")
+  @ExpectedToFail(
+      value = "ops-12: 0.3.0 recorded no parameters, so nodes that are edited alike agree",
+      withExceptions = AssertionError.class)
   void boundsThatWereEditedEverywhereBeforeAnyRecordAreNoticed() throws Exception {
     Node other = fixture.node("s1", Role.STORAGE);
     Node node = nodeBeside(Role.STORAGE, other);

@@ -150,7 +150,8 @@ class LostHistoryTest {
   /** Nothing is left that has seen the first cloak, and it looks like any first start. */
   @Test
   @ExpectedToFail(
-      "leak-8: under the feed clock, an epoch is cloaked again once every disk is put back")
+      value = "leak-8: under the feed clock, an epoch is cloaked again once every disk is put back",
+      withExceptions = AssertionError.class)
   void puttingEveryDiskBackCloaksNoEpochTwice() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
     assertCounts(cluster, EPOCH * 10_000);
@@ -190,7 +191,9 @@ class LostHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("ops-13: it must wait, since the dead server may have the epoch's manifest")
+  @ExpectedToFail(
+      value = "ops-13: it must wait, since the dead server may have the epoch's manifest",
+      withExceptions = AssertionError.class)
   void sealingGoesOnAfterALostLedgerThoughOneServerIsDead() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
     loseTheLedgerAt(PublishProtocol.BLOCKS, cluster, cluster.world.nowMillis());

@@ -145,7 +145,9 @@ class VisitsTest {
   }
 
   @Test
-  @ExpectedToFail("est-19: a phone that has walked in six times is left out for up to four hours")
+  @ExpectedToFail(
+      value = "est-19: a phone that has walked in six times is left out for up to four hours",
+      withExceptions = AssertionError.class)
   void aPhoneThatComesInASeventhTimeIsPresent() {
     for (int entry = 0; entry < 6; entry++) {
       report(100, false);
@@ -221,7 +223,8 @@ class VisitsTest {
   /** It drives along a road 6 m outside, 120 m an epoch, and one fix errs by 10 m. */
   @Test
   @ExpectedToFail(
-      "est-7: one stray fix of passing traffic is a visit, so a roadside place reads high")
+      value = "est-7: one stray fix of passing traffic is a visit, so a roadside place reads high",
+      withExceptions = AssertionError.class)
   void aCarOnTheRoadOutsideIsNoVisitor() {
     for (int i = 0; i < 5; i++) {
       Visits.Step step = visits.step(++epoch, index, CARRY);

@@ -24,7 +24,9 @@ class LateCopiesAndLagsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-15: phones that run out before a slow copy reaches them are missing")
+  @ExpectedToFail(
+      value = "cover-15: phones that run out before a slow copy reaches them are missing",
+      withExceptions = AssertionError.class)
   void norDoThoseThatAreSentAgainSlowly() {
     assertCopyLowersNothing(20_000, false, 30);
   }
@@ -77,7 +79,9 @@ class LateCopiesAndLagsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-15: under a lag, phones that switch off are taken to have successors")
+  @ExpectedToFail(
+      value = "cover-15: under a lag, phones that switch off are taken to have successors",
+      withExceptions = AssertionError.class)
   void aLagThatKeepsNobodyOutLowersNothing() {
     build(10_000, 24_000);
     run(60_000);

@@ -22,7 +22,9 @@ class RepeatedTroublesTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-23: silences that never stop are taken for the time between batches")
+  @ExpectedToFail(
+      value = "cover-23: silences that never stop are taken for the time between batches",
+      withExceptions = AssertionError.class)
   void soDoSilencesThatNeverStop() {
     start(cluster.mute("east"));
     for (int silence = 0; silence < 20; silence++) {
@@ -106,7 +108,9 @@ class RepeatedTroublesTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-17: with one certificate, the new run may be that of the closed feed")
+  @ExpectedToFail(
+      value = "cover-17: with one certificate, the new run may be that of the closed feed",
+      withExceptions = AssertionError.class)
   void aFeedWithTheSameCertificateThatClosesForGoodDoesNotProlongItEither() {
     start(cluster.feed("east"));
     Town third = new Town(cluster, Town.WEST + 0.005, PHONES, anotherRun("east"));
@@ -122,7 +126,9 @@ class RepeatedTroublesTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-17: without a ledger, fewer phones may as well be a feed that is dead")
+  @ExpectedToFail(
+      value = "cover-17: without a ledger, fewer phones may as well be a feed that is dead",
+      withExceptions = AssertionError.class)
   void aCityThatShrankWhileItsLedgerWasLostHasItsCoverageBack() {
     start(cluster.feed("east"));
     east.phones = PHONES * 95 / 100;

@@ -29,7 +29,9 @@ class ShortSilenceTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-16: until the epoch is over, a library feed may only be closing")
+  @ExpectedToFail(
+      value = "cover-16: until the epoch is over, a library feed may only be closing",
+      withExceptions = AssertionError.class)
   void evenThoseThatRunOutInTheEpochInWhichItBegins() {
     start(cluster.feed("east"));
     east.periodMillis = 30_000;

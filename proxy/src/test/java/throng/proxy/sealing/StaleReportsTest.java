@@ -128,7 +128,9 @@ class StaleReportsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail("cover-18: a stale mirror may be the next run of a feed that has closed for good")
+  @ExpectedToFail(
+      value = "cover-18: a stale mirror may be the next run of a feed that has closed for good",
+      withExceptions = AssertionError.class)
   void norOnceAnotherFeedHasClosedForGood() {
     start(cluster.feed("east"));
     east.feed.finish();

@@ -112,7 +112,9 @@ class ObserversTest {
   }
 
   @Test
-  @ExpectedToFail("leak-10: the holdback's noise averages out over weeks of the same habit")
+  @ExpectedToFail(
+      value = "leak-10: the holdback's noise averages out over weeks of the same habit",
+      withExceptions = AssertionError.class)
   void aFortnightsHabitIsProvedNoMoreOftenThanOneStay() {
     new StayTrials(City.HALVERN, SEED, 400_000, 1, 1)
         .scoreHabit(PrivacyMeasure.HABIT_MONTH, 14, 1, usual);
