@@ -29,6 +29,7 @@ The privacy study now has the first case, with other visitors, and gives 27%.
 **What is left.** Both parts are what the ration is for: a number that followed them would show one phone's comings and goings without limit.
 - A phone that walks in a seventh time is left out until it has an entry, or has been silent there. `VisitsTest.aPhoneThatComesInASeventhTimeIsPresent` is expected to fail.
 - Only a ladder counts the different phones that wake with no visit. If they wake in turn, a window's visitors are short after its last ladder, and its `max` can be too. `PlaceVisitorsTest.crowdsThatWakeInTurnWithNoVisitAreAllVisitors` is expected to fail.
+  The gateway can't widen the range for just that case. If one crowd wakes as another falls asleep, `present` and `visits` are those of one crowd that stayed.
 
 **Tests.** `VisitsTest.aPhoneThatDozesIsPresentWheneverItReports`, `wakingWithNoEntryLeftIsNoVisitButIsInTheLadder` and `onlyASilenceInThePlaceLetsAPhoneWithNoEntryLeftBePresent`, and `PlaceVisitorsTest.aCrowdThatWakesWithNoVisitIsWithinTheBounds`.
 `aPhoneOnItsLastEntryOutlastsNoMoreSilenceThanAnother` fails with the first attempt.

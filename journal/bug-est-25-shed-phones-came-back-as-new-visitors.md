@@ -19,3 +19,4 @@ The rise now explains only the like of those who have been present since before 
 **Cost.** The `count` of such closed windows changes.
 
 **What is left.** A crowd so small that the overload leaves it blank still counts again, as do some of one that others pass through meanwhile. It can't be told from a crowd that was replaced. `aSmallCrowdThatIsTakenAgainCountsOnce` is expected to fail.
+Its range does hold the truth: for crowds of 150, 200 and 280 it did in all 24 trials, while the value was up to double.

@@ -6,6 +6,6 @@
 
 **Fix.** The service area is always grey, and only the ground that the answer's cells cover is white. The page also follows a service area that is widened while it is open.
 
-**Test.** `MapPageChecks.groundThatAnAnswerLeavesOutIsNotShownAsEmpty`. It was written with the fix; the tester's script failed before it and passes now.
+**Test.** `MapPageChecks.groundThatAnAnswerLeavesOutIsNotShownAsEmpty`. It was written with the fix, and fails with the fix undone, though then for lack of the white layer that it measures. The tester's script failed before the fix and passes now.
 
 **Cost.** Ground that comes into view is grey until its answer arrives.

@@ -6,4 +6,4 @@
 
 **Fix.** A form of quality 0 wins nothing, so the answer is JSON.
 
-**Test.** A row of `RefusalTest.acceptIsWeighed`. **Cost.** None.
+**Test.** A row of `RefusalTest.acceptIsWeighed`, which alone fails with the fix undone. **Cost.** None.

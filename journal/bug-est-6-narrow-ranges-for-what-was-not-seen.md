@@ -19,4 +19,7 @@ Now nothing rules them out. `AreaEstimateTest.peopleWithoutVectorsMayBeWalkingBe
 `AreaEstimateTest.peopleWithoutVectorsMayBeDriving` is expected to fail. Holding those would make every area's range eight times as high. It needs the proxies to publish
 how many reports had no velocity, which the wire format does not tell from a speed of 0. That was not tried.
 
+**An attempt that failed.** Holding drivers at 12 m/s only where no vector entered the area in the whole window. In Halvern at 400,000 phones, on seed 1, the rows of 500 people or more kept their widths.
+But quiet 1 km squares, which already held 88%, went from 124% to 175% wide. And one vector from any other feed would switch it off, so it would not make the range true.
+
 **Cost.** Holding the walkers took the median width of visits to 250 m squares in Halvern, at 4 million phones, from 257% to 323%. No other row of 100 answers grew by over 5%. A crowd that really stands has the same wide range of visitors. An area of many pieces is followed to single cells, which takes storage longer.
