@@ -5,7 +5,7 @@ Each was weighed again for 0.4.0. A promise went back if it holds now. If it doe
 
 | | It had been | It became | Now |
 |---|---|---|---|
-| H1 | `coverage` shows what a fault kept out, always | To 0.02, for 8,000 phones, and not after the proxies have forgotten their phones | That exception is gone: `coverage` is `null` then. It is also `null` at [the edge of a loss](bug-cover-4-a-loss-spread-over-its-district.md), which is a new exception. The 8,000 stays, since the missing are held back like any count. |
+| H1 | `coverage` shows what a fault kept out, always | To 0.02, for 8,000 phones, and not after the proxies have forgotten their phones | That exception is gone: `coverage` is `null` then. It is also `null` at [the edge of a loss](bug-cover-4-a-loss-spread-over-its-district.md) or in an uneven one, which is a new exception. The 8,000 stays, since the missing are held back like any count. |
 | H2 | A region has k users who were really in it | k phones whose newest report puts them there | Stays, since the proxies know only reports. It falls short of the brief for a few regions in a million: [leak-10](bug-leak-10-limits-of-privacy-and-keys.md). |
 | H3 | Nobody is counted twice or dropped; the true number is within `min` and `max` | Counted at most once; the bounds are of phones that have a position | Both halves are back, the second for counted phones that have a position. Nothing can bound where the others are. |
 | H4 | The range holds the truth nine times in ten | It is meant to | Back. The cases in which it misses are known issues. |

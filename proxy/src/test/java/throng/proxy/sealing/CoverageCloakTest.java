@@ -46,23 +46,34 @@ class CoverageCloakTest {
 
   @Test
   void anAreaAtTheEdgeOfALossIsRightOrHasNoCoverage() {
+    assertThat(errorsAtAnEdge(300)).hasSizeGreaterThan(70).allMatch(error -> error < 0.02);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-4: the doubt for noise withholds numbers that are right",
+      withExceptions = AssertionError.class)
+  void overAQuarterOfSuchAreasGetANumber() {
+    assertThat(errorsAtAnEdge(200)).hasSizeGreaterThan(50);
+  }
+
+  private List<Double> errorsAtAnEdge(int areas) {
     town(middle, middle, 2000, 200_000);
     Predicate<Phone> lost = phone -> phone.x + phone.y / 3 > middle + middle / 3;
     EpochCoverage coverage = cloak(lost);
     List<Double> errors = new ArrayList<>();
-    for (int i = 0; i < 300; i++) {
+    for (int i = 0; i < areas; i++) {
       Box area = square(near(middle, 1500), near(middle, 1500), 1200 + random.nextInt(3000));
       double said = stated(coverage, area);
       if (!Double.isNaN(said) && phones.stream().filter(each -> each.in(area)).count() >= 8000) {
         errors.add(Math.abs(said - truth(area, lost)));
       }
     }
-
-    assertThat(errors).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
+    return errors;
   }
 
   @Test
-  void soIsOneInATownWhoseBlocksLostDifferentShares() {
+  void anAreaInATownWhoseBlocksLostDifferentSharesIsRightOrHasNoCoverage() {
     Set<Phone> lost = new HashSet<>();
     for (int block = 0; block < 60; block++) {
       town(near(middle, 1400), near(middle, 1400), 60, 400);
