@@ -305,4 +305,5 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-14: a test needed two lost hours to be read in one page](bug-test-14-two-lost-hours-in-one-page.md)
 - [test-15: a run's first fault did not wait for a healthy cluster](bug-test-15-the-first-fault-did-not-wait.md)
 - [test-16: the checker used the ladder of a part with one epoch](bug-test-16-a-part-of-one-epoch.md)
+- [test-17: the checker took an epoch for closed that still took reports](bug-test-17-an-epoch-that-closed-late.md)
 - [test-19: A phone that stood on a place's corner was taken for a leak](bug-test-19-a-phone-on-a-places-corner.md)

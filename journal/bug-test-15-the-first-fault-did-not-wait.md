@@ -13,9 +13,7 @@ So coverage was rightly unknown. The next fault may come only once `status --che
 
 **Test.** Only a starved run shows it. Since the fix, tables were lost in 0 of 6 runs on three cores, and in 1 of 4 on two.
 
-**Left.** A starved proxy can still be passed over between the wait and the strike. On two cores, where freshness fails too, the checker raised two more false alarms. Both would need an allowance, so both stay:
-
-- It takes an `outside` report for dropped if it was sent after its epoch's grace. A stalled feed and a late freeze can still bring it in.
-- If the load is late with its first epoch, the second has many new phones, and a loss in it makes coverage unknown though it kept nobody out.
+**Left.** A starved proxy can still be passed over between the wait and the strike. On two cores, where freshness fails too, the checker raised another false alarm, which would need an allowance and so stays.
+If the load is late with its first epoch, the second has many new phones, and a loss in it makes coverage unknown though it kept nobody out.
 
 **Cost.** None to the product.

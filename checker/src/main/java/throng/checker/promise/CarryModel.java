@@ -307,25 +307,40 @@ public final class CarryModel {
   private boolean taken(ReportSheet sheet, int phone) {
     Verdict verdict = sheet.verdict(phone);
     if (verdict == Verdict.INACCURATE || verdict == Verdict.OUTSIDE) {
-      long end = epochs.endMillis(sheet.epoch(phone));
-      return sheet.answeredMillis(phone) >= end
-          && sheet.sentMillis(phone) < end + parameters.graceMillis();
+      // An epoch may close late. What is too old as it is sent gets its own epoch's number.
+      boolean refusedAtOnce =
+          afterGrace(sheet, phone)
+              && sheet.epoch(phone) == epochs.at(sheet.timeMillis(phone))
+              && tooOldAt(sheet.sentMillis(phone), sheet, phone);
+      return sheet.answeredMillis(phone) >= epochs.endMillis(sheet.epoch(phone)) && !refusedAtOnce;
     }
     return verdict == Verdict.COUNTED || verdict == Verdict.SPARSE || verdict == Verdict.DUPLICATE;
   }
 
   /**
-   * That includes a report which a fault may have made too old, since it keeps these two reasons.
+   * That includes a report which a fault or a missed epoch may have made too old, since it keeps
+   * these two reasons.
    */
   private boolean isUnknown(ReportSheet sheet, int phone) {
     Verdict verdict = sheet.verdict(phone);
     if (verdict == Verdict.INACCURATE || verdict == Verdict.OUTSIDE) {
       long answered = sheet.answeredMillis(phone);
       return taken(sheet, phone)
-          && sheet.timeMillis(phone) < oldestMillis(parameters, epochs.at(answered) + 1)
-          && TimeInterval.anyOverlaps(times.all(), sheet.sentMillis(phone), answered);
+          && tooOldAt(answered, sheet, phone)
+          && (afterGrace(sheet, phone)
+              || TimeInterval.anyOverlaps(times.all(), sheet.sentMillis(phone), answered));
     }
     return verdict == null || verdict == Verdict.UNKNOWN;
+  }
+
+  private boolean afterGrace(ReportSheet sheet, int phone) {
+    return sheet.sentMillis(phone)
+        >= epochs.endMillis(sheet.epoch(phone)) + parameters.graceMillis();
+  }
+
+  /** Whether a feed may have found a report too old to send at some time. */
+  private boolean tooOldAt(long millis, ReportSheet sheet, int phone) {
+    return sheet.timeMillis(phone) < oldestMillis(parameters, epochs.at(millis) + 1);
   }
 
   private boolean serves(int longitudeE7, int latitudeE7, int margin) {
