@@ -229,6 +229,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-22: a feed's next run that was minutes behind read as a copy](bug-cover-22-a-rewound-run-reads-as-a-copy.md)
 - [cover-23: as a feed's second silence ended, a short count read whole](bug-cover-23-a-second-silence-ends-as-whole.md)
 - [cover-24: in an outage, a tile of about 100 phones shows through less noise than it should](bug-cover-24-a-tile-moves-in-and-out-of-its-square.md)
+- [cover-25: An overload that ebbed slowly made the proxies forget a dead feed's phones](bug-cover-25-an-overload-that-ebbs-slowly.md)
 
 ### Leaks and ways in
 

@@ -224,11 +224,19 @@ final class MissingPhones {
     if (forgot && draft.carryEpochs() > 0) {
       unknownForACarry();
     }
-    boolean eased = draft.admitted() > draft.leastAdmitted() + SMALL_EASING;
+    // A dead source's shed phones never come back, so for it small steps add up.
+    boolean deadSource =
+        sources.stream()
+            .anyMatch(each -> each.dead() && each.longSilent() && isLarge(each, tallied));
+    boolean eased = draft.admitted() > draft.leastAdmitted() + (deadSource ? 0 : SMALL_EASING);
     if (eased) {
       unknownThrough = Math.max(unknownThrough, draft.epoch());
     }
     return forgot || eased;
+  }
+
+  private static boolean isLarge(SourceHealth source, TalliedEpoch tallied) {
+    return source.phones() >= Math.max(FEW_PHONES, SLACK * (double) tallied.phones());
   }
 
   /** A source whose phones were forgotten is waited for while it loses reports, or for an hour. */

@@ -319,7 +319,7 @@ final class SourceHealth {
     return count.tenths() <= SourceCount.ALL_TENTHS >> 1;
   }
 
-  private boolean longSilent() {
+  boolean longSilent() {
     return interrupted && draft.epoch() - before.heard() > draft.carryEpochs();
   }
 

@@ -69,6 +69,17 @@ class RandomFeedsCoverageTest {
     assertTrue(1252);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "cover-16: a batching feed's silence reads whole, with most phones out",
+      withExceptions = AssertionError.class)
+  void aBatchingFeedsSilenceShows() {
+    RandomFeeds feeds = new RandomFeeds(129);
+    feeds.play();
+
+    assertThat(feeds.story).noneMatch(line -> line.matches(".* 1[.]000 for a true 0[.][1-4].*"));
+  }
+
   private static void assertTrue(long seed) {
     RandomFeeds feeds = new RandomFeeds(seed);
     feeds.play();

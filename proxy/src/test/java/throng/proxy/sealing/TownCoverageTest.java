@@ -233,6 +233,28 @@ class TownCoverageTest extends TwoTowns {
     assertThat(newest().coverage()).isOne();
   }
 
+  @Test
+  void norDoesOneThatEbbsSlowly() {
+    cluster = ProxyCluster.inRacks(1, "   ", 2000);
+    start(cluster.feed("east"));
+    east.phones = 3 * PHONES;
+    run(60_000);
+    killEast();
+    run(50_000);
+    west.phones = 12 * PHONES;
+    run(40_000);
+    while (west.phones > 9 * PHONES) {
+      west.phones -= west.phones / 160;
+      run(10_000);
+      double truth = cluster.archive.weight(newest()) / (double) (west.phones + east.phones);
+      assertThat(newest().coverage()).matches(said -> said.isNaN() || said < truth + DOUBT);
+    }
+
+    east.feed = cluster.feed("again");
+    run(120_000);
+    assertThat(newest().coverage()).isNotNaN();
+  }
+
   /** The two go on giving receipts for their shards, which the others never get. */
   @Test
   void shardsThatStayCutOffAreNotTakenToHaveComeBack() {

@@ -1,0 +1,11 @@
+# cover-25: An overload that ebbed slowly made the proxies forget a dead feed's phones
+
+**Found by** the `record` tester, a model. With a feed dead, a crowd elsewhere took the admitted share to 0.70, and then thinned by half a percent an epoch. Coverage was never `null`, and drifted to 0.556 for a true 0.480.
+
+**Cause.** [cover-10](bug-cover-10-an-overload-forgets-the-missing.md)'s fix takes the tables for forgetful when the share rises by over 0.02 within a carry. That suits live phones, which are back within a carry. A dead feed's never are, so smaller steps added up.
+
+**Fix.** Any rise counts while a source has been silent for over a carry without closing, if it has 80 phones and 1% of all. Without that floor, a one-off JSON client would cost every later overload its estimates for an hour.
+
+**Test.** `TownCoverageTest.norDoesOneThatEbbsSlowly` read 0.612 before the fix, over 0.02 too high.
+
+**Cost.** With such a feed dead, an overload now makes coverage unknown as soon as its share wavers, and not only when it ends. The loss of a dead feed under that floor can still be understated. From reading, so can one in an overload of hours whose share never rises, as the chosen phones change.
