@@ -17,3 +17,6 @@ At first it did so only where the cells clearly had more than the place's own co
 in all. While there is such a region, the forecast is never "too few" (`soMayASmallCrowdInAnEmptyPlace`). In the tester's script all 20 crowds of 150 to 1,500 are now in range.
 
 **Cost.** The forecast's `high` of every such place is higher, by up to what the cells leave open. An empty one in settled ground has a forecast such as 43 (0 to 300), where it had none.
+
+**What that fix left.** A tester, a model, asked about empty places from five minutes ago to 15 ahead. One run gave 68 visitors (2 to 606), where there had been no estimate, and another 65 (0 to 560).
+From reading, a forecast that may fill the place makes the whole window count as released, so the past's blank is stated too. The fix stays, since a missed crowd is worse. A test with a crowd beside an empty place did not show the miss, so it has none.
