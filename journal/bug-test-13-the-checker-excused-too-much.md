@@ -22,7 +22,7 @@ Eight cases of `TrafficCheckTest` fail on the earlier check. The stricter one fo
 
 - Timing unknown coverage from the healing would fail a busy machine, where a killed proxy takes over 6 s to be ready.
 - At first, any epoch that met the recovery and lost reports prolonged the fault. The next round's first loss then counted too, and the planted bug was missed again. The epoch must now be sealed before the next round.
-- The planted bug's carries start as the tables are lost, so a long outage uses them up. With seed 2 and an outage of 6.5 s, it is caught by three epochs. Its seed is now one with a short outage and no second one, where it was caught by four.
+- The planted bug's carries start as the tables are lost, so a long outage uses them up. With seed 2 and an outage of 6.5 s, it is caught by three epochs. Seed 33 caught it by four, but the plant keeps its seed.
 
 **Left.**
 
