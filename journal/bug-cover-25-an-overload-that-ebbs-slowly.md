@@ -9,3 +9,11 @@
 **Test.** `TownCoverageTest.norDoesOneThatEbbsSlowly` read 0.612 before the fix, over 0.02 too high.
 
 **Cost.** With such a feed dead, an overload now makes coverage unknown as soon as its share wavers, and not only when it ends. The loss of a dead feed under that floor can still be understated. From reading, so can one in an overload of hours whose share never rises, as the chosen phones change.
+
+**What is left,** by a tester's reading of the fix. None of it has a test.
+
+- A rise of under 1% leaves the dead source within its slack. After a carry with no rise, its smaller number becomes the new one, so such steps still add up.
+- A feed that crashes in an overload and restarts at once is dead for some epochs before it counts as replaced. A wavering share then marks it forgotten. If 1% of the phones have switched off meanwhile, coverage is unknown for the rest of the hour. The fix made this likelier. Leaving replaced sources out of the rule may mend it.
+- One epoch that sheds 1.5% now costs every area its coverage for the rest of a dead source's hour, if that has 1% of the phones.
+
+The fix stays, since a wrong number is worse than none.

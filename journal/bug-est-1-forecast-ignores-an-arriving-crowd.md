@@ -28,3 +28,6 @@ Around the emptying stadium, 15 minutes ahead at 400,000 phones, the range went 
 
 **Cost.** A forecast reads two more epochs. A seated crowd, or an office district at noon, has a `low` far under its value. Wider ranges; [accuracy.md](../docs/accuracy.md) has them. Three weights went back to what `ForecastTest` first allowed, and a trend must now last, so the value follows a moving
 crowd a little less closely.
+
+**Open again: the demo's range.** In four runs of `5f7e36d`, the demo's `low` 15 minutes ahead was 3,130 to 3,703, for a true 2,682. In four of `1793cd7` it was 2,464 to 3,697, and held once.
+So one run above was no evidence: the range varies much from run to run, probably with the cluster's secret. The cause was not traced, no fix was tried, and it has no test.

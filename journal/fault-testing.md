@@ -237,3 +237,16 @@ Later runs, on five cores each unless a row says otherwise:
 
 21 of the 29 planted bugs were run on `72a54f1`, eight at a time on a full machine. 19 were caught by a finding that was not checked further. `P3-stay-unknown` was **missed**, probably because the checker
 [times unknown coverage from a round's recovery](bug-test-13-the-checker-excused-too-much.md). The first finding of `P3-count-a-visitor-twice` was not about its bug: coverage was unknown for six epochs within the budget. Both are explained since, the second as [test-15](bug-test-15-the-first-fault-did-not-wait.md).
+
+The last runs, on four to six cores each unless a row says otherwise. `5f7e36d` is the release's code.
+
+| Run | Commit | Slowest from sending to counting | Result |
+|---|---|---|---|
+| 70 s, seeds 7102, 7103 and 7105 | `907058a` | 3.5 to 4.6 s of 7 | Pass |
+| Seeds 7101 and 7106 | `907058a` | 6.7 and 6.4 s | **Fail**: the first fault struck as cold leaders handed over in turn, and tables were lost. See [core-6](bug-core-6-a-slow-leader-makes-counts-late.md) and [test-15](bug-test-15-the-first-fault-did-not-wait.md). |
+| Seed 7104 | `907058a` | 3.7 s | **Fails** on a wrong check: [test-19](bug-test-19-a-phone-on-a-places-corner.md) |
+| `--seed 22 --duration 2m`; 70 s with seeds 21 and 7201 to 7209 | `5f7e36d` | 3.3 to 4.5 s | Pass |
+| `--once-each`, all 35 faults, in two runs with seeds 7301 and 7302 | `5f7e36d` | 5.8 and 4.0 s | Pass |
+| `--full-size`, seed 1360845403, on 20 cores | `5f7e36d` | 13.1 s of 15 | Passes: 121 million reports and 13,153 answers, with no gap |
+| The 29 planted bugs | `5f7e36d` | | 28 are caught. `P1-acknowledge-before-storing` fails its run, but [for another promise](bug-test-15-the-first-fault-did-not-wait.md). |
+| A tester's upgrades under load, from `bf29581`, `3e19f53` and `4bb2b67`, and back | `5f7e36d` | | Pass |
