@@ -10,7 +10,8 @@
 
 **Cost.** With such a feed dead, an overload now makes coverage unknown as soon as its share wavers, and not only when it ends. The loss of a dead feed under that floor can still be understated. From reading, so can one in an overload of hours whose share never rises, as the chosen phones change.
 
-**What is left,** by a tester's reading of the fix. None of it has a test.
+**What is left,** by a tester's reading of the fix. None of it has a test. On real processes, the first script now gets `null`, and the tester's scripts for the first two cases below each failed in one run.
+The second is a regression: `1793cd7` passed it.
 
 - A rise of under 1% leaves the dead source within its slack. After a carry with no rise, its smaller number becomes the new one, so such steps still add up.
 - A feed that crashes in an overload and restarts at once is dead for some epochs before it counts as replaced. A wavering share then marks it forgotten. If 1% of the phones have switched off meanwhile, coverage is unknown for the rest of the hour. The fix made this likelier. Leaving replaced sources out of the rule may mend it.

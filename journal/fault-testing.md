@@ -250,3 +250,4 @@ The last runs, on four to six cores each unless a row says otherwise. `5f7e36d` 
 | `--full-size`, seed 1360845403, on 20 cores | `5f7e36d` | 13.1 s of 15 | Passes: 121 million reports and 13,153 answers, with no gap |
 | The 29 planted bugs | `5f7e36d` | | 28 are caught. `P1-acknowledge-before-storing` fails its run, but [for another promise](bug-test-15-the-first-fault-did-not-wait.md). |
 | A tester's upgrades under load, from `bf29581`, `3e19f53` and `4bb2b67`, and back | `5f7e36d` | | Pass |
+| A tester's check of the clients' record: nine rounds and 460,000 reports | `5f7e36d` | 12.8 s of 15, within the budget | No promise is broken |
