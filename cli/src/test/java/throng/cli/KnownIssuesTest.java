@@ -12,11 +12,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps the tests that are expected to fail, the README and the journal in step. */
+/** Keeps the tests that are expected to fail, the known issues and the journal in step. */
 class KnownIssuesTest {
   private static final Path ROOT = Path.of("..");
   private static final Pattern MARK = Pattern.compile("(?m)^ *@ExpectedToFail\\b[^\"]*\"([^\"]*)");
-  private static final Pattern LINK = Pattern.compile("\\((journal/bug-[^)]+)\\)");
+  private static final Pattern LINK = Pattern.compile("\\(\\.\\./(journal/bug-[^)]+)\\)");
 
   @Test
   void everyTestThatIsExpectedToFailNamesAKnownIssue() throws IOException {
@@ -28,7 +28,7 @@ class KnownIssuesTest {
         .allSatisfy(
             mark -> {
               assertThat(mark).matches("[a-z]+-\\d+: .+");
-              assertThat(knownIssues).contains("(journal/bug-" + mark.split(":", 2)[0] + "-");
+              assertThat(knownIssues).contains("/journal/bug-" + mark.split(":", 2)[0] + "-");
             });
   }
 
@@ -40,9 +40,7 @@ class KnownIssuesTest {
   }
 
   private static String knownIssues() throws IOException {
-    String readme = Files.readString(ROOT.resolve("README.md"));
-    int start = readme.indexOf("\n## Known issues\n");
-    return readme.substring(start, readme.indexOf("\n## ", start + 1));
+    return Files.readString(ROOT.resolve("docs/known-issues.md"));
   }
 
   private static List<String> marks() throws IOException {
