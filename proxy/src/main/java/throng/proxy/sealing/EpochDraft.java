@@ -16,6 +16,7 @@ import throng.model.ManifestId;
 import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.Rules;
+import throng.proxy.coverage.MissingPhones;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
@@ -27,7 +28,7 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  * What is settled about an epoch before anything is tallied: its rules, its share of the phones and
  * its place in the chain.
  */
-record EpochDraft(
+public record EpochDraft(
     long epoch,
     int admitted,
     Parameters parameters,
@@ -37,7 +38,8 @@ record EpochDraft(
     boolean keepsGone) {
   private static final double NEARLY_ALL = 0.99;
 
-  EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
+  public EpochDraft(
+      long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
     this(epoch, admitted, parameters, catalog, before, false, false);
   }
 
@@ -54,7 +56,7 @@ record EpochDraft(
   }
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
-  Rules rules() {
+  public Rules rules() {
     Manifest last = before.last();
     Placement hours = new Placement(catalog, parameters.epochs());
     return last != null
@@ -64,7 +66,7 @@ record EpochDraft(
         : catalog.rulesAt(parameters, epoch);
   }
 
-  Terms terms() {
+  public Terms terms() {
     return new Terms(
         epoch,
         rules(),
@@ -81,7 +83,7 @@ record EpochDraft(
   }
 
   /** Whether an earlier epoch's phones may still be carried into this one. */
-  boolean carriesFrom(long earlier) {
+  public boolean carriesFrom(long earlier) {
     return earlier >= epoch - carryEpochs();
   }
 
@@ -109,30 +111,31 @@ record EpochDraft(
   }
 
   /** The carry, rounded up. */
-  int carryEpochs() {
+  public int carryEpochs() {
     return (int) LongMath.divide(rules().carryMillis(), parameters.epochMillis(), RoundingMode.UP);
   }
 
   /** For how long the tables remember a missing phone. */
-  long missingEpochs() {
+  public long missingEpochs() {
     return PhoneTable.MISSING_MILLIS / parameters.epochMillis();
   }
 
   /** The least share that was admitted by an epoch whose reports this one may carry. */
-  int leastAdmitted() {
+  public int leastAdmitted() {
     return before.recent().stream()
         .filter(decision -> carriesFrom(decision.epoch()))
         .mapToInt(Decision::admitted)
         .reduce(admitted, Math::min);
   }
 
-  Release gap(Collection<Inventory> inventories) {
+  public Release gap(Collection<Inventory> inventories) {
     Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()), lastHeadcount());
     return new Release(
         Decision.gap(manifest, before, MissingPhones.afterGap(this, inventories)), List.of());
   }
 
-  Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals, Headcount headcount) {
+  public Manifest manifest(
+      Map<Integer, Digest> blocks, EpochTotals.V2 totals, Headcount headcount) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
     return Manifest.of(

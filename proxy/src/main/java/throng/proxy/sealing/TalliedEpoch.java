@@ -18,9 +18,9 @@ import throng.proxy.wire.ProxyProtocol.Tallied;
  *
  * @param tallies for each proxy, the names of the tallies that it keeps
  */
-record TalliedEpoch(
+public record TalliedEpoch(
     List<Decision.Shard> shards, Map<String, List<Long>> tallies, List<SourceCount> sources) {
-  static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
+  public static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
     Map<String, List<Long>> tallies = new TreeMap<>();
     List<SourceCount> sources = new ArrayList<>();
@@ -44,7 +44,7 @@ record TalliedEpoch(
     return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, sources);
   }
 
-  long phones() {
+  public long phones() {
     return shards.stream().mapToLong(Decision.Shard::phones).sum();
   }
 
@@ -56,7 +56,7 @@ record TalliedEpoch(
   }
 
   /** Whether some shard was scanned without a table. */
-  boolean lostTables() {
+  public boolean lostTables() {
     return shards.stream().anyMatch(shard -> shard.base() == Decision.NONE);
   }
 }
