@@ -15,12 +15,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import throng.client.wire.Parcel;
+import throng.client.FeedSession.Run;
+import throng.client.wire.Origin;
 import throng.client.wire.Rows;
 import throng.model.Epochs;
-import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Rules;
+import throng.model.SourceStatus;
 import throng.net.Settings;
 import throng.net.loop.Loop;
 import throng.net.node.ClientEndpoint;
@@ -60,22 +61,28 @@ public final class Feed implements AutoCloseable {
    * A feed on a loop and network that the caller runs. On that loop, use {@link #offer} and {@link
    * #finish}, which never block.
    *
-   * @param id a random number, never used before
+   * @param run a random number, new for each run
    */
   public Feed(
-      long id,
+      int run,
+      FeedSource source,
       Settings settings,
       byte[] phoneKey,
       Loop loop,
       Network network,
       VerdictListener verdicts) {
-    this(id, true, settings, phoneKey, loop, network, verdicts);
+    this(
+        run(source.origin(settings.name(), true), run & Integer.MAX_VALUE, source.index(), true),
+        settings,
+        phoneKey,
+        loop,
+        network,
+        verdicts);
   }
 
   @SuppressWarnings("NullAway.Init") // The listener first runs once the session exists.
   private Feed(
-      long id,
-      boolean wholeSource,
+      Run run,
       Settings settings,
       byte[] phoneKey,
       Loop loop,
@@ -91,8 +98,6 @@ public final class Feed implements AutoCloseable {
         (tag, epoch, verdict, sentMillis, answeredMillis) -> {
           if (verdict == Verdict.LATE) {
             noteLate();
-          } else if (verdict == Verdict.INVALID) {
-            noteInvalid();
           }
           try {
             verdicts.onVerdict(tag, epoch, verdict, sentMillis, answeredMillis);
@@ -101,21 +106,40 @@ public final class Feed implements AutoCloseable {
             listenerFailure = listenerFailure == null ? e : listenerFailure;
           }
         };
-    session = new FeedSession(id, wholeSource, settings, loop, network, listener);
+    session = new FeedSession(run, settings, loop, network, listener);
   }
 
   /**
-   * One of many short-lived feeds with the same {@linkplain Parcel#source source}, under the wall
-   * clock. Its end does not close the source. Otherwise it is as the constructor's.
+   * A feed for one JSON request, inside the proxy that took it. It never shares its id with a feed
+   * from the constructor.
+   *
+   * @param run its low 31 bits tell it from the source's other requests
    */
-  public static Feed partOfSource(
-      long id,
+  public static Feed forRequest(
+      int run,
+      Origin origin,
+      int part,
       Settings settings,
       byte[] phoneKey,
       Loop loop,
       Network network,
       VerdictListener verdicts) {
-    return new Feed(id, false, settings, phoneKey, loop, network, verdicts);
+    return new Feed(
+        run(origin, run | Integer.MIN_VALUE, part, false),
+        settings,
+        phoneKey,
+        loop,
+        network,
+        verdicts);
+  }
+
+  private static Run run(Origin origin, int number, int part, boolean lasting) {
+    return new Run(origin.feed(number), origin, part, lasting);
+  }
+
+  /** As the form below, for the source that is named after the feed's certificate. */
+  public static Feed connect(Path folder, VerdictListener listener) throws IOException {
+    return connect(folder, FeedSource.DEFAULT, listener);
   }
 
   /**
@@ -123,12 +147,14 @@ public final class Feed implements AutoCloseable {
    *
    * @throws IOException if the folder can't be read, or the proxies don't answer within 20 s
    */
-  public static Feed connect(Path folder, VerdictListener listener) throws IOException {
+  public static Feed connect(Path folder, FeedSource source, VerdictListener listener)
+      throws IOException {
     ClientEndpoint endpoint = FeedFolder.open(folder);
     try {
       Feed feed =
           new Feed(
-              new SecureRandom().nextLong(),
+              new SecureRandom().nextInt(),
+              source,
               endpoint.settings(),
               endpoint.credentials().phoneKey(),
               endpoint.loop(),
@@ -158,6 +184,11 @@ public final class Feed implements AutoCloseable {
     return session.proxies.rules();
   }
 
+  /** Whether this feed's source was complete in the newest epoch, and why not. */
+  public SourceStatus source() {
+    return session.proxies.source();
+  }
+
   /** The cluster's current epoch; {@link Epochs#NONE} if it has no time yet. */
   public long clockEpoch() {
     return session.clockEpoch();
@@ -177,11 +208,6 @@ public final class Feed implements AutoCloseable {
   public void setMaxError(double metres) {
     Preconditions.checkArgument(metres > 0, "the maximum error must be more than 0 metres");
     maxError = metres;
-  }
-
-  /** Whether a report of this accuracy, in metres, is taken. One of unknown accuracy, NaN, is. */
-  public boolean accurateEnough(double accuracy) {
-    return Double.isNaN(accuracy) || (accuracy >= 0 && accuracy <= maxError);
   }
 
   /** What becomes of the position of a report of an epoch. */
@@ -261,18 +287,24 @@ public final class Feed implements AutoCloseable {
     checkListener();
     long epoch = epochs.at(timeMillis);
     if (phone == NO_PHONE || !Epochs.isTime(epoch)) {
+      noteInvalid();
       refuse(tag, epoch, Verdict.INVALID);
     } else {
-      addWithoutPosition(tag, phone, epoch, timeMillis);
+      addWithoutPosition(tag, phone, timeMillis, Rows.NOT_EVEN_ROUGHLY);
     }
   }
 
-  /**
-   * Tells coverage of a report that the caller could not read, and so can't send. If such reports
-   * become more, the phones that fall silent are missing rather than switched off.
-   */
+  /** Declares a report that the caller received but could not read, and so can't send. */
   public void noteInvalid() {
-    session.lateness.noteUnnamed();
+    session.accumulator.addUnusable(Rows.NO_POSITION, Rows.NOT_EVEN_ROUGHLY);
+  }
+
+  /** Declares reports that the caller passed over, such as a backlog that is too old to count. */
+  public void noteSkipped(long reports) {
+    Preconditions.checkArgument(reports >= 0, "the number of skipped reports is negative");
+    if (reports > 0) {
+      session.accumulator.addSkipped(reports);
+    }
   }
 
   /** Whether {@link #send} would not wait. */
@@ -309,17 +341,18 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Ends a feed that was not meant to stop; {@link #finish} or {@link #close} must follow. Its
-   * phones are then missing rather than switched off. Under the feed clock its last epoch stays
-   * open, and the verdict of that epoch's reports is {@code unknown}.
+   * Ends a feed that was not meant to stop; {@link #finish} or {@link #close} must follow. Under
+   * the feed clock its recording has then not ended: the last epoch stays open, and the verdict of
+   * that epoch's reports is {@code unknown}. Under the wall clock it is the same as closing.
    */
   public void abandon() {
     session.accumulator.abandon();
   }
 
   /**
-   * Waits for every verdict, then disconnects. Under the feed clock it closes the last epoch. A
-   * feed whose listener has thrown is {@linkplain #abandon abandoned}.
+   * Waits for every verdict, then disconnects. Under the wall clock, the source is expected back,
+   * and is not complete until it is. Under the feed clock this closes the last epoch. A feed whose
+   * listener has thrown is {@linkplain #abandon abandoned}.
    */
   @Override
   public void close() {
@@ -364,39 +397,40 @@ public final class Feed implements AutoCloseable {
       double accuracy) {
     checkListener();
     long epoch = epochs.at(timeMillis);
-    if (phone == NO_PHONE
-        || !(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)
-        || !Epochs.isTime(epoch)) {
+    if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
+      noteInvalid();
       refuse(tag, epoch, Verdict.INVALID);
       return;
     }
+    boolean valid = phone != NO_PHONE && Epochs.isTime(epoch);
+    boolean inside = serves(lat, lon, epoch);
     PositionUse use = useOf(lat, lon, accuracy, epoch);
-    if (use == PositionUse.NONE) {
-      refuse(tag, epoch, Verdict.INACCURATE);
+    if (!valid || use == PositionUse.NONE) {
+      if (PositionUse.noFix(lat, lon, accuracy)) {
+        noteInvalid();
+      } else if (inside) {
+        session.accumulator.addUnusable(Rows.units(lat), Rows.units(lon));
+      }
+      refuse(tag, epoch, valid ? Verdict.INACCURATE : Verdict.INVALID);
       return;
     }
     if (use == PositionUse.WITHHELD) {
-      addWithoutPosition(tag, phone, epoch, timeMillis);
+      addWithoutPosition(tag, phone, timeMillis, Rows.rough(lat, lon));
       return;
     }
     boolean moving = Report.knownMotion(speed, heading);
     Verdict refusal =
-        session.future(epoch)
-            ? Verdict.FUTURE
-            : session.accumulator.add(
-                tag,
-                phone,
-                epoch,
-                timeMillis,
-                units(lat),
-                units(lon),
-                moving ? (int) (speed * 100 + 0.5) : 0,
-                moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0);
+        session.accumulator.add(
+            tag,
+            phone,
+            timeMillis,
+            Rows.units(lat),
+            Rows.units(lon),
+            moving ? (int) (speed * 100 + 0.5) : 0,
+            moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0,
+            session.future(epoch),
+            inside);
     if (refusal != null) {
-      boolean inside = serves(lat, lon, epoch);
-      if (inside) {
-        session.noteRefusal(refusal, phone, timeMillis, units(lat), units(lon));
-      }
       // A report that could not have counted at any time is no loss, and its verdict says so.
       refuse(
           tag,
@@ -405,13 +439,12 @@ public final class Feed implements AutoCloseable {
     }
   }
 
-  private void addWithoutPosition(long tag, long phone, long epoch, long timeMillis) {
+  private void addWithoutPosition(long tag, long phone, long timeMillis, int rough) {
+    long epoch = epochs.at(timeMillis);
     Verdict refusal =
-        session.future(epoch)
-            ? Verdict.FUTURE
-            : session.accumulator.add(tag, phone, epoch, timeMillis, Rows.NO_POSITION, 0, 0, 0);
+        session.accumulator.add(
+            tag, phone, timeMillis, Rows.NO_POSITION, rough, 0, 0, session.future(epoch), true);
     if (refusal != null) {
-      session.noteRefusal(refusal, phone, timeMillis, Rows.NO_POSITION, 0);
       refuse(tag, session.accumulator.epochOf(refusal, epoch, timeMillis), Verdict.INACCURATE);
     }
   }
@@ -425,11 +458,6 @@ public final class Feed implements AutoCloseable {
 
   private void noteLate() {
     session.lateness.noteRefused();
-  }
-
-  /** Rounds down, so that a position stays in its cell, but not past a decimal's own error. */
-  private static int units(double degrees) {
-    return (int) Math.floor(degrees * Grid.UNITS_PER_DEGREE + 1e-5);
   }
 
   private void checkListener() {

@@ -4,13 +4,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.View;
-import throng.client.wire.Rows;
+import throng.client.wire.Origin;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.net.Settings;
 import throng.net.loop.Loop;
-import throng.net.loop.StallDetector;
 import throng.net.rpc.Network;
 
 /**
@@ -37,9 +36,6 @@ final class FeedSession {
    */
   private static final long EARLY_MILLIS = 2000;
 
-  /** A feed that stands still this long may miss reports. */
-  private static final long STALL_MILLIS = 1000;
-
   final ReportAccumulator accumulator;
   final ProxyMetadata proxies;
   final LatenessReporter lateness;
@@ -58,35 +54,34 @@ final class FeedSession {
   private ReportAccumulator.Contents taken =
       new ReportAccumulator.Contents(List.of(), 0, Epochs.NONE, false);
   private long takenAt;
-  private final StallDetector stalls;
-
-  /** Whether the feed is all of its source, and so tells its progress and its end. */
-  private final boolean reporting;
 
   /** The newest epoch that is known to take no more reports. */
   private volatile long closedThrough = Epochs.NONE;
 
+  /**
+   * One run of a feed.
+   *
+   * @param lasting false if it is for one JSON request
+   */
+  record Run(long id, Origin origin, int part, boolean lasting) {}
+
   @SuppressWarnings("NullAway.Init") // The callbacks first run on the loop, after start().
-  FeedSession(
-      long feed,
-      boolean wholeSource,
-      Settings settings,
-      Loop loop,
-      Network network,
-      VerdictListener listener) {
+  FeedSession(Run run, Settings settings, Loop loop, Network network, VerdictListener listener) {
     this.loop = loop;
-    stalls = new StallDetector(loop, STALL_MILLIS);
+    long feed = run.id();
     parameters = settings.parameters();
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
-    accumulator = new ReportAccumulator(loop, epochs, feedClock, this::early, this::flush);
-    proxies = new ProxyMetadata(settings, loop, network, this::flush, this::restarted);
+    proxies =
+        new ProxyMetadata(
+            settings, run.origin().source(), loop, network, this::flush, this::restarted);
+    PartAccounts accounts = new PartAccounts(run.part(), parameters, proxies.rules());
+    accumulator = new ReportAccumulator(loop, parameters, accounts, this::early, this::flush);
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
-    progressReporter = new ProgressReporter(feed, settings.name(), loop, proxies);
+    progressReporter = new ProgressReporter(feed, run.origin(), run.lasting(), loop, proxies);
     lateness = new LatenessReporter(feed, loop, proxies, this::review);
-    reporting = wholeSource;
     loop.execute(this::start);
   }
 
@@ -117,23 +112,6 @@ final class FeedSession {
     }
     long now = clockEpoch();
     return now != Epochs.NONE && epoch > now + 1;
-  }
-
-  /**
-   * Lets coverage know of a report that was refused at once. A replay's refusals say nothing of who
-   * is on, and the proxies know whom they shed. Any thread may call this.
-   */
-  void noteRefusal(Verdict refusal, long phone, long timeMillis, int latitude, int longitude) {
-    long now = proxies.nowMillis();
-    if (feedClock || refusal == Verdict.OVERLOADED || now == View.NO_TIME) {
-      return;
-    }
-    if (refusal == Verdict.LATE
-        && now - timeMillis <= proxies.rules().carryMillis() + Rows.NOTICE_MILLIS) {
-      accumulator.addNotice(phone, timeMillis, now, latitude, longitude);
-    } else {
-      lateness.noteUnnamed();
-    }
   }
 
   private boolean early(long epoch) {
@@ -188,7 +166,8 @@ final class FeedSession {
     drive(taken.parcels());
   }
 
-  private void followTime() {
+  /** Returns the time that the accumulator now goes by. */
+  private long followTime() {
     long now = proxies.nowMillis();
     long closed = Math.max(closedThrough, proxies.published());
     long first = Epochs.NONE;
@@ -203,20 +182,23 @@ final class FeedSession {
     closedThrough = closed;
     first = closed == Epochs.NONE ? first : Math.max(first, closed + 1);
     accumulator.follow(
-        new OpenEpochs(closed, first, closing, proxies.rules().carryMillis(), proxies.admitted()));
+        new OpenEpochs(
+            now, closed, first, closing, proxies.rules().carryMillis(), proxies.admitted()),
+        proxies.rules(),
+        proxies.source().maxDelayMillis());
+    return now;
   }
 
   private void drive(List<PendingParcel> parcels) {
-    followTime();
+    long followed = followTime();
     long closed = closedThrough;
     for (PendingParcel parcel : parcels) {
       if (parcel.epoch > closed && parcel.epoch >= sentCounts.open()) {
         sentCounts.enter(parcel);
       }
     }
-    if (!feedClock) {
-      boolean heldUp = stalls.check() > 0 || !accumulator.hasRoom();
-      sentCounts.advance(clockEpoch(), heldUp && !taken.ended());
+    if (!feedClock && followed != View.NO_TIME) {
+      sentCounts.advance(epochs.at(followed));
     }
     long now = clockEpoch();
     sender.send(parcels, closed, feedClock ? Long.MAX_VALUE : now == Epochs.NONE ? now : now + 1);
@@ -225,9 +207,7 @@ final class FeedSession {
   }
 
   private void review() {
-    sentCounts.forgetBefore(proxies.published());
     if (feedClock && taken.ended() && sender.oldestUnreceipted() == Long.MAX_VALUE) {
-
       // These epochs stay open, so no verdict will come.
       tracker.all().stream()
           .filter(account -> account.epoch >= taken.position())
@@ -235,17 +215,20 @@ final class FeedSession {
     }
     boolean answered = accumulator.finished();
     lateness.poll(answered);
-    // Silence tells the proxies that a feed has failed. Only a replay must still move time.
-    boolean meant = !accumulator.abandoned();
-    if (reporting && (meant || feedClock)) {
-      long unreceipted = sender.oldestUnreceipted();
-      // Under the wall clock, a parcel that misses its epoch is still sent again after the end.
-      boolean done =
-          meant && (feedClock ? taken.ended() && unreceipted == Long.MAX_VALUE : answered);
-      long epoch = feedClock ? Math.min(unreceipted, taken.position()) : sentCounts.open();
-      progressReporter.tell(epoch, done, sentCounts.before(done ? Long.MAX_VALUE : epoch));
-    }
-    if (answered && lateness.idle() && (!reporting || !meant || progressReporter.finished())) {
+    long unreceipted = sender.oldestUnreceipted();
+    // Under the wall clock, a parcel that misses its epoch is still sent again after the end.
+    boolean over = feedClock ? taken.ended() && unreceipted == Long.MAX_VALUE : answered;
+    // Only a replay's end says that its phones have left, so only a replay must hold it back.
+    boolean meant = !(feedClock && accumulator.abandoned());
+    boolean done = over && meant;
+    long epoch = feedClock ? Math.min(unreceipted, taken.position()) : sentCounts.open();
+    long until = done ? Long.MAX_VALUE : epoch;
+    progressReporter.tell(
+        epoch,
+        done,
+        sentCounts.between(proxies.published(), until),
+        accumulator.accounts(proxies.published(), until));
+    if (answered && lateness.idle() && (!meant || progressReporter.finished())) {
       finished.complete(null);
     }
   }

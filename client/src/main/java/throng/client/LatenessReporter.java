@@ -7,8 +7,7 @@ import throng.client.wire.Shards;
 import throng.net.loop.Loop;
 
 /**
- * Tells one proxy, for its metrics and coverage, how many reports were late or unusable. No proxy
- * would otherwise hear of those that the feed refuses itself. Nothing is told twice, so a failed
+ * Tells one proxy, for its metrics, how many reports were late. Nothing is told twice, so a failed
  * call loses its numbers.
  */
 final class LatenessReporter {
@@ -19,7 +18,6 @@ final class LatenessReporter {
   private final ProxyMetadata proxies;
   private final Runnable onTold;
   private final AtomicLong refused = new AtomicLong();
-  private final AtomicLong unnamed = new AtomicLong();
   private long moved;
   private long toldAt;
   private boolean telling;
@@ -37,11 +35,6 @@ final class LatenessReporter {
     refused.incrementAndGet();
   }
 
-  /** Notes a refused report that gets no notice. Any thread may call this. */
-  void noteUnnamed() {
-    unnamed.incrementAndGet();
-  }
-
   void noteMoved(long reports) {
     moved += reports;
   }
@@ -54,15 +47,14 @@ final class LatenessReporter {
   /** Tells what is new, if it is time or this is the {@code last} chance. */
   void poll(boolean last) {
     boolean due = last || loop.elapsedMillis() - toldAt >= INTERVAL_MILLIS;
-    if (telling || !due || moved + refused.get() + unnamed.get() == 0) {
+    if (telling || !due || moved + refused.get() == 0) {
       return;
     }
     proxies
         .pick(Shards.of(feed))
         .ifPresent(
             proxy -> {
-              Lateness lateness =
-                  new Lateness(moved, refused.getAndSet(0), unnamed.getAndSet(0), feed);
+              Lateness lateness = new Lateness(moved, refused.getAndSet(0));
               moved = 0;
               telling = true;
               toldAt = loop.elapsedMillis();

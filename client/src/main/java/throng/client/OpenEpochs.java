@@ -1,22 +1,29 @@
 package throng.client;
 
 import java.util.Map;
+import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.Shedding;
 import throng.model.Epochs;
 
 /**
  * Which epochs take which reports, as far as a feed knows.
  *
+ * @param nowMillis the cluster's time when the feed last looked, or {@link View#NO_TIME}
  * @param closedThrough the newest epoch that is known to take no more
  * @param first the oldest that a report sent now will reach in time; late reports go there
  * @param closing the newest that closes too soon to send a report twice, one way after the other
  * @param admitted by epoch, the share of phones that is taken, where that is not all
  */
 record OpenEpochs(
-    long closedThrough, long first, long closing, long carryMillis, Map<Long, Integer> admitted) {
+    long nowMillis,
+    long closedThrough,
+    long first,
+    long closing,
+    long carryMillis,
+    Map<Long, Integer> admitted) {
   /** Until the proxies answer, every report is meant for its own epoch. */
   static final OpenEpochs UNKNOWN =
-      new OpenEpochs(Epochs.NONE, Epochs.NONE, Epochs.NONE, 0, Map.of());
+      new OpenEpochs(View.NO_TIME, Epochs.NONE, Epochs.NONE, Epochs.NONE, 0, Map.of());
 
   int admitted(long epoch) {
     return admitted.getOrDefault(epoch, Shedding.ALL);

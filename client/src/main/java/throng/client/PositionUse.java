@@ -15,8 +15,12 @@ public enum PositionUse {
   private static final double METRES_A_DEGREE = 110_500;
 
   /** Devices say "no fix" with exactly 0,0, or with a negative accuracy. */
+  static boolean noFix(double lat, double lon, double accuracy) {
+    return (lat == 0 && lon == 0) || accuracy < 0;
+  }
+
   static PositionUse of(Bounds area, double maxError, double lat, double lon, double accuracy) {
-    if ((lat == 0 && lon == 0) || accuracy < 0) {
+    if (noFix(lat, lon, accuracy)) {
       return NONE;
     }
     if (Double.isNaN(accuracy) || accuracy <= maxError) {

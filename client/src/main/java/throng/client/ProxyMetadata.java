@@ -26,6 +26,7 @@ import throng.model.Node;
 import throng.model.Role;
 import throng.model.RuleChange;
 import throng.model.Rules;
+import throng.model.SourceStatus;
 import throng.net.CallException;
 import throng.net.Settings;
 import throng.net.loop.Loop;
@@ -78,6 +79,7 @@ final class ProxyMetadata {
   private boolean waited;
   private Map<Long, Integer> admitted = Map.of();
   private volatile Rules rules;
+  private volatile SourceStatus source;
   private volatile List<RuleChange> changes = List.of();
 
   /** The cluster's time; under the wall clock, less {@link Loop#elapsedMillis}. */
@@ -114,10 +116,12 @@ final class ProxyMetadata {
 
   ProxyMetadata(
       Settings settings,
+      String sourceName,
       Loop loop,
       Network network,
       Runnable onPublished,
       Consumer<String> onRestart) {
+    source = SourceStatus.unjudged(sourceName, SourceStatus.DEFAULT_MAX_DELAY_MILLIS);
     this.loop = loop;
     this.network = network;
     this.onPublished = onPublished;
@@ -165,6 +169,11 @@ final class ProxyMetadata {
   /** The rules in force. Any thread may ask. */
   Rules rules() {
     return rules;
+  }
+
+  /** How the feed's source stood when a proxy last said. Any thread may ask. */
+  SourceStatus source() {
+    return source;
   }
 
   /** The service area of an epoch, or of the open one if that is later. Any thread may ask. */
@@ -269,7 +278,8 @@ final class ProxyMetadata {
       return;
     }
     loop.when(
-        network.call(proxy, FeedProtocol.WATCH, new Watch(seen, immediately), CALL_MILLIS),
+        network.call(
+            proxy, FeedProtocol.WATCH, new Watch(seen, immediately, source.name()), CALL_MILLIS),
         view -> {
           learn(link, view);
           watch(proxy, link, view.published(), false);
@@ -312,6 +322,9 @@ final class ProxyMetadata {
     if (view.rules() != null && view.published() >= published) {
       rules = view.rules();
       changes = view.changes() == null ? List.of() : view.changes();
+    }
+    if (view.source() != null && view.published() >= published) {
+      source = view.source();
     }
     if (view.admitted() != null) {
       admit(view.admitted());

@@ -1,26 +1,28 @@
 package throng.client;
 
-import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import throng.client.wire.Account;
+import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
+import throng.model.ClockSource;
 import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.model.Rules;
 import throng.net.loop.Loop;
 
 /**
- * Where the callers' threads meet the feed's loop. It packs rows into parcels, and keeps the
- * accounts that back-pressure rests on.
+ * Where the callers' threads meet the feed's loop. It packs rows into parcels, and keeps the counts
+ * that back-pressure and the feed's declarations rest on.
  */
 final class ReportAccumulator {
   /** So many buffered rows are sent without waiting for the next tick. */
@@ -46,6 +48,7 @@ final class ReportAccumulator {
   private final boolean feedClock;
   private final LongPredicate early;
   private final Runnable flush;
+  private final PartAccounts accounts;
 
   private final Map<Long, PendingParcel[]> filling = new HashMap<>();
   private final TreeMap<Long, Integer> unansweredParcels = new TreeMap<>();
@@ -53,8 +56,6 @@ final class ReportAccumulator {
   private long lastEpoch = Epochs.NONE;
   private PendingParcel[] lastFilling = new PendingParcel[0];
   private int lastAdmitted;
-  private Set<Long> noticed = new HashSet<>();
-  private long noticedIn = Epochs.NONE;
   private OpenEpochs open = OpenEpochs.UNKNOWN;
   private int capacity = 16;
   private long moved;
@@ -82,35 +83,92 @@ final class ReportAccumulator {
 
   /** {@code early} says whether an epoch is too far off for its reports to wait for it. */
   ReportAccumulator(
-      Loop loop, Epochs epochs, boolean feedClock, LongPredicate early, Runnable flush) {
+      Loop loop,
+      Parameters parameters,
+      PartAccounts accounts,
+      LongPredicate early,
+      Runnable flush) {
     this.early = early;
     this.loop = loop;
-    this.epochs = epochs;
-    this.feedClock = feedClock;
+    this.accounts = accounts;
     this.flush = flush;
+    epochs = parameters.epochs();
+    feedClock = parameters.clock() == ClockSource.FEED;
   }
 
-  synchronized void follow(OpenEpochs now) {
+  synchronized void follow(OpenEpochs now, Rules rules, long maxDelayMillis) {
     open = now;
     lastEpoch = Epochs.NONE;
+    accounts.follow(rules, maxDelayMillis);
+    if (!ended && !feedClock && now.nowMillis() != View.NO_TIME) {
+      // Rows that come now may still go into the epoch that has just ended.
+      accounts.hold(now.first());
+      accounts.hold(epochs.at(now.nowMillis()));
+    }
   }
 
   /**
    * Adds a row to its own epoch or, if it is late or early for that, to the open one. Returns null,
    * or why it is refused.
+   *
+   * @param future its epoch is too far ahead for the wall clock
+   * @param inside it is in the service area, and so in the feed's accounts
    */
   synchronized @Nullable Verdict add(
       long tag,
       long phone,
-      long own,
       long timeMillis,
       int latitude,
       int longitude,
       int speed,
-      int heading) {
+      int heading,
+      boolean future,
+      boolean inside) {
     if (ended) {
       throw new IllegalStateException("the feed is closed");
     }
+    Verdict refusal =
+        future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, speed, heading);
+    if (inside) {
+      long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
+      if (refusal == null) {
+        accounts.sent(arrival(believed), believed);
+      } else if (refusal == Verdict.OVERLOADED) {
+        accounts.shed(arrival(believed), believed);
+      } else {
+        accounts.refused(arrival(believed), believed, latitude, longitude);
+      }
+    }
+    return refusal;
+  }
+
+  /** Enters a row that can't be sent. Its position is as in {@link Rows}. */
+  synchronized void addUnusable(int latitude, int longitude) {
+    accounts.refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, latitude, longitude);
+  }
+
+  synchronized void addSkipped(long rows) {
+    accounts.skipped(arrival(PartAccounts.NEVER), rows);
+  }
+
+  /** See {@link PartAccounts#between}. */
+  synchronized List<Account> accounts(long from, long until) {
+    return accounts.between(from, until);
+  }
+
+  /** When a row of some time is received. A replay's rows go by their recorded times. */
+  private long arrival(long timeMillis) {
+    if (!feedClock) {
+      return open.nowMillis() == View.NO_TIME ? PartAccounts.NEVER : open.nowMillis();
+    }
+    return position == Epochs.NONE
+        ? PartAccounts.NEVER
+        : Math.max(timeMillis, epochs.startMillis(firstOpen()));
+  }
+
+  private @Nullable Verdict pack(
+      long tag, long phone, long timeMillis, int latitude, int longitude, int speed, int heading) {
+    long own = epochs.at(timeMillis);
     long first = firstOpen();
     long epoch = epochFor(own, timeMillis, first);
     if (epoch < first && (feedClock || own <= open.closedThrough())) {
@@ -139,26 +197,6 @@ final class ReportAccumulator {
     rowsBeforeNewest += epoch == newest - 1 ? 1 : 0;
     added();
     return null;
-  }
-
-  /** Adds a {@linkplain Rows notice} of a report that was just refused: one a phone and epoch. */
-  synchronized void addNotice(
-      long phone, long timeMillis, long nowMillis, int latitude, int longitude) {
-    // It goes with the late reports that are taken, which may show that it was of a copy.
-    long epoch = firstOpen() == Epochs.NONE ? epochs.at(nowMillis) : firstOpen();
-    if (epoch != noticedIn) {
-      noticed = new HashSet<>();
-      noticedIn = epoch;
-    }
-    if (admits(phone, epoch) && noticed.add(phone)) {
-      long refused =
-          Longs.constrainToRange(nowMillis, epochs.startMillis(epoch), epochs.endMillis(epoch) - 1);
-      int time = Rows.NOTICE + (int) (refused - epochs.startMillis(epoch));
-      int age = (int) Math.max(0, refused - timeMillis);
-      parcelOf(phone, false)
-          .add(0, phone, latitude, longitude, age >>> Short.SIZE, (char) age, time);
-      added();
-    }
   }
 
   /** The rows of a missed parcel that a later epoch took, and those that it shed. */
@@ -288,6 +326,9 @@ final class ReportAccumulator {
 
   synchronized void advanceTo(long epoch) {
     if (epoch > position && !abandoned) {
+      if (feedClock) {
+        accounts.hold(position);
+      }
       position = epoch;
       loop.execute(flush);
     }
@@ -332,9 +373,6 @@ final class ReportAccumulator {
     // The next parcels will be about as large as these, so most never have to grow.
     capacity = Math.min(Parcel.MAX_ROWS, 16 + buffered / Shards.COUNT * 5 / 4);
     parcels = new ArrayList<>();
-    if (noticedIn < open.first()) {
-      noticed = new HashSet<>();
-    }
     filling.clear();
     lastEpoch = Epochs.NONE;
     buffered = 0;

@@ -4,28 +4,14 @@ import java.util.List;
 import java.util.TreeMap;
 import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
-import throng.client.wire.Shards;
 import throng.model.Epochs;
 
-/** How many of this feed's rows each recent epoch should count. Only the feed can know that. */
+/** How many of this feed's rows each recent epoch should tally. Only the feed can know that. */
 final class SentCounts {
-  private final TreeMap<Long, Count> counts = new TreeMap<>();
+  private final TreeMap<Long, Long> counts = new TreeMap<>();
 
   /** Under the wall clock, the current epoch. */
   private long open = Epochs.NONE;
-
-  private boolean heldUp;
-
-  private static final class Count {
-    long entered;
-
-    /** For an epoch in which the feed could not take all that its caller had. */
-    long estimated;
-
-    long rows() {
-      return Math.max(entered, estimated);
-    }
-  }
 
   long open() {
     return open;
@@ -35,7 +21,7 @@ final class SentCounts {
   void enter(PendingParcel parcel) {
     if (!parcel.due) {
       parcel.due = true;
-      count(parcel.epoch).entered += parcel.size();
+      counts.merge(parcel.epoch, (long) parcel.size(), Long::sum);
     }
   }
 
@@ -43,47 +29,22 @@ final class SentCounts {
   void withdraw(PendingParcel parcel) {
     if (parcel.due) {
       parcel.due = false;
-      count(parcel.epoch).entered -= parcel.size();
+      counts.computeIfPresent(parcel.epoch, (epoch, rows) -> rows - parcel.size());
     }
   }
 
-  /**
-   * Follows the wall clock. An epoch in which the feed was held up, and that fell short of the one
-   * before, is taken to have had as many rows as that one.
-   *
-   * @param heldUpNow the feed has no room, or has stood still since the last call
-   */
-  void advance(long current, boolean heldUpNow) {
-    heldUp |= heldUpNow;
-    if (current <= open) {
-      return;
-    }
-    long usual = open == Epochs.NONE ? 0 : counts.getOrDefault(open - 1, new Count()).rows();
-    if (heldUp && usual > 0) {
-      for (long epoch = Math.max(open, current - Progress.MAX_DUE); epoch < current; epoch++) {
-        Count count = count(epoch);
-        count.estimated = count.entered < usual - usual / Shards.COUNT ? usual : 0;
-      }
-    }
-    open = current;
-    heldUp = false;
+  /** Follows the wall clock. */
+  void advance(long current) {
+    open = Math.max(open, current);
   }
 
-  /** The newest published epoch is kept, since it tells the feed's size. */
-  void forgetBefore(long published) {
-    long first = open == Epochs.NONE ? published : Math.min(published, open - 1);
-    while (!counts.isEmpty() && (counts.firstKey() < first || counts.size() > Progress.MAX_DUE)) {
+  /** The counts of the epochs from one and before another. Earlier ones are forgotten. */
+  List<Due> between(long from, long until) {
+    while (!counts.isEmpty() && (counts.firstKey() < from || counts.size() > Progress.MAX_EPOCHS)) {
       counts.pollFirstEntry();
     }
-  }
-
-  List<Due> before(long epoch) {
-    return counts.headMap(epoch).entrySet().stream()
-        .map(each -> new Due(each.getKey(), each.getValue().rows()))
+    return counts.headMap(until).entrySet().stream()
+        .map(each -> new Due(each.getKey(), each.getValue()))
         .toList();
-  }
-
-  private Count count(long epoch) {
-    return counts.computeIfAbsent(epoch, unused -> new Count());
   }
 }

@@ -91,7 +91,7 @@ final class VerdictTracker {
     epochs.headMap(closed, true).values().removeIf(account -> account.unanswered == 0);
   }
 
-  /** A row whose verdict is null will get one as part of another parcel. A notice gets none. */
+  /** A row whose verdict is null will get one as part of another parcel. */
   void answer(PendingParcel parcel, IntFunction<@Nullable Verdict> verdictOfRow) {
     answer(parcel, verdictOfRow, row -> parcel.epoch);
   }
@@ -107,7 +107,7 @@ final class VerdictTracker {
     synchronized (listener) {
       for (int row = 0; row < parcel.size(); row++) {
         Verdict verdict = verdictOfRow.apply(row);
-        if (verdict != null && !Rows.isNotice(parcel.rows().time(row))) {
+        if (verdict != null) {
           listener.onVerdict(
               parcel.tag(row), epochOfRow.applyAsLong(row), verdict, parcel.sentMillis, now);
         }

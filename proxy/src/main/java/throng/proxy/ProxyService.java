@@ -149,7 +149,7 @@ public final class ProxyService implements Service {
     RulingStore rulings = new RulingStore(context, metrics);
     GeographyCache geographies = new GeographyCache(context, ledgerClient);
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
-    intake = new ReportIntake(context, clock, peers, holder, sources, metrics);
+    intake = new ReportIntake(context, clock, peers, holder, metrics);
     reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
     leaderCheck = new LeaderCheck(loop, peers, ledgerClient, reconciler);
     HoldbackSecret secret = new HoldbackSecret(signingKey);
@@ -300,7 +300,7 @@ public final class ProxyService implements Service {
   private Empty onProgress(FeedProtocol.Progress progress) {
     if (!admission.isOpen() && !clock.hasDeadlines()) {
       // The feed may be revoked, so it can make time wait, but not move it.
-      clock.heard(new FeedProtocol.Progress(progress.feed(), Epochs.NONE, false, null));
+      clock.heard(FeedProtocol.Progress.start(progress.feed(), progress.origin()));
       throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is starting");
     }
     boolean moved = clock.heard(progress);

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import throng.client.Feed;
+import throng.client.FeedSource;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.VerdictListener;
@@ -205,13 +206,14 @@ public final class ProxyCluster {
     return feed(name, this::answered);
   }
 
-  /** A feed that, like a JSON request's, never says what it sent. */
+  /** A feed that, like a JSON request's, never says what it received. */
   public Feed mute(String name) {
     NodeContext context = world.client(name, Role.FEED).context();
-    long id = context.random().nextLong();
     Feed feed =
-        Feed.partOfSource(
-            id,
+        Feed.forRequest(
+            (int) context.random().nextLong(),
+            FeedSource.DEFAULT.part(0, 1).origin(name, false),
+            0,
             context.settings(),
             new byte[16],
             context.loop(),
@@ -222,10 +224,19 @@ public final class ProxyCluster {
   }
 
   public Feed feed(String name, VerdictListener listener) {
+    return feed(name, FeedSource.DEFAULT, listener);
+  }
+
+  public Feed feed(String name, FeedSource source) {
+    return feed(name, source, this::answered);
+  }
+
+  public Feed feed(String name, FeedSource source, VerdictListener listener) {
     NodeContext context = world.client(name, Role.FEED).context();
     Feed feed =
         new Feed(
-            context.random().nextLong(),
+            (int) context.random().nextLong(),
+            source,
             context.settings(),
             new byte[16],
             context.loop(),

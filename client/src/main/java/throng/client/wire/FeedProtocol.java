@@ -1,15 +1,19 @@
 package throng.client.wire;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
 import throng.model.RuleChange;
 import throng.model.Rules;
+import throng.model.SourceStatus;
 import throng.net.rpc.Codec;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
@@ -29,14 +33,14 @@ public final class FeedProtocol {
   private static final Set<Role> FEEDS = Set.of(Role.FEED, Role.PROXY);
 
   public static final RpcMethod<Batch, Receipt> SUBMIT =
-      new RpcMethod<>(104, "submit-timed", Batch.codec(Rows.BYTES), Receipt.CODEC, FEEDS);
+      new RpcMethod<>(104, "submit-timed", Batch.CODEC, Receipt.CODEC, FEEDS);
 
-  /** As {@link #SUBMIT}, for rows without a time. Each is taken to be from its epoch's middle. */
-  public static final RpcMethod<Batch, Receipt> SUBMIT_UNTIMED =
-      new RpcMethod<>(100, "submit", Batch.codec(Rows.UNTIMED_BYTES), Receipt.CODEC, FEEDS);
-
-  /** Asks for a {@link View}: at once, or as soon as an epoch after {@code published} is. */
-  public record Watch(long published, boolean immediately) {}
+  /**
+   * Asks for a {@link View}: at once, or as soon as an epoch after {@code published} is.
+   *
+   * @param source the name of the feed's. Feeds of 0.4.0 give none, and are refused.
+   */
+  public record Watch(long published, boolean immediately, @Nullable String source) {}
 
   /**
    * The cluster as one proxy sees it.
@@ -49,6 +53,7 @@ public final class FeedProtocol {
    * @param changes those that are set for later epochs, in order
    * @param admitted for each open epoch that {@linkplain Shedding sheds}, the share that it takes.
    *     An epoch's share only ever falls, so the least that any proxy has given holds.
+   * @param source how the feed's stands
    */
   public record View(
       long boot,
@@ -58,40 +63,57 @@ public final class FeedProtocol {
       List<Node> proxies,
       @Nullable Rules rules,
       @Nullable List<RuleChange> changes,
-      @Nullable Map<Long, Integer> admitted) {
+      @Nullable Map<Long, Integer> admitted,
+      @Nullable SourceStatus source) {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     /** A view that leaves the rules as a feed has them. */
     public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
-      this(boot, nowMillis, published, catalog, proxies, null, null, null);
+      this(boot, nowMillis, published, catalog, proxies, null, null, null, null);
     }
   }
 
   public static final RpcMethod<Watch, View> WATCH = cbor(101, "watch", Watch.class, View.class);
 
-  /** How many of a feed's rows an epoch should count. */
+  /** How many of a run's rows an epoch should tally, for all its parts together. */
   public record Due(long epoch, long rows) {}
 
   /**
-   * Sent to every proxy on each change and once a second. It moves the feed clock, and under either
-   * clock it lets the proxies tell how much of an epoch they lack.
+   * All that a run declares. It goes to every proxy, on each change and once a second, so it
+   * outlives any of them. It also moves the feed clock.
    *
-   * @param epoch the feed has passed all earlier epochs; under the feed clock, with every receipt
-   * @param done it will send nothing more, so nothing need wait for it
-   * @param due for the epochs that it has passed, from the newest published; null if it won't say
-   * @param certificate the name of the feed's, whose revocation closes it; null if it won't say
+   * @param revision rises with each change, since calls can overtake each other
+   * @param epoch the run has passed all earlier epochs; under the feed clock, with every receipt
+   * @param done it will send nothing more. That does not end its source.
+   * @param due for the epochs that it has passed, from the newest published
+   * @param accounts for the same epochs, and each part that it held in them
    */
   public record Progress(
       @JsonDeserialize(using = FeedId.class) long feed,
+      long revision,
       long epoch,
       boolean done,
-      @Nullable List<Due> due,
-      @Nullable String certificate) {
-    public static final int MAX_DUE = 128;
+      Origin origin,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Due> due,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Account> accounts) {
+    public static final int MAX_EPOCHS = 128;
+    public static final int MAX_ACCOUNTS = 8 * Origin.MAX_PARTS;
 
-    /** Of a feed that does not name its certificate. */
-    public Progress(long feed, long epoch, boolean done, @Nullable List<Due> due) {
-      this(feed, epoch, done, due, null);
+    public Progress {
+      Preconditions.checkArgument(
+          feed == origin.feed((int) feed), "a feed's id starts with its source's number");
+      Preconditions.checkArgument(
+          due.size() <= MAX_EPOCHS && accounts.size() <= MAX_ACCOUNTS, "too many epochs");
+      Preconditions.checkArgument(
+          accounts.stream().allMatch(each -> each.part() < Math.max(1, origin.parts())),
+          "an account is of a part that the source does not have");
+      due = List.copyOf(due);
+      accounts = List.copyOf(accounts);
+    }
+
+    /** Of a run that has not yet passed an epoch. */
+    public static Progress start(long feed, Origin origin) {
+      return new Progress(feed, 0, Epochs.NONE, false, origin, List.of(), List.of());
     }
 
     public boolean passed(long other) {
@@ -99,16 +121,11 @@ public final class FeedProtocol {
     }
 
     public long rowsOf(long wanted) {
-      return dues().filter(each -> each.epoch == wanted).mapToLong(Due::rows).sum();
+      return due.stream().filter(each -> each.epoch == wanted).mapToLong(Due::rows).sum();
     }
 
-    /** The feed's size: the most rows of any recent epoch. */
-    public long usualRows() {
-      return dues().mapToLong(Due::rows).max().orElse(0);
-    }
-
-    private Stream<Due> dues() {
-      return due == null ? Stream.empty() : due.stream();
+    public List<Account> accountsOf(long wanted) {
+      return accounts.stream().filter(each -> each.epoch() == wanted).toList();
     }
   }
 
@@ -142,19 +159,12 @@ public final class FeedProtocol {
   public static final RpcMethod<Ask, Rulings> ASK = cbor(103, "ask", Ask.class, Rulings.class);
 
   /**
-   * The reports that were late or unusable since a feed last said.
+   * The reports that were late since a feed last said. It is only for metrics.
    *
    * @param moved those that went into a later epoch than their own
    * @param refused those whose verdict was {@code late}
-   * @param unnamed those that it refused, as invalid or for their time, with no {@linkplain Rows
-   *     notice}
-   * @param feed lets the proxies tell that its source is failing; null if it won't say
    */
-  public record Lateness(
-      long moved,
-      long refused,
-      long unnamed,
-      @JsonDeserialize(using = FeedId.class) @Nullable Long feed) {}
+  public record Lateness(long moved, long refused) {}
 
   public static final RpcMethod<Lateness, Empty> LATENESS =
       cbor(105, "lateness", Lateness.class, Empty.class);

@@ -11,7 +11,7 @@ import throng.model.FormatException;
  * feed (8 bytes) | sequence (4) | shard (1) | length of rows (4) | rows      all little-endian
  * </pre>
  *
- * @param feed a random number that names one run of a feed; it starts with its {@link #source}
+ * @param feed names one run of a feed: its {@link #source}, then a random number
  * @param sequence counts the feed's parcels of this epoch and shard from 0
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -20,10 +20,7 @@ public record Parcel(long feed, int sequence, int shard, byte[] rows) {
 
   private static final int HEADER = 17;
 
-  /**
-   * Who vouches for a feed's phones: they are missing while it is silent. All JSON requests with
-   * one certificate have the same source.
-   */
+  /** The {@linkplain throng.model.SourceNames#number number} of the source that a run sends for. */
   public static int source(long feed) {
     return (int) (feed >>> Integer.SIZE);
   }
@@ -38,8 +35,7 @@ public record Parcel(long feed, int sequence, int shard, byte[] rows) {
     return HEADER + rows.length;
   }
 
-  /** Reads a parcel whose rows are {@code rowBytes} long each. */
-  public static Parcel read(ByteBuf in, int rowBytes) {
+  public static Parcel read(ByteBuf in) {
     long feed = in.readLongLE();
     int sequence = in.readIntLE();
     int shard = in.readUnsignedByte();
@@ -47,7 +43,7 @@ public record Parcel(long feed, int sequence, int shard, byte[] rows) {
     if (sequence < 0 || shard >= Shards.COUNT) {
       throw FormatException.corrupt("a parcel's sequence or shard is out of range");
     }
-    if (length <= 0 || length % rowBytes != 0 || length / rowBytes > MAX_ROWS) {
+    if (length <= 0 || length % Rows.BYTES != 0 || length / Rows.BYTES > MAX_ROWS) {
       throw FormatException.corrupt("a parcel must hold 1 to " + MAX_ROWS + " whole rows");
     }
     byte[] rows = new byte[length];

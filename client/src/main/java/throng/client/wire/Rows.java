@@ -5,6 +5,7 @@ import static throng.client.wire.LittleEndian.INT;
 import static throng.client.wire.LittleEndian.LONG;
 
 import throng.model.Epochs;
+import throng.model.Grid;
 
 /**
  * Reports as a feed sends them, read in place. All fields are little-endian.
@@ -12,15 +13,11 @@ import throng.model.Epochs;
  * <pre>
  *  0  phone      8 bytes  keyed hash
  *  8  latitude   4 bytes  1e-7 degree, rounded down; or {@link #NO_POSITION}
- * 12  longitude  4 bytes  1e-7 degree, rounded down
+ * 12  longitude  4 bytes  1e-7 degree, rounded down; with no position, a {@link #rough} one
  * 16  speed      2 bytes  cm/s, unsigned
  * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned
  * 20  time       4 bytes  ms from the start of the batch's epoch; negative for a late report
  * </pre>
- *
- * <p>A row may also be a <i>notice</i>, that the feed has refused a report of its phone as late. It
- * counts nowhere, and only tells coverage that the phone is on. Its time is {@link #NOTICE} plus
- * that of the refusal. Its speed and heading are the high and low half of the report's age then.
  */
 public final class Rows {
   public static final int BYTES = 24;
@@ -31,11 +28,16 @@ public final class Rows {
   public static final int HEADING = 18;
   public static final int TIME = 20;
 
-  /** A row of {@link FeedProtocol#SUBMIT_UNTIMED} ends before its time. */
-  public static final int UNTIMED_BYTES = TIME;
-
   /** The latitude of a report whose position is withheld. Its phone is nowhere. */
   public static final int NO_POSITION = Integer.MIN_VALUE;
+
+  /** The longitude of a row that has no position, and no {@link #rough} one either. */
+  public static final int NOT_EVEN_ROUGHLY = 0;
+
+  /** A rough latitude and longitude each take 16 bits, in steps of so many to a degree. */
+  private static final int LATITUDE_STEPS = 360;
+
+  private static final int LONGITUDE_STEPS = 180;
 
   /** No report is nearly as old, so a proxy that knows no notices refuses one as late. */
   public static final int NOTICE = Integer.MIN_VALUE;
@@ -53,15 +55,28 @@ public final class Rows {
     return time < NOTICE + Epochs.SLOT_MILLIS;
   }
 
-  /** Gives every row of {@link #UNTIMED_BYTES} the same time. */
-  public static Rows widen(byte[] untimed, int time) {
-    int size = untimed.length / UNTIMED_BYTES;
-    byte[] timed = new byte[size * BYTES];
-    for (int row = 0; row < size; row++) {
-      System.arraycopy(untimed, row * UNTIMED_BYTES, timed, row * BYTES, UNTIMED_BYTES);
-      INT.set(timed, row * BYTES + TIME, time);
-    }
-    return new Rows(timed);
+  /** Rounds down, so that a position stays in its cell, but not past a decimal's own error. */
+  public static int units(double degrees) {
+    return (int) Math.floor(degrees * Grid.UNITS_PER_DEGREE + 1e-5);
+  }
+
+  /**
+   * A position that is too poor for a cell, to within about 300 m. It only tells which square of
+   * tiles lacks the phone.
+   */
+  public static int rough(double lat, double lon) {
+    return (int) Math.round(lat * LATITUDE_STEPS) << Short.SIZE
+        | (char) Math.round(lon * LONGITUDE_STEPS);
+  }
+
+  /** In 1e-7 degree. */
+  public static int roughLatitude(int rough) {
+    return units((double) (rough >> Short.SIZE) / LATITUDE_STEPS);
+  }
+
+  /** In 1e-7 degree. */
+  public static int roughLongitude(int rough) {
+    return units((double) (short) rough / LONGITUDE_STEPS);
   }
 
   public byte[] bytes() {

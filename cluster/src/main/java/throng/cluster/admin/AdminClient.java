@@ -177,7 +177,6 @@ public final class AdminClient implements Closeable {
     int redrafts = 0;
     while (true) {
       Catalog proposal = edit.apply(current).build();
-      OldProxyCheck.check(this, current.catalog(), proposal);
       try {
         current = propose(proposal);
       } catch (IllegalArgumentException refused) {

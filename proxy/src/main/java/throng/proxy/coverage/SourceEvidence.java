@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Parcel;
 import throng.proxy.decisions.Certificates;
@@ -60,7 +59,7 @@ final class SourceEvidence {
   }
 
   boolean saysWhatItSent(int source) {
-    return passed(source).stream().anyMatch(each -> each.due() != null);
+    return passed(source).stream().anyMatch(each -> each.origin().declared());
   }
 
   /** The most rows that each of a source's feeds has told any proxy of. */
@@ -82,7 +81,7 @@ final class SourceEvidence {
   /** Its certificate's number, if it has named one. */
   Optional<Integer> certificate(int source) {
     return told.get(source).stream()
-        .flatMap(each -> Stream.ofNullable(each.certificate()))
+        .map(each -> each.origin().certificate())
         .findFirst()
         .map(Certificates::number);
   }

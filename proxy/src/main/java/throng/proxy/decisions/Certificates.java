@@ -1,9 +1,9 @@
 package throng.proxy.decisions;
 
-import com.google.common.hash.Hashing;
 import java.util.HashSet;
 import java.util.Set;
 import throng.model.Catalog;
+import throng.model.SourceNames;
 
 /** The numbers by which coverage knows feeds' certificates. Revoking one closes its sources. */
 public final class Certificates {
@@ -21,7 +21,7 @@ public final class Certificates {
 
   /** It is also the source of that certificate's JSON requests. */
   public static int number(String name) {
-    return Hashing.sha256().hashUnencodedChars(name).asInt();
+    return SourceNames.number(name);
   }
 
   /** Any that was revoked since the mark is taken for {@link #LOST} too. */

@@ -3,21 +3,15 @@ package throng.proxy.holding;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
-import com.google.common.math.IntMath;
-import com.google.common.primitives.Ints;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
-import throng.client.wire.FeedProtocol.Due;
-import throng.client.wire.FeedProtocol.Lateness;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Parcel;
 import throng.model.Epochs;
-import throng.net.CallException;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.clock.FeedLeases;
 import throng.proxy.decisions.Decision;
@@ -28,10 +22,7 @@ public final class SourceTracker {
   /** A silent feed is remembered for longer than its phones. */
   private static final long MEMORY_MILLIS = 3_900_000;
 
-  private static final int MAX_NAME = 64;
-
-  private static final Comparator<Progress> AGE =
-      Comparator.comparing(Progress::done).thenComparingLong(Progress::epoch);
+  private static final Comparator<Progress> AGE = Comparator.comparingLong(Progress::revision);
 
   private final Epochs epochs;
   private final ClusterClock clock;
@@ -49,15 +40,6 @@ public final class SourceTracker {
   }
 
   public void heard(Progress progress) {
-    List<Due> due = progress.due();
-    if (due != null && (due.size() > Progress.MAX_DUE || due.stream().anyMatch(Objects::isNull))) {
-      throw new CallException(
-          CallException.Code.INVALID, "due must list at most " + Progress.MAX_DUE + " epochs");
-    }
-    String certificate = progress.certificate();
-    if (certificate != null && certificate.length() > MAX_NAME) {
-      throw new CallException(CallException.Code.INVALID, "no certificate has so long a name");
-    }
     if (feeds.size() < FeedLeases.MAX_FEEDS || feeds.containsKey(progress.feed())) {
       feeds.merge(
           progress.feed(), progress, (old, now) -> BinaryOperator.maxBy(AGE).apply(now, old));
@@ -68,23 +50,6 @@ public final class SourceTracker {
   public void turnedAway(int source) {
     if (turnedAway.size() < FeedLeases.MAX_FEEDS || turnedAway.containsKey(source)) {
       turnedAway.put(source, clock.current());
-    }
-  }
-
-  /**
-   * Notes the reports that a feed has just refused without a notice. A replay's say nothing of its
-   * health.
-   */
-  public void heard(Lateness lateness) {
-    Long feed = lateness.feed();
-    if (feed != null
-        && lateness.unnamed() > 0
-        && clock.hasDeadlines()
-        && unnamed.size() < FeedLeases.MAX_FEEDS) {
-      unnamed
-          .row(clock.current())
-          .merge(
-              Parcel.source(feed), Ints.saturatedCast(lateness.unnamed()), IntMath::saturatedAdd);
     }
   }
 

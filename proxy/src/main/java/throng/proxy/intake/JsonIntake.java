@@ -16,6 +16,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
+import throng.client.FeedSource;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.Catalog;
@@ -23,13 +24,13 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
+import throng.model.SourceNames;
 import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
 import throng.net.node.NodeContext;
 import throng.proxy.clock.ClusterClock;
-import throng.proxy.decisions.Certificates;
 import throng.proxy.intake.JsonReportParser.Body;
 import throng.proxy.intake.JsonReportParser.Row;
 import throng.proxy.peers.CallAdmission;
@@ -37,8 +38,8 @@ import throng.proxy.peers.PeerClient;
 
 /**
  * {@code POST /v1/reports}, for feeds that can't use the Java library. Each request is a
- * short-lived {@link Feed} inside this proxy, so its verdicts are those of any other feed. All
- * requests with one certificate are one source, whichever proxy they reach.
+ * short-lived {@link Feed} inside this proxy, so its verdicts are those of any other feed. It
+ * declares its reports as any other does, for the source and part that the body names.
  */
 public final class JsonIntake implements Admission {
   private static final String PATH = "/v1/reports";
@@ -117,20 +118,19 @@ public final class JsonIntake implements Admission {
   @Override
   public Response refuse(Request head, int status, String detail) {
     if (head.hasRole(Role.FEED)) {
-      turnedAway.accept(source(head));
+      turnedAway.accept(SourceNames.number(certificate(head)));
     }
     return Response.problem(status, detail);
   }
 
-  private static int source(Request request) {
-    return Certificates.number(Objects.requireNonNull(request.caller()).name());
+  private static String certificate(Request request) {
+    return Objects.requireNonNull(request.caller()).name();
   }
 
-  private long nextFeed(Request request) {
+  private int nextRun() {
     Catalog now = catalog.get();
     int place = Lists.transform(now.nodes(Role.PROXY), Node::name).indexOf(context.self().name());
-    int run = numbers.next(place, now.revoked().size(), clock.nowMillis());
-    return (long) source(request) << Integer.SIZE | Integer.toUnsignedLong(run);
+    return numbers.next(place, now.revoked().size(), clock.nowMillis());
   }
 
   private static long bytesForReports(int reports) {
@@ -170,7 +170,7 @@ public final class JsonIntake implements Admission {
     if (closed.isPresent()) {
       return CompletableFuture.completedFuture(later(request, 503, closed.get()));
     }
-    if (admission.isRevoked(Objects.requireNonNull(request.caller()).name())) {
+    if (admission.isRevoked(certificate(request))) {
       return problem(403, "this feed's certificate is revoked");
     }
     if (!peers.passesReportsOn()) {
@@ -182,7 +182,7 @@ public final class JsonIntake implements Admission {
     }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
     return request.memory().resize(bytesForReports(body.rows().size()) + details)
-        ? send(request, body.rows())
+        ? send(request, body)
         : CompletableFuture.completedFuture(
             later(request, 429, "this proxy has no memory for the verdicts of so many reports"));
   }
@@ -191,14 +191,19 @@ public final class JsonIntake implements Admission {
     return refuse(request, status, detail).withHeader("Retry-After", "1");
   }
 
-  private CompletableFuture<Response> send(Request request, List<Row> rows) {
+  private CompletableFuture<Response> send(Request request, Body body) {
+    List<Row> rows = body.rows();
+    FeedSource source = body.declaration().source();
+    Long received = body.declaration().received();
     Answer pending = new Answer(null, Verdict.UNKNOWN.kind(), "", "");
     List<Answer> answers = new ArrayList<>(Collections.nCopies(rows.size(), pending));
     // Nearly all reports get the same few answers.
     Map<Answer, Answer> distinct = new HashMap<>();
     Feed feed =
-        Feed.partOfSource(
-            nextFeed(request),
+        Feed.forRequest(
+            nextRun(),
+            source.origin(certificate(request), received != null),
+            source.index(),
             context.settings(),
             phoneKey,
             context.loop(),
@@ -216,6 +221,7 @@ public final class JsonIntake implements Admission {
           if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
             return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
           }
+          feed.noteSkipped(received == null ? 0 : received - rows.size());
           offer(feed, rows, answers);
           return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
         });

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import throng.client.FeedSource;
 import throng.client.PhoneNames;
 import throng.client.Report;
 import throng.client.input.ReportField;
@@ -26,6 +28,8 @@ final class JsonReportParser {
   /** Bounds the tree, since a few bytes of text can make a far larger node. */
   private static final JsonInput INPUT = JsonInput.upTo(12 * MAX_REPORTS);
 
+  private static final Set<String> BODY_MEMBERS = Set.of("reports", "source", "part", "received");
+
   /** More than a report can have, so one of these is refused and the rest need no look. */
   private static final int MAX_MEMBERS = 32;
 
@@ -33,7 +37,18 @@ final class JsonReportParser {
   private static final int MAX_LAYOUTS = 256;
 
   /** The rows of a body, if its {@code status} is 200; otherwise {@code problem} says why not. */
-  record Body(int status, String problem, List<Row> rows) {}
+  record Body(int status, String problem, List<Row> rows, Declaration declaration) {}
+
+  /**
+   * What a body says beside its reports.
+   *
+   * @param received how many reports its client received for it, with those that it left out; null
+   *     if it does not say
+   */
+  record Declaration(FeedSource source, @Nullable Long received) {
+    /** Requests can't be told apart by their runs, so those that name no part are one. */
+    static final Declaration NONE = new Declaration(FeedSource.DEFAULT.part(0, 1), null);
+  }
 
   /** A report, unless it is invalid, and what is wrong with it, if anything. */
   record Row(@Nullable Report report, String problem) {}
@@ -44,7 +59,8 @@ final class JsonReportParser {
           "the body has too many values, or one that is too long; send at most "
               + MAX_REPORTS
               + " reports",
-          List.of());
+          List.of(),
+          Declaration.NONE);
 
   private JsonReportParser() {}
 
@@ -60,14 +76,45 @@ final class JsonReportParser {
       return refusal("the body must be JSON with a `reports` array");
     }
     for (String name : names(body)) {
-      if (!name.equals("reports")) {
+      if (!BODY_MEMBERS.contains(name)) {
         return refusal("the body has an unknown member, " + ReportLayout.quoted(name));
       }
     }
-    return reports.size() > MAX_REPORTS ? TOO_LARGE : rows(reports);
+    Declaration declaration;
+    try {
+      declaration = declaration(body, reports.size());
+    } catch (IllegalArgumentException e) {
+      return refusal(String.valueOf(e.getMessage()));
+    }
+    return reports.size() > MAX_REPORTS ? TOO_LARGE : rows(reports, declaration);
   }
 
-  private static Body rows(JsonNode reports) {
+  private static Declaration declaration(JsonNode body, int reports) {
+    FeedSource source =
+        body.hasNonNull("source") ? FeedSource.named(text(body, "source")) : FeedSource.DEFAULT;
+    source = body.hasNonNull("part") ? source.part(text(body, "part")) : source.part(0, 1);
+    if (!body.hasNonNull("received")) {
+      return new Declaration(source, null);
+    }
+    JsonNode received = body.path("received");
+    if (!received.canConvertToExactIntegral()
+        || !received.canConvertToInt()
+        || received.intValue() < reports) {
+      throw new IllegalArgumentException(
+          "`received` must be a whole number under 2^31, and count all %d reports of the body"
+              .formatted(reports));
+    }
+    return new Declaration(source, received.longValue());
+  }
+
+  private static String text(JsonNode body, String name) {
+    if (!body.path(name).isTextual()) {
+      throw new IllegalArgumentException("`" + name + "` must be text");
+    }
+    return body.path(name).textValue();
+  }
+
+  private static Body rows(JsonNode reports, Declaration declaration) {
     Map<List<String>, ReportLayout> layouts = new HashMap<>();
     ReportTimes times = new ReportTimes(null);
     List<Row> rows = new ArrayList<>(reports.size());
@@ -84,7 +131,7 @@ final class JsonReportParser {
       }
       rows.add(new Members(layout, Lists.transform(names, report::get), times).row());
     }
-    return new Body(200, "", rows);
+    return new Body(200, "", rows, declaration);
   }
 
   private static List<String> names(JsonNode object) {
@@ -107,7 +154,7 @@ final class JsonReportParser {
   }
 
   private static Body refusal(String problem) {
-    return new Body(400, problem, List.of());
+    return new Body(400, problem, List.of(), Declaration.NONE);
   }
 
   private record Members(ReportLayout layout, List<JsonNode> values, ReportTimes times) {

@@ -12,7 +12,6 @@ import throng.net.node.NodeContext;
 import throng.net.rpc.Empty;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.holding.ReportHolder;
-import throng.proxy.holding.SourceTracker;
 import throng.proxy.metrics.ProxyMetrics;
 import throng.proxy.peers.PeerClient;
 
@@ -28,22 +27,18 @@ public final class ReportIntake {
       ClusterClock clock,
       PeerClient peers,
       ReportHolder holder,
-      SourceTracker sources,
       ProxyMetrics metrics) {
     this.clock = clock;
     this.holder = holder;
     this.metrics = metrics;
     replicator = new ParcelReplicator(context, peers);
-    int middle = (int) (context.settings().parameters().epochMillis() / 2);
     context.router().on(FeedProtocol.SUBMIT, this::receive);
-    context.router().on(FeedProtocol.SUBMIT_UNTIMED, batch -> receive(batch.widen(middle)));
     context
         .router()
         .answer(
             FeedProtocol.LATENESS,
             lateness -> {
               metrics.late(lateness);
-              sources.heard(lateness);
               return Empty.VALUE;
             });
   }

@@ -13,7 +13,7 @@ final class RequestNumbers {
   private static final long STEP_MILLIS = 250;
   private static final long NUMBERS_A_STEP = 2048;
 
-  /** Keeps proxies apart if their ranges ever meet, which takes 128 revocations among 8. */
+  /** Keeps proxies apart if their ranges ever meet, which takes 64 revocations among 8. */
   private final int offset;
 
   private long serial;
@@ -25,11 +25,11 @@ final class RequestNumbers {
   /**
    * Takes the proxy's place among the proxies, how many names the same catalog revokes, and the
    * cluster's time. Only a removal changes places, and it revokes a name. So the range holds the
-   * place in its low bits, and that count, backwards, in its high ones.
+   * place in its low bits, and that count, backwards, in its high ones. A number has 31 bits.
    */
   int next(int place, int revoked, long nowMillis) {
     serial = Math.max(serial + 1, nowMillis / STEP_MILLIS * NUMBERS_A_STEP);
-    int range = (place << SERIAL_BITS) ^ (Integer.reverse(revoked) & -(1 << SERIAL_BITS));
+    int range = (place << SERIAL_BITS) ^ (Integer.reverse(revoked) >>> 1 & -(1 << SERIAL_BITS));
     return range | ((int) (serial + offset) & ((1 << SERIAL_BITS) - 1));
   }
 }

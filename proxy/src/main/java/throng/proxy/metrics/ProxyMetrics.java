@@ -32,7 +32,7 @@ public final class ProxyMetrics {
             .help("Reports that feeds say were late: moved to a later epoch, or refused")
             .labelNames("outcome")
             .register(registry);
-    late(new Lateness(0, 0, 0, null));
+    late(new Lateness(0, 0));
     verdicts =
         Counter.builder()
             .name("throng_verdicts_total")

@@ -16,6 +16,7 @@ import throng.client.wire.Shards;
 import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Parameters;
+import throng.model.SourceStatus;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Router;
@@ -67,14 +68,20 @@ public final class VerdictHandler {
   }
 
   private CompletableFuture<View> watch(Watch watch) {
+    String source = watch.source();
+    if (source == null) {
+      throw new CallException(
+          CallException.Code.INVALID,
+          "this feed names no source, so it is from release 0.4.0 or earlier; upgrade it");
+    }
     return ledgerClient
         .await(
             now -> watch.immediately() || now.published() > watch.published(),
             FeedProtocol.WATCH_MILLIS)
-        .thenApply(now -> view(now.published()));
+        .thenApply(now -> view(now.published(), source));
   }
 
-  private View view(long published) {
+  private View view(long published, String source) {
     Catalog catalog = ledgerClient.catalog();
     long epoch = Math.max(clock.current(), published);
     Parameters parameters = context.settings().parameters();
@@ -88,7 +95,8 @@ public final class VerdictHandler {
         Catalog.standing(catalog.changes()).stream()
             .filter(change -> change.from() > epoch)
             .toList(),
-        shedder.sharesForFeeds());
+        shedder.sharesForFeeds(),
+        SourceStatus.unjudged(source, SourceStatus.DEFAULT_MAX_DELAY_MILLIS));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

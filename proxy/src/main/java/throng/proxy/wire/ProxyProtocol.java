@@ -12,7 +12,6 @@ import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
-import throng.client.wire.Rows;
 import throng.model.Role;
 import throng.model.Rules;
 import throng.net.rpc.Codec;
@@ -25,7 +24,7 @@ public final class ProxyProtocol {
   /** A task is about this many phones, which one thread does in a third of a second. */
   public static final int TASK_PHONES = 2_500_000;
 
-  private static final Codec<Batch> HELD = Batch.codec(Rows.BYTES);
+  private static final Codec<Batch> HELD = Batch.CODEC;
   private static final Set<Role> PROXIES = Set.of(Role.PROXY);
 
   /**

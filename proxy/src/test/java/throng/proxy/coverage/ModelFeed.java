@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Origin;
 import throng.client.wire.Rows;
 import throng.model.Epochs;
 import throng.proxy.decisions.Certificates;
@@ -75,7 +76,14 @@ final class ModelFeed {
     }
     List<Due> due = List.of(new Due(epoch, rows(epoch).size()));
     return Optional.of(
-        new Progress(feed(), Math.min(epoch + 1, diedIn), closedIn < epoch, due, certificate));
+        new Progress(
+            feed(),
+            epoch,
+            Math.min(epoch + 1, diedIn),
+            closedIn < epoch,
+            new Origin("s" + source, String.valueOf(certificate), 0, true),
+            due,
+            List.of()));
   }
 
   long feed() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
+import throng.client.FeedSource;
 import throng.net.node.NodeContext;
 
 /** Coverage when one trouble follows another. */
@@ -148,7 +149,8 @@ class RepeatedTroublesTest extends TwoTowns {
     NodeContext context = cluster.world.machine(name).context();
     Feed feed =
         new Feed(
-            context.random().nextLong(),
+            (int) context.random().nextLong(),
+            FeedSource.DEFAULT,
             context.settings(),
             new byte[16],
             context.loop(),

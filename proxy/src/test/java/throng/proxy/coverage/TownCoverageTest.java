@@ -10,10 +10,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
+import throng.client.FeedSource;
 import throng.client.Report;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Origin;
 import throng.model.ClockSource;
 import throng.model.EpochCoverage;
 import throng.model.Role;
@@ -134,11 +136,12 @@ class TownCoverageTest extends TwoTowns {
 
   @Test
   void aFeedThatLosesAFewReportsIsNotShortOfAllWhoSwitchOff() {
-    long id = 1L << Integer.SIZE;
+    Origin origin = FeedSource.DEFAULT.origin("east", true);
     NodeContext context = cluster.world.client("east", Role.FEED).context();
     start(
         new Feed(
-            id,
+            0,
+            FeedSource.DEFAULT,
             context.settings(),
             new byte[16],
             context.loop(),
@@ -149,7 +152,9 @@ class TownCoverageTest extends TwoTowns {
     // Another feed of its source says that it sent three rows, which never came.
     Network network = cluster.world.client("other", Role.FEED).network();
     long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
-    Progress told = new Progress(id + 1, epoch + 1, false, List.of(new Due(epoch, 3)));
+    Progress told =
+        new Progress(
+            origin.feed(1), 1, epoch + 1, false, origin, List.of(new Due(epoch, 3)), List.of());
     cluster.world.await(
         network.call(cluster.proxies.get(0).node(), FeedProtocol.PROGRESS, told, 5000));
     run(60_000);
@@ -342,7 +347,8 @@ class TownCoverageTest extends TwoTowns {
     long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
     for (SimMachine<?> proxy : cluster.proxies) {
       LongStream.rangeClosed(1, FeedLeases.MAX_FEEDS)
-          .mapToObj(feed -> new Progress(feed << Integer.SIZE, epoch, true, List.of()))
+          .mapToObj(feed -> new Origin("s" + feed, "s" + feed, 0, true))
+          .map(origin -> new Progress(origin.feed(0), 1, epoch, true, origin, List.of(), List.of()))
           .map(closed -> network.call(proxy.node(), FeedProtocol.PROGRESS, closed, 5000))
           .toList()
           .forEach(cluster.world::await);

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.Origin;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -209,7 +210,10 @@ class RevocationTest {
     ProxyCluster replay = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
     Network edge = replay.world.client("edge", Role.FEED).network();
     replay.proxies.forEach(SimMachine::restart);
-    FeedProtocol.Progress farAhead = new FeedProtocol.Progress(1, 190_000_000, true, null);
+    Origin origin = new Origin("feed", "feed", 0, true);
+    FeedProtocol.Progress farAhead =
+        new FeedProtocol.Progress(
+            origin.feed(1), 1, 190_000_000, true, origin, List.of(), List.of());
     for (SimMachine<?> proxy : replay.proxies) {
       replay.ledger.cutOff().add(proxy.name());
     }
@@ -266,7 +270,7 @@ class RevocationTest {
 
   private boolean letsIn(SimMachine<?> proxy, Network feed) {
     return cluster.world.await(
-        feed.call(proxy.node(), FeedProtocol.WATCH, new FeedProtocol.Watch(0, true), 5000)
+        feed.call(proxy.node(), FeedProtocol.WATCH, new FeedProtocol.Watch(0, true, "feed"), 5000)
             .handle((answer, failure) -> failure == null));
   }
 

@@ -1,0 +1,29 @@
+package throng.client.wire;
+
+import com.google.common.base.Preconditions;
+import throng.model.SourceNames;
+
+/**
+ * Whose rows a run of a feed sends.
+ *
+ * @param source its name, whose {@linkplain SourceNames#number number} starts the feed's id
+ * @param certificate the name of the feed's
+ * @param parts how many parts the source has; 0 if this run does not say which of them it is
+ * @param declared false for a JSON request that does not say how many rows its client received. Its
+ *     accounts are only what the proxy saw.
+ */
+public record Origin(String source, String certificate, int parts, boolean declared) {
+  public static final int MAX_PARTS = 1024;
+
+  public Origin {
+    SourceNames.check(source);
+    SourceNames.check(certificate);
+    Preconditions.checkArgument(
+        parts >= 0 && parts <= MAX_PARTS, "a source has at most %s parts", MAX_PARTS);
+  }
+
+  /** The id of a run, which its parcels and calls carry. */
+  public long feed(int run) {
+    return (long) SourceNames.number(source) << Integer.SIZE | Integer.toUnsignedLong(run);
+  }
+}

@@ -1,0 +1,34 @@
+package throng.model;
+
+import java.util.Locale;
+
+/** A rule that a source must keep to be complete, named by the way in which it is broken. */
+public enum SourceRule {
+  /** Too many of a part's rows were refused or skipped by its feed. */
+  REFUSED,
+  /** Too many were older than the source's {@code max-delay} when the feed received them. */
+  DELAYED,
+  /** Too many were sent, and not tallied. */
+  LOST,
+  /** A part has had no row for longer than {@code max-delay}. */
+  SILENT,
+  /** Too many of a part's reports are from phones that had no standing report. */
+  NOT_STANDING,
+  /** Phones' reports run out before their next ones come. */
+  CARRY_TOO_SHORT,
+  /** The source has fewer phones than its {@code min-phones}. */
+  MIN_PHONES,
+  /** The proxies have shed phones within the last carry. */
+  SHED,
+  /** The proxies have lost a phone table within the last carry. */
+  TABLE_LOST,
+  /** Every part is sound, but has not been for a whole carry. */
+  SETTLING,
+  /** It does not say how many rows it received, so nobody knows whether it is complete. */
+  UNDECLARED;
+
+  /** As the operator reads it, in {@code status} and metrics. */
+  public String word() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

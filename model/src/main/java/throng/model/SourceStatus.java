@@ -1,0 +1,44 @@
+package throng.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a source stood in the newest decided epoch. Its feeds and the operator hear this; storage and
+ * partners never do.
+ *
+ * @param epoch {@link Epochs#NONE} if no epoch has judged the source
+ * @param complete null if that is not known
+ * @param phones how many it has, as held back
+ * @param failures why it is not complete
+ */
+public record SourceStatus(
+    String name,
+    long epoch,
+    @Nullable Boolean complete,
+    long phones,
+    int parts,
+    long maxDelayMillis,
+    List<Failure> failures) {
+  public static final long DEFAULT_MAX_DELAY_MILLIS = 25_000;
+
+  /**
+   * A broken rule.
+   *
+   * @param part its index, or {@link #WHOLE}
+   * @param share of the rows or phone time that the rule is about; NaN for a rule with no share
+   */
+  public record Failure(SourceRule rule, int part, double share) {
+    /** For a rule about the whole source, or a part that has no index. */
+    public static final int WHOLE = -1;
+  }
+
+  public SourceStatus {
+    failures = List.copyOf(failures);
+  }
+
+  /** Of a source that no epoch has judged. */
+  public static SourceStatus unjudged(String name, long maxDelayMillis) {
+    return new SourceStatus(name, Epochs.NONE, null, 0, 0, maxDelayMillis, List.of());
+  }
+}
