@@ -1,12 +1,14 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.time;
 import static throng.gateway.StationCrowds.assertHolds;
 import static throng.gateway.StationCrowds.assertNear;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -188,6 +190,23 @@ class AreaEstimateTest {
         cluster.count("{'area':%s,'from':'now','to':'+15m'}".formatted(circle(cell, 500))).json();
 
     assertNear(answer.get("peak"), 4000 + LEFT_OVER, 0.02);
+  }
+
+  /** A tile has 256 of the smallest cells, so each has under half a phone. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-10s", "+15m"})
+  void aSuburbsSmallestCellsAddUpToItsPeople(String when) {
+    weights.put(CloakedObjects.key(grid.region(tile, grid.topLevel(), 0), Motions.STILL), 20);
+    publish(0, 1);
+
+    JsonNode rows =
+        cluster
+            .post("/v1/grid", "{'cell':100,'time':'%s'}".formatted(when))
+            .json()
+            .at("/cells/estimate/value");
+
+    assertThat(Streams.stream(rows).flatMap(Streams::stream).mapToDouble(JsonNode::asDouble).sum())
+        .isCloseTo(20 + LEFT_OVER, within(1.0));
   }
 
   @Test

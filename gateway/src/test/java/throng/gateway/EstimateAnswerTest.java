@@ -1,6 +1,7 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.time;
 
@@ -59,9 +60,9 @@ class EstimateAnswerTest {
         JsonNode estimate =
             cluster.count(question(cell, START + 3, START + 4, "")).json().at("/people/estimate");
         for (String part : new String[] {"value", "low", "high"}) {
-          assertThat(map.at("/cells/estimate/%s/%d/%d".formatted(part, row, column)).asLong(-1))
+          assertThat(map.at("/cells/estimate/%s/%d/%d".formatted(part, row, column)).asDouble(-1))
               .as("%s of %s in row %d, column %d", part, estimate, row, column)
-              .isEqualTo(estimate.path(part).asLong(-1));
+              .isCloseTo(estimate.path(part).asDouble(-1), within(0.5));
         }
         known += estimate.isObject() ? 1 : 0;
       }

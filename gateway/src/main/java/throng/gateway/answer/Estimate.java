@@ -7,11 +7,12 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.io.IOException;
 
 /**
- * The number to use, in whole phones. Nine times in ten the true one is from {@code low} to {@code
- * high}. An answer about nothing but version 1's epochs has no such field.
+ * The number to use. Nine times in ten the true one is from {@code low} to {@code high}. A count
+ * gives it in whole phones. A heat map keeps the fractions, since its cells are added up. An answer
+ * about nothing but version 1's epochs has no such field.
  */
 @JsonSerialize(using = Estimate.Writer.class)
-public record Estimate(long value, long low, long high) {
+public record Estimate(double exactValue, double exactLow, double exactHigh) {
   /** Too little is known to say. Partners get it as null. */
   public static final Estimate UNKNOWN = new Estimate(-1, -1, -1);
 
@@ -19,7 +20,19 @@ public record Estimate(long value, long low, long high) {
   public static final Estimate TOO_FEW = new Estimate(-2, -2, -2);
 
   public boolean known() {
-    return value >= 0;
+    return exactValue >= 0;
+  }
+
+  public long value() {
+    return Math.round(exactValue);
+  }
+
+  public long low() {
+    return Math.round(exactLow);
+  }
+
+  public long high() {
+    return Math.round(exactHigh);
   }
 
   static final class Writer extends JsonSerializer<Estimate> {
@@ -28,9 +41,9 @@ public record Estimate(long value, long low, long high) {
         throws IOException {
       if (estimate.known()) {
         json.writeStartObject();
-        json.writeNumberField("value", estimate.value);
-        json.writeNumberField("low", estimate.low);
-        json.writeNumberField("high", estimate.high);
+        json.writeNumberField("value", estimate.value());
+        json.writeNumberField("low", estimate.low());
+        json.writeNumberField("high", estimate.high());
         json.writeEndObject();
       } else {
         json.writeNull();

@@ -3,9 +3,10 @@ package throng.gateway.answer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.read.EpochSnapshot;
 import throng.index.geometry.Figure;
@@ -19,9 +20,9 @@ import throng.model.EpochTotals;
  * Each cell's {@link Estimate}, by row and then column; null where too few were released to say.
  */
 public record GridEstimate(
-    List<List<@Nullable Long>> value,
-    List<List<@Nullable Long>> low,
-    List<List<@Nullable Long>> high) {
+    List<List<@Nullable BigDecimal>> value,
+    List<List<@Nullable BigDecimal>> low,
+    List<List<@Nullable BigDecimal>> high) {
   /**
    * Nothing for an epoch of version 1. A later epoch is forecast from the source alone.
    *
@@ -54,9 +55,9 @@ public record GridEstimate(
       }
     }
     return new GridEstimate(
-        rows(cells, raster, Estimate::value),
-        rows(cells, raster, Estimate::low),
-        rows(cells, raster, Estimate::high));
+        rows(cells, raster, Estimate::exactValue),
+        rows(cells, raster, Estimate::exactLow),
+        rows(cells, raster, Estimate::exactHigh));
   }
 
   /**
@@ -82,12 +83,12 @@ public record GridEstimate(
     return now.later(forecast.estimate(sums.epoch()));
   }
 
-  private static List<List<@Nullable Long>> rows(
-      List<Estimate> cells, Raster raster, ToLongFunction<Estimate> part) {
-    List<List<@Nullable Long>> rows = new ArrayList<>();
+  private static List<List<@Nullable BigDecimal>> rows(
+      List<Estimate> cells, Raster raster, ToDoubleFunction<Estimate> part) {
+    List<List<@Nullable BigDecimal>> rows = new ArrayList<>();
     for (List<Estimate> row : Lists.partition(cells, raster.columns())) {
-      List<@Nullable Long> numbers = new ArrayList<>(row.size());
-      row.forEach(cell -> numbers.add(cell.known() ? part.applyAsLong(cell) : null));
+      List<@Nullable BigDecimal> numbers = new ArrayList<>(row.size());
+      row.forEach(cell -> numbers.add(cell.known() ? Decimals.of(part.applyAsDouble(cell)) : null));
       rows.add(numbers);
     }
     return rows;

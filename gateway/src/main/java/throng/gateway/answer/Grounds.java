@@ -70,7 +70,6 @@ public record Grounds(Basis basis, int k, double admitted, boolean predicted) {
       value = Math.max(min, Math.min(max / admitted, value));
     }
     Approximation stated = number.at(value);
-    return new Estimate(
-        Math.round(value), Math.round(Math.max(0, stated.low())), Math.round(stated.high()));
+    return new Estimate(value, Math.max(0, stated.low()), stated.high());
   }
 }
