@@ -29,6 +29,7 @@ import throng.bench.servers.Pinning;
 import throng.bench.servers.ProcessGauge;
 import throng.bench.servers.ScratchCluster;
 import throng.checker.scan.StoredObjects;
+import throng.client.FeedSource;
 import throng.cluster.LocalCluster;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ProgressThrottle;
@@ -194,7 +195,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   private PhoneDrivers join(Path dir) throws IOException {
     PhoneSlice everyone = phones.everyone(options.phones);
-    return PhoneDrivers.join(FolderResolver.feed(dir), everyone, phones.processes(everyone));
+    return PhoneDrivers.join(
+        FolderResolver.feed(dir), FeedSource.DEFAULT, everyone, phones.processes(everyone));
   }
 
   private static StoredObjects readHistory(AdminClient admin, EpochSchedule schedule)

@@ -30,6 +30,7 @@ import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.city.Truth;
 import throng.city.TruthArea;
+import throng.client.FeedSource;
 import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.admin.ProgressThrottle;
@@ -116,7 +117,11 @@ public final class DemoCommand implements Callable<Integer> {
       say.accept(
           "Replaying %,d phones from %s to %s on a match day.".formatted(phones, START, NOW));
       try (PhoneDriver driver =
-          new PhoneDriver(cluster.feedFolder(), PhoneSlice.all(seed, phones), (e, o) -> {})) {
+          new PhoneDriver(
+              cluster.feedFolder(),
+              FeedSource.DEFAULT,
+              PhoneSlice.all(seed, phones),
+              (e, o) -> {})) {
         replay(driver, city, ProgressThrottle.throttled(say));
         new FreshnessProbe(CITY, epochs)
             .await(partner, epoch(NOW) - 1, System.currentTimeMillis() + TIMEOUT.toMillis());

@@ -63,8 +63,9 @@ final class PhoneOptions {
     return PhoneSlice.all(seed, phones);
   }
 
+  /** The default is the same on each machine, since their parts must be of one number. */
   int processes(PhoneSlice slice) {
-    return processes == null ? 1 + slice.size() / PHONES_A_PROCESS : processes;
+    return processes == null ? 1 + slice.phones() / slice.stride() / PHONES_A_PROCESS : processes;
   }
 
   LocalTime timeOfDay() {

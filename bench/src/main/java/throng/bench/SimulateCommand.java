@@ -23,6 +23,8 @@ import throng.bench.phones.FeedOutcome;
 import throng.bench.phones.PhoneDrivers;
 import throng.bench.phones.PhoneSlice;
 import throng.client.Feed;
+import throng.client.FeedSource;
+import throng.client.wire.Origin;
 import throng.cluster.admin.ProgressThrottle;
 import throng.cluster.folder.FolderResolver;
 import throng.model.ClockSource;
@@ -70,7 +72,8 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--machines",
       paramLabel = "M",
-      description = "Machines that share the phones, each with the same --start (default: 1).")
+      description =
+          "Machines that share the phones, each with the same --start and --processes (default: 1).")
   private int machines = 1;
 
   @Option(
@@ -78,6 +81,12 @@ public final class SimulateCommand implements Callable<Integer> {
       paramLabel = "I",
       description = "Which of them this is, from 0 (default: 0).")
   private int machine;
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description = "The source of its phones (default: the name of the feed's certificate).")
+  private @Nullable String sourceName;
 
   @Option(names = "--json", description = "Print only the totals, as JSON.")
   private boolean json;
@@ -91,15 +100,21 @@ public final class SimulateCommand implements Callable<Integer> {
     boolean live = parameters.clock() == ClockSource.WALL;
     long length = PhoneOptions.epochsIn(duration, epochs, "--duration");
     options.checkServed(parameters.bounds());
-    PhoneDrivers.check(slice, options.processes(slice));
+    int processes = options.processes(slice);
+    PhoneDrivers.check(slice, processes);
+    FeedSource source = sourceName == null ? FeedSource.DEFAULT : FeedSource.named(sourceName);
 
     FeedOutcome total = new FeedOutcome();
     long first;
     PhoneDrivers drivers;
     // Under the feed clock, this feed holds time still until every mover has joined.
-    try (Feed holder = Feed.connect(folder, (tag, epoch, verdict, sent, answered) -> {})) {
+    try (Feed holder =
+        Feed.connect(
+            folder,
+            slice.part(0, processes).partOf(source),
+            (tag, epoch, verdict, sent, answered) -> {})) {
       long replayFrom = live ? Epochs.NONE : firstToReplay(epochs, holder.clockEpoch());
-      drivers = PhoneDrivers.join(folder, slice, options.processes(slice));
+      drivers = PhoneDrivers.join(folder, source, slice, processes);
       first = live ? DriverClock.nextEpoch(epochs) : replayFrom;
     }
     try (drivers) {
@@ -125,6 +140,9 @@ public final class SimulateCommand implements Callable<Integer> {
     if (machines < 1 || machines > phones || machine < 0 || machine >= machines) {
       throw new IllegalArgumentException(
           "--machines must be from 1 to --phones, and --machine from 0 to one less");
+    }
+    if (machines > Origin.MAX_PARTS) {
+      throw new IllegalArgumentException("--machines must be at most " + Origin.MAX_PARTS);
     }
     if (machines > 1 && start == null) {
       throw new IllegalArgumentException("--machines needs --start, so that they tell one story");

@@ -14,6 +14,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.client.FeedSession.Run;
 import throng.client.wire.Origin;
@@ -189,6 +190,11 @@ public final class Feed implements AutoCloseable {
     return session.proxies.source();
   }
 
+  /** Has the feed's own thread tell a listener of each newer {@link #source}. It must not block. */
+  public void onSource(Consumer<SourceStatus> listener) {
+    session.proxies.onSource(status -> loop.execute(() -> listener.accept(status)));
+  }
+
   /** The cluster's current epoch; {@link Epochs#NONE} if it has no time yet. */
   public long clockEpoch() {
     return session.clockEpoch();
@@ -283,6 +289,11 @@ public final class Feed implements AutoCloseable {
    * in whose total it counts. Its verdict is {@code inaccurate}.
    */
   public void sendWithoutPosition(long tag, long phone, long timeMillis) {
+    sendWithoutPosition(tag, phone, timeMillis, Rows.NOT_EVEN_ROUGHLY);
+  }
+
+  /** As the form above, with a {@link Rows#rough} position, which tells whose counts lack it. */
+  public void sendWithoutPosition(long tag, long phone, long timeMillis, int rough) {
     awaitRoom();
     checkListener();
     long epoch = epochs.at(timeMillis);
@@ -290,13 +301,20 @@ public final class Feed implements AutoCloseable {
       noteInvalid();
       refuse(tag, epoch, Verdict.INVALID);
     } else {
-      addWithoutPosition(tag, phone, timeMillis, Rows.NOT_EVEN_ROUGHLY);
+      addWithoutPosition(tag, phone, timeMillis, rough);
     }
   }
 
   /** Declares a report that the caller received but could not read, and so can't send. */
   public void noteInvalid() {
     session.accumulator.addUnusable(Rows.NO_POSITION, Rows.NOT_EVEN_ROUGHLY);
+  }
+
+  /** As the form above, for a report whose position is known. One outside the area is no loss. */
+  public void noteInvalid(double lat, double lon) {
+    if (serves(lat, lon)) {
+      session.accumulator.addUnusable(Rows.units(lat), Rows.units(lon));
+    }
   }
 
   /** Declares reports that the caller passed over, such as a backlog that is too old to count. */
@@ -403,13 +421,12 @@ public final class Feed implements AutoCloseable {
       return;
     }
     boolean valid = phone != NO_PHONE && Epochs.isTime(epoch);
-    boolean inside = serves(lat, lon, epoch);
     PositionUse use = useOf(lat, lon, accuracy, epoch);
     if (!valid || use == PositionUse.NONE) {
       if (PositionUse.noFix(lat, lon, accuracy)) {
         noteInvalid();
-      } else if (inside) {
-        session.accumulator.addUnusable(Rows.units(lat), Rows.units(lon));
+      } else {
+        noteInvalid(lat, lon);
       }
       refuse(tag, epoch, valid ? Verdict.INACCURATE : Verdict.INVALID);
       return;
@@ -418,6 +435,7 @@ public final class Feed implements AutoCloseable {
       addWithoutPosition(tag, phone, timeMillis, Rows.rough(lat, lon));
       return;
     }
+    boolean inside = serves(lat, lon, epoch);
     boolean moving = Report.knownMotion(speed, heading);
     Verdict refusal =
         session.accumulator.add(

@@ -223,12 +223,16 @@ final class FeedSession {
     boolean done = over && meant;
     long epoch = feedClock ? Math.min(unreceipted, taken.position()) : sentCounts.open();
     long until = done ? Long.MAX_VALUE : epoch;
-    progressReporter.tell(
-        epoch,
-        done,
-        sentCounts.between(proxies.published(), until),
-        accumulator.accounts(proxies.published(), until));
-    if (answered && lateness.idle() && (!meant || progressReporter.finished())) {
+    // Under the wall clock, a feed that never learned the time has no epoch to account for.
+    boolean telling = feedClock || epoch != Epochs.NONE;
+    if (telling) {
+      progressReporter.tell(
+          epoch,
+          done,
+          sentCounts.between(proxies.published(), until),
+          accumulator.accounts(proxies.published(), until));
+    }
+    if (answered && lateness.idle() && (!telling || !meant || progressReporter.finished())) {
       finished.complete(null);
     }
   }

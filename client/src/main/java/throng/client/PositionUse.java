@@ -15,7 +15,7 @@ public enum PositionUse {
   private static final double METRES_A_DEGREE = 110_500;
 
   /** Devices say "no fix" with exactly 0,0, or with a negative accuracy. */
-  static boolean noFix(double lat, double lon, double accuracy) {
+  public static boolean noFix(double lat, double lon, double accuracy) {
     return (lat == 0 && lon == 0) || accuracy < 0;
   }
 

@@ -80,6 +80,7 @@ final class ProxyMetadata {
   private Map<Long, Integer> admitted = Map.of();
   private volatile Rules rules;
   private volatile SourceStatus source;
+  private volatile Consumer<SourceStatus> onSource = status -> {};
   private volatile List<RuleChange> changes = List.of();
 
   /** The cluster's time; under the wall clock, less {@link Loop#elapsedMillis}. */
@@ -174,6 +175,11 @@ final class ProxyMetadata {
   /** How the feed's source stood when a proxy last said. Any thread may ask. */
   SourceStatus source() {
     return source;
+  }
+
+  /** Any thread may call this. */
+  void onSource(Consumer<SourceStatus> listener) {
+    onSource = listener;
   }
 
   /** The service area of an epoch, or of the open one if that is later. Any thread may ask. */
@@ -324,7 +330,11 @@ final class ProxyMetadata {
       changes = view.changes() == null ? List.of() : view.changes();
     }
     if (view.source() != null && view.published() >= published) {
+      boolean news = view.source().epoch() > source.epoch();
       source = view.source();
+      if (news) {
+        onSource.accept(source);
+      }
     }
     if (view.admitted() != null) {
       admit(view.admitted());

@@ -37,6 +37,15 @@ public record SourceStatus(
     failures = List.copyOf(failures);
   }
 
+  /** In the order of their declaration. */
+  public List<SourceRule> brokenRules() {
+    return failures.stream().map(Failure::rule).distinct().sorted().toList();
+  }
+
+  public List<Failure> failures(SourceRule rule) {
+    return failures.stream().filter(failure -> failure.rule() == rule).toList();
+  }
+
   /** Of a source that no epoch has judged. */
   public static SourceStatus unjudged(String name, long maxDelayMillis) {
     return new SourceStatus(name, Epochs.NONE, null, 0, 0, maxDelayMillis, List.of());

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import throng.city.Arrivals;
 import throng.client.Feed;
+import throng.client.FeedSource;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -47,11 +48,12 @@ public final class PhoneDriver implements AutoCloseable {
   private @Nullable Open lastAnswered;
 
   /** Connects. {@code finished} hears of each epoch once all its reports have verdicts. */
-  public PhoneDriver(Path feedFolder, PhoneSlice slice, BiConsumer<Long, FeedOutcome> finished)
+  public PhoneDriver(
+      Path feedFolder, FeedSource source, PhoneSlice slice, BiConsumer<Long, FeedOutcome> finished)
       throws IOException {
     this.slice = slice;
     this.finished = finished;
-    feed = Feed.connect(feedFolder, this::onVerdict);
+    feed = Feed.connect(feedFolder, slice.partOf(source), this::onVerdict);
     epochs = feed.parameters().epochs();
     ids = new long[slice.size()];
     Arrays.setAll(ids, i -> feed.phone(slice.name(i)));

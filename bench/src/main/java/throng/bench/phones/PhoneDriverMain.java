@@ -6,12 +6,13 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
+import throng.client.FeedSource;
 import throng.model.Json;
 
 /**
- * A mover process. It talks to {@link PhoneDrivers} in lines: it reads a {@link PhoneSlice},
- * connects, writes {@value #JOINED}, reads its {@link Orders}, and writes an {@link FeedOutcome}
- * for each epoch. It ends with its parent.
+ * A mover process. It talks to {@link PhoneDrivers} in lines: it reads a {@link FeedSource} and a
+ * {@link PhoneSlice}, connects, writes {@value #JOINED}, reads its {@link Orders}, and writes an
+ * {@link FeedOutcome} for each epoch. It ends with its parent.
  */
 public final class PhoneDriverMain {
   static final String JOINED = "joined";
@@ -37,8 +38,9 @@ public final class PhoneDriverMain {
 
   private static void run(Path folder, BufferedReader parent)
       throws IOException, InterruptedException {
+    FeedSource source = Json.MAPPER.readValue(parent.readLine(), FeedSource.class);
     PhoneSlice slice = Json.MAPPER.readValue(parent.readLine(), PhoneSlice.class);
-    try (PhoneDriver driver = new PhoneDriver(folder, slice, PhoneDriverMain::tell)) {
+    try (PhoneDriver driver = new PhoneDriver(folder, source, slice, PhoneDriverMain::tell)) {
       System.out.println(JOINED);
       Orders orders = Json.MAPPER.readValue(parent.readLine(), Orders.class);
       driver.start(orders.story(), orders.first());

@@ -16,6 +16,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.zip.DataFormatException;
+import throng.client.FeedSource;
+import throng.client.wire.Origin;
 import throng.cluster.JvmLauncher;
 import throng.model.Json;
 
@@ -41,7 +43,7 @@ public final class PhoneDrivers implements AutoCloseable {
 
   /** Throws an {@link IllegalArgumentException} unless each process would have phones. */
   public static void check(PhoneSlice slice, int processes) {
-    int most = Math.min(MAX_PROCESSES, slice.size());
+    int most = Math.min(Math.min(MAX_PROCESSES, Origin.MAX_PARTS / slice.stride()), slice.size());
     if (processes < 1 || processes > most) {
       throw new IllegalArgumentException(
           "--processes must be from 1 to " + most + ", not " + processes);
@@ -49,7 +51,8 @@ public final class PhoneDrivers implements AutoCloseable {
   }
 
   /** Starts the processes, and returns once the proxies know them all. */
-  public static PhoneDrivers join(Path feedFolder, PhoneSlice slice, int count) throws IOException {
+  public static PhoneDrivers join(Path feedFolder, FeedSource source, PhoneSlice slice, int count)
+      throws IOException {
     check(slice, count);
     PhoneDrivers drivers = new PhoneDrivers();
     try {
@@ -59,6 +62,7 @@ public final class PhoneDrivers implements AutoCloseable {
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         drivers.processes.add(process);
+        tell(process, source);
         tell(process, slice.part(i, count));
       }
       for (Process process : drivers.processes) {

@@ -1,5 +1,7 @@
 package throng.bench.phones;
 
+import throng.client.FeedSource;
+
 /**
  * Every {@code stride}th phone from {@code first} on, so that each slice's timers cover the epoch.
  *
@@ -14,6 +16,11 @@ public record PhoneSlice(long seed, int phones, int first, int stride) {
   /** One of {@code parts} slices that together are this one. */
   public PhoneSlice part(int index, int parts) {
     return new PhoneSlice(seed, phones, first + index * stride, Math.multiplyExact(stride, parts));
+  }
+
+  /** The part of a source that sends this slice. */
+  public FeedSource partOf(FeedSource source) {
+    return source.part(first, stride);
   }
 
   public int size() {

@@ -25,7 +25,8 @@ import throng.net.tls.Credentials;
     footer = {
       "%nThe CSV's header names the fields: phone,time,lat,lon and, if they are known,",
       "speed,heading,accuracy. The exit code is 2 if no row could be read, and 1 if",
-      "good rows were lost, or the input could not be read to its end."
+      "good rows were lost, most phones could not be counted, or the input could not",
+      "be read to its end."
     })
 public final class FeedCommand extends ClusterCommand {
   @Parameters(
@@ -57,6 +58,7 @@ public final class FeedCommand extends ClusterCommand {
     }
     Totals totals = new Totals();
     Losses losses;
+    SourceWatcher source = new SourceWatcher(OutputOption::note);
     try (InputStream in = standardInput ? System.in : Inputs.open(file)) {
       Feeder feeder =
           new Feeder(
@@ -66,7 +68,7 @@ public final class FeedCommand extends ClusterCommand {
               ? null
               : new VerdictFile(
                   Files.newBufferedWriter(verdicts), Settings.read(folder).parameters().epochs())) {
-        losses = feeder.run(folder, out);
+        losses = feeder.run(folder, out, source);
       }
     } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
       // What was sent before the failure stays counted, so the user needs its totals.
@@ -75,7 +77,9 @@ public final class FeedCommand extends ClusterCommand {
       }
       throw e;
     }
+    source.last().ifPresent(totals::source);
     output.print(totals.json(), totals.text());
     losses.check(totals);
+    source.check();
   }
 }

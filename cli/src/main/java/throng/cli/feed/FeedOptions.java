@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import throng.client.FeedSource;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
 import throng.client.input.SpeedUnit;
@@ -52,7 +53,26 @@ final class FeedOptions {
       description = "Its end. Rows from then on are refused, and no other is too far ahead.")
   @Nullable Instant to;
 
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description =
+          "The source that the rows are from. Default: the name of the feed's certificate.")
+  private @Nullable String source;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Which of the source's N parts this run sends, from 0.")
+  private @Nullable String part;
+
+  FeedSource source() {
+    FeedSource whole = source == null ? FeedSource.DEFAULT : FeedSource.named(source);
+    return part == null ? whole : whole.part(part);
+  }
+
   void check() {
+    source();
     if (from != null && to != null && !from.isBefore(to)) {
       throw new IllegalArgumentException("--to must be after --from");
     }

@@ -29,6 +29,7 @@ import throng.client.PositionUse;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.ReportField;
+import throng.client.wire.Rows;
 import throng.cluster.ErrorMessages;
 import throng.cluster.admin.ProgressThrottle;
 import throng.model.ClockSource;
@@ -86,13 +87,15 @@ final class Feeder {
   }
 
   /**
-   * Sends every row, and returns when each has its verdict. After an error the feed is abandoned:
-   * that closes no epoch, and its phones are missing rather than switched off.
+   * Sends every row, and returns when each has its verdict. After an error the feed is abandoned,
+   * which closes no epoch.
    */
-  Losses run(Path folder, @Nullable VerdictFile file) throws IOException, InterruptedException {
+  Losses run(Path folder, @Nullable VerdictFile file, SourceWatcher source)
+      throws IOException, InterruptedException {
     verdicts = file;
     Future<?> writing = file == null ? null : inBackground("write-verdicts", () -> write(file));
-    try (Feed feed = Feed.connect(folder, this::answered)) {
+    try (Feed feed = Feed.connect(folder, options.source(), this::answered)) {
+      source.watch(feed);
       try {
         return send(feed, writing);
       } catch (IOException | InterruptedException | RuntimeException | Error e) {
@@ -143,7 +146,7 @@ final class Feeder {
     Sending target = new Sending(feed);
     sending = target;
     if (feed.parameters().clock() == ClockSource.WALL) {
-      read(new Numbering(feed, target.losses, target::send), () -> {}, writing);
+      read(new Numbering(feed, target, target::send), () -> {}, writing);
       await(splitting);
       return target.losses;
     }
@@ -158,7 +161,7 @@ final class Feeder {
             known,
             target);
     try {
-      read(new Numbering(feed, target.losses, replay::add), replay::pause, writing);
+      read(new Numbering(feed, target, replay::add), replay::pause, writing);
       await(splitting);
     } catch (IOException | IllegalArgumentException e) {
       replay.abandon();
@@ -222,6 +225,7 @@ final class Feeder {
   private final class Numbering {
     private final Feed feed;
     private final Losses losses;
+    private final UnsentRows unsent;
     private final Consumer<Row> next;
     private final Epochs epochs;
     private final long fromMillis =
@@ -230,8 +234,9 @@ final class Feeder {
     private long rows;
     private boolean outside;
 
-    Numbering(Feed feed, Losses losses, Consumer<Row> next) {
-      this.losses = losses;
+    Numbering(Feed feed, Sending target, Consumer<Row> next) {
+      losses = target.losses;
+      unsent = target.unsent;
       this.next = next;
       this.feed = feed;
       epochs = feed.parameters().epochs();
@@ -251,13 +256,18 @@ final class Feeder {
       long time = report.timeMillis();
       long epoch = epochs.at(time);
       PositionUse use = feed.useOf(report.lat(), report.lon(), report.accuracy(), epoch);
+      unsent.read(epoch);
       if (time < fromMillis || time >= toMillis) {
         losses.noteUnwanted();
         refuse(number, epoch, time < fromMillis ? Verdict.LATE : Verdict.FUTURE);
       } else if (use == PositionUse.NONE) {
+        if (PositionUse.noFix(report.lat(), report.lon(), report.accuracy())) {
+          unsent.add();
+        }
         refuse(number, epoch, Verdict.INACCURATE);
       } else if (use == PositionUse.WITHHELD) {
-        next.accept(new Row(number, phone, time, false, Double.NaN, Double.NaN, 0, 0));
+        int rough = Rows.rough(report.lat(), report.lon());
+        next.accept(new Row(number, phone, time, false, Double.NaN, rough, 0, 0));
       } else {
         boolean placed = feed.serves(report.lat(), report.lon(), epoch);
         Row row =
@@ -292,7 +302,7 @@ final class Feeder {
     }
 
     private void invalid(String phone, long line, String cause) {
-      feed.noteInvalid();
+      unsent.add();
       refuse(announce(phone), Epochs.NONE, Verdict.INVALID);
       long invalid = totals.of(Verdict.INVALID);
       if (invalid <= MAX_INVALID_SHOWN) {
@@ -312,6 +322,7 @@ final class Feeder {
 
   private final class Sending implements Replay.Target {
     final Losses losses;
+    final UnsentRows unsent;
 
     /** How many rows were refused because time did not get to them. */
     long unreached;
@@ -323,6 +334,7 @@ final class Feeder {
     Sending(Feed feed) {
       this.feed = feed;
       losses = new Losses(feed.rules().k());
+      unsent = new UnsentRows(feed.parameters().clock() == ClockSource.FEED, feed::noteInvalid);
     }
 
     /** A verdict that comes on the sending thread is for the row that is being offered. */
@@ -335,6 +347,7 @@ final class Feeder {
     @Override
     public void advanceTo(long epoch) {
       feed.advanceTo(epoch);
+      unsent.reach(epoch);
     }
 
     @Override
@@ -351,7 +364,8 @@ final class Feeder {
             row.heading(),
             Double.NaN);
       } else {
-        feed.sendWithoutPosition(row.number(), row.phone(), row.timeMillis());
+        feed.sendWithoutPosition(
+            row.number(), row.phone(), row.timeMillis(), (int) row.longitude());
       }
       offered = null;
     }
@@ -359,6 +373,9 @@ final class Feeder {
     @Override
     public void refuse(Row row, Verdict verdict) {
       losses.noteRefused(row, verdict);
+      if (row.placed()) {
+        feed.noteInvalid(row.latitude(), row.longitude());
+      }
       unreached += verdict == Verdict.FUTURE || verdict == Verdict.SPARSE ? 1 : 0;
       Feeder.this.refuse(row.number(), feed.parameters().epochs().at(row.timeMillis()), verdict);
     }

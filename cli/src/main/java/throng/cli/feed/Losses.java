@@ -105,6 +105,12 @@ final class Losses {
           "no row has a usable position: each has an accuracy that is negative or over the limit,"
               + " or is at 0,0. If the accuracy is unknown, leave it empty");
     }
+    if (2 * inaccurate > rows - totals.sum(Verdict.INVALID, Verdict.OUTSIDE)) {
+      throw new IOException(
+          ("most rows could not be counted: %s of %s have no fix, or too"
+                  + " coarse a one. Raise --max-error to take coarse fixes")
+              .formatted(inaccurate, rows));
+    }
     if (withoutZone >= MANY_ROWS) {
       throw new IOException(
           "%s rows are lost, since their times have no offset; give --zone".formatted(withoutZone));

@@ -1,12 +1,15 @@
 package throng.cli.feed;
 
+import throng.client.wire.Rows;
+
 /**
  * A report that can be sent.
  *
  * @param number its place among the input's rows, from 1
  * @param phone the keyed id of its phone
  * @param placed whether it has a position in the service area
- * @param latitude NaN if it has no usable fix, like {@code longitude}
+ * @param latitude NaN if it has no usable fix; {@code longitude} is then a {@link Rows#rough}
+ *     position
  * @param speed NaN if not given, like {@code heading}
  */
 record Row(

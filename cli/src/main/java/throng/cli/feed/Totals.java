@@ -8,10 +8,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.ReportLayout;
 import throng.model.Json;
+import throng.model.SourceRule;
+import throng.model.SourceStatus;
 
 /** How many rows got each verdict, and what of the input was not used. Any thread may use it. */
 final class Totals {
@@ -22,6 +25,12 @@ final class Totals {
   private final AtomicLong impossibleSpeeds = new AtomicLong();
   private final AtomicLong impossibleHeadings = new AtomicLong();
   private volatile List<String> unused = List.of();
+  private volatile @Nullable SourceStatus source;
+
+  /** Notes how the run's last epoch left its source. */
+  void source(SourceStatus status) {
+    source = status;
+  }
 
   void noteMotion(Report report) {
     if (Report.impossibleSpeed(report.speed())) {
@@ -73,6 +82,13 @@ final class Totals {
         .put("speed", impossibleSpeeds.get())
         .put("heading", impossibleHeadings.get());
     unused.forEach(json.putArray("unused")::add);
+    SourceStatus status = source;
+    if (status != null) {
+      json.putObject("source")
+          .put("name", status.name())
+          .put("complete", status.complete())
+          .set("rules", Json.MAPPER.valueToTree(rules(status)));
+    }
     return json;
   }
 
@@ -112,6 +128,18 @@ final class Totals {
       text.append(
           "\nunused     " + String.join(", ", Lists.transform(unused, ReportLayout::quoted)));
     }
+    SourceStatus status = source;
+    if (status != null) {
+      String state =
+          Boolean.TRUE.equals(status.complete())
+              ? "complete"
+              : "not complete (" + String.join(", ", rules(status)) + ")";
+      text.append("\nsource     " + status.name() + ", " + state);
+    }
     return text.toString();
+  }
+
+  private static List<String> rules(SourceStatus source) {
+    return Lists.transform(source.brokenRules(), SourceRule::word);
   }
 }

@@ -52,6 +52,18 @@ class LossesTest {
   }
 
   @Test
+  void anInputOfMostlyCoarseFixesFails() {
+    for (int row = 0; row < 100_000; row++) {
+      totals.add(Verdict.INACCURATE);
+    }
+    assertThatNoException().isThrownBy(() -> losses.check(totals));
+    totals.add(Verdict.INACCURATE);
+    assertThatIOException()
+        .isThrownBy(() -> losses.check(totals))
+        .withMessageContaining("--max-error");
+  }
+
+  @Test
   void anInputWithNoUsablePositionFailsAndNamesTheCause() {
     Totals none = new Totals();
     none.add(Verdict.INACCURATE);

@@ -1,0 +1,34 @@
+package throng.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class UnsentRowsTest {
+  private int declared;
+
+  /** Declared as they are read, they would all fall into the first epoch, and spare the rest. */
+  @Test
+  void aReplayDeclaresEachRowInItsOwnEpoch() {
+    UnsentRows rows = new UnsentRows(true, () -> declared++);
+    for (long epoch : new long[] {7, 9, 9, 8}) {
+      rows.read(epoch);
+      rows.add();
+    }
+
+    assertThat(declared).isZero();
+    rows.reach(8);
+    assertThat(declared).isEqualTo(2);
+    rows.reach(9);
+    assertThat(declared).isEqualTo(4);
+  }
+
+  @Test
+  void aLiveFeedDeclaresAtOnce() {
+    UnsentRows rows = new UnsentRows(false, () -> declared++);
+    rows.read(7);
+    rows.add();
+
+    assertThat(declared).isEqualTo(1);
+  }
+}
