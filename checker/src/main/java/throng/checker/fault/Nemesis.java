@@ -70,12 +70,8 @@ public final class Nemesis {
     if (schedule.uses(FaultKind.OLD_DISK)) {
       backUp();
     }
-    if (schedule.hasNext(durationMillis > 0)) {
-      // A cold cluster may have passed over a proxy as slow, and a fault would then be the second.
-      Await.healthy(cluster);
-    }
+    boolean recovered = !schedule.hasNext(durationMillis > 0) || becomesHealthy();
     long untilMillis = clock.now() + durationMillis;
-    boolean recovered = true;
     while (recovered && schedule.hasNext(clock.now() < untilMillis)) {
       Round round = schedule.next();
       if (round.blows().isEmpty()) {
@@ -107,6 +103,20 @@ public final class Nemesis {
       }
     }
     return times;
+  }
+
+  /**
+   * A cold cluster may still lack some copies, and a fault would then be the second. One that never
+   * gets healthy has no faults, but its record is checked, since that often shows the cause.
+   */
+  private boolean becomesHealthy() {
+    try {
+      Await.healthy(cluster);
+      return true;
+    } catch (IOException e) {
+      findings.add(Promise.AVAILABLE, "before any fault: %s", ErrorMessages.describe(e));
+      return false;
+    }
   }
 
   /**
