@@ -21,6 +21,7 @@ import throng.checker.evidence.OldHours;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.TimeInterval;
+import throng.checker.fault.FeedControl;
 import throng.checker.fault.LoadControl;
 import throng.checker.fault.TestBed;
 import throng.checker.load.FeedReportSender;
@@ -77,6 +78,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
   private final Reports reports;
   private final Log<Exchange> exchanges;
   private final List<PhoneLoad> feeds = new ArrayList<>();
+  private final PhoneLoad western;
   private final long[] hashes;
   private final Catalog catalog;
   private final Questions questions;
@@ -116,7 +118,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
     for (Map.Entry<FeedSpec, Traffic> feed : population.mainFeeds().entrySet()) {
       connect(feed, access.feeds().apply(TestBed.FEED));
     }
-    connect(population.westernFeed(), access.feeds().apply(TestBed.WESTERN_FEED));
+    western = connect(population.westernFeed(), access.feeds().apply(TestBed.WESTERN_FEED));
     connect(population.unrulyFeed(), access.feeds().apply(TestBed.UNRULY_FEED));
     Path json = access.feeds().apply(TestBed.FEED);
     carry(
@@ -130,14 +132,16 @@ final class CheckedWorkload implements Closeable, LoadControl {
     partnerLoad = new PartnerLoad(plan.seed(), gateways, questions, epochs, clock, exchanges);
   }
 
-  private void connect(Map.Entry<FeedSpec, Traffic> feed, Path folder) throws IOException {
-    carry(feed, listener -> new FeedReportSender(folder, feed.getKey(), hashes, listener));
+  private PhoneLoad connect(Map.Entry<FeedSpec, Traffic> feed, Path folder) throws IOException {
+    return carry(feed, listener -> new FeedReportSender(folder, feed.getKey(), hashes, listener));
   }
 
-  private void carry(Map.Entry<FeedSpec, Traffic> feed, ReportSender.Opener opener)
+  private PhoneLoad carry(Map.Entry<FeedSpec, Traffic> feed, ReportSender.Opener opener)
       throws IOException {
-    feeds.add(
-        new PhoneLoad(feed.getKey(), opener, feed.getValue(), epochs, reports, clock, findings));
+    PhoneLoad load =
+        new PhoneLoad(feed.getKey(), opener, feed.getValue(), epochs, reports, clock, findings);
+    feeds.add(load);
+    return load;
   }
 
   /** Starts the load, and returns its first epoch once the cluster is warm and counting. */
@@ -155,6 +159,21 @@ final class CheckedWorkload implements Closeable, LoadControl {
     askingSinceMillis = clock.now();
     partnerLoad.start(oldHours, firstEpoch);
     return firstEpoch;
+  }
+
+  @Override
+  public FeedControl westernFeed() {
+    return western.control();
+  }
+
+  @Override
+  public FeedControl mainPart() {
+    return feeds.get(1).control();
+  }
+
+  @Override
+  public void switchOff() {
+    population.switchOff(clock.now());
   }
 
   @Override

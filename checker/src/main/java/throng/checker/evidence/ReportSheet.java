@@ -17,7 +17,7 @@ import throng.client.Verdict;
  * a mapped file, so five minutes of four million phones need no heap.
  *
  * <pre>
- * 0 longitude, 4 latitude (1e-7 degree) | 8 speed, 9 heading (steps) | 10 state | 11 poor |
+ * 0 longitude, 4 latitude (1e-7 degree) | 8 speed, 9 heading (steps) | 10 state | 11 flags |
  * 12 sent, 16 answered, 20 taken (milliseconds from the tick's start) | 24 the verdict's epoch
  * </pre>
  *
@@ -32,12 +32,15 @@ public final class ReportSheet {
   private static final int SPEED = 8;
   private static final int HEADING = 9;
   private static final int STATE = 10;
-  private static final int POOR = 11;
+  private static final int FLAGS = 11;
   private static final int SENT = 12;
   private static final int ANSWERED = 16;
   private static final int TAKEN = 20;
   private static final int EPOCH = 24;
   private static final int ROW_BYTES = 28;
+
+  private static final byte POOR = 1;
+  private static final byte LOST_UPSTREAM = 2;
 
   /** In metres. */
   private static final double POOR_ACCURACY = 10_000;
@@ -81,7 +84,7 @@ public final class ReportSheet {
     rows.put(
         row + SPEED, (byte) Math.min(STEPS - 1, Math.max(0, (int) (reading.speed() / SPEED_STEP))));
     rows.put(row + HEADING, (byte) (int) Math.floor(reading.heading() / HEADING_STEP));
-    rows.put(row + POOR, (byte) (reading.poor() ? 1 : 0));
+    rows.put(row + FLAGS, reading.poor() ? POOR : 0);
     rows.putInt(row + TAKEN, (int) (reading.timeMillis() - startMillis));
     rows.putInt(row + SENT, (int) (now - startMillis));
     rows.put(row + STATE, UNANSWERED);
@@ -92,6 +95,17 @@ public final class ReportSheet {
     rows.putInt(row(phone) + EPOCH, Ints.saturatedCast(epoch - tick));
     rows.putInt(row(phone) + ANSWERED, (int) (now - startMillis));
     rows.put(row(phone) + STATE, (byte) (FIRST_VERDICT + verdict.ordinal()));
+  }
+
+  /** Notes that a report which was sent never reached its feed. It stands as unavailable. */
+  public void loseUpstream(int phone, long epoch) {
+    rows.put(row(phone) + FLAGS, (byte) (rows.get(row(phone) + FLAGS) | LOST_UPSTREAM));
+    answer(phone, Verdict.UNAVAILABLE, epoch, sentMillis(phone));
+  }
+
+  /** Whether the feed was given the report. */
+  public boolean received(int phone) {
+    return sent(phone) && (rows.get(row(phone) + FLAGS) & LOST_UPSTREAM) == 0;
   }
 
   public boolean sent(int phone) {
@@ -121,7 +135,7 @@ public final class ReportSheet {
   }
 
   public boolean poor(int phone) {
-    return rows.get(row(phone) + POOR) != 0;
+    return (rows.get(row(phone) + FLAGS) & POOR) != 0;
   }
 
   /** What the report claims, in metres. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -110,16 +111,13 @@ final class FaultFactory {
             List.of(new FaultsInTurn.Series(testBed, shortFaults(), SHORT_HOLD_MILLIS, notes));
       };
     }
-    if (blow.victim() == Victim.INTAKE) {
+    Optional<Fault> ofLoad = FeedFaults.of(blow.kind(), testBed, load);
+    if (ofLoad.isPresent()) {
       plan.accept(blow.kind().toString());
-      return List.of(new FeedFaults.Surge(testBed, load));
+      return List.of(ofLoad.get());
     }
     if (blow.victim() == Victim.SITE) {
       return ofSite();
-    }
-    if (blow.victim() == Victim.WESTERN_FEED) {
-      plan.accept(blow.kind().toString());
-      return List.of(new FeedFaults.Outage(testBed, load, blow.kind() == FaultKind.TAKEOVER));
     }
     if (blow.victim() == Victim.TWO_PROXIES) {
       return ofTwoProxies(blow.kind());

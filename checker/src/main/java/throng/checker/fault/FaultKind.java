@@ -69,7 +69,15 @@ public enum FaultKind {
   /** The same, but another feed then takes its phones. */
   TAKEOVER,
   /** Twice as many phones report as the proxies can take. */
-  OVERLOAD;
+  OVERLOAD,
+  /** A district's feed closes cleanly, and its next run starts after its phones have run out. */
+  CLOSED_FEED,
+  /** One part of the main feed runs on, but gets no reports for as long. */
+  DEAD_PRODUCER,
+  /** A feed's next run starts and shares its reports, and then the old one closes. */
+  DEPLOY,
+  /** A tenth of the phones switch off for good. */
+  SWITCH_OFF;
 
   /** Whether a run with it starts with some old hours in storage. */
   public boolean needsOldHours() {

@@ -5,6 +5,15 @@ public interface LoadControl {
   /** The newest epoch in which the first feed had a report counted, or refused as sparse. */
   long newestAnswered();
 
+  /** The western feed, which names no parts. */
+  FeedControl westernFeed();
+
+  /** One of the main feed's named parts, whose phones are spread evenly among the others'. */
+  FeedControl mainPart();
+
+  /** Switches a tenth of the phones off for good. */
+  void switchOff();
+
   /** Moves the western feed's phones to another feed, or back. */
   void setTakenOver(boolean takenOver);
 

@@ -10,7 +10,7 @@ import java.util.Set;
  */
 record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
   private static final Set<FaultKind> LOSSLESS =
-      Set.of(FaultKind.SITE, FaultKind.SLOW_FOLLOWER, FaultKind.THIN_FOLLOWER);
+      Set.of(FaultKind.SITE, FaultKind.SLOW_FOLLOWER, FaultKind.THIN_FOLLOWER, FaultKind.DEPLOY);
 
   /** One fault of a round. */
   record Blow(FaultKind kind, Victim victim) {}
@@ -20,7 +20,8 @@ record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
    * promised.
    */
   boolean withinBudget() {
-    return !risksCarry() && count(Victim.MAIN_FEED, Victim.WESTERN_FEED, Victim.INTAKE) == 0;
+    return !risksCarry()
+        && count(Victim.MAIN_FEED, Victim.MAIN_PART, Victim.WESTERN_FEED, Victim.INTAKE) == 0;
   }
 
   /** Whether it goes beyond the budget with its faults of servers. */

@@ -65,7 +65,11 @@ public final class Schedule {
           new Blow(FaultKind.QUICK_SUCCESSION, Victim.FOLLOWER),
           new Blow(FaultKind.DEAD_FEED, Victim.WESTERN_FEED),
           new Blow(FaultKind.TAKEOVER, Victim.WESTERN_FEED),
-          new Blow(FaultKind.OVERLOAD, Victim.INTAKE));
+          new Blow(FaultKind.OVERLOAD, Victim.INTAKE),
+          new Blow(FaultKind.CLOSED_FEED, Victim.WESTERN_FEED),
+          new Blow(FaultKind.DEAD_PRODUCER, Victim.MAIN_PART),
+          new Blow(FaultKind.DEPLOY, Victim.HEALTHY_FEEDS),
+          new Blow(FaultKind.SWITCH_OFF, Victim.HEALTHY_FEEDS));
 
   private final SplittableRandom random;
 

@@ -33,6 +33,10 @@ enum Victim {
   MAIN_FEED,
   /** The well-behaved feed of one district. */
   WESTERN_FEED,
+  /** One part of the main feed. */
+  MAIN_PART,
+  /** The well-behaved feeds and their phones, which change but stay healthy. */
+  HEALTHY_FEEDS,
   /** The proxies and storage servers of one site. */
   SITE,
   /** The proxies' room for reports. */
@@ -68,7 +72,10 @@ enum Victim {
       case SERVERS -> EnumSet.of(NO_DESCRIPTORS, FaultKind.LOST_HOUR);
       case FEED, MAIN_FEED -> EnumSet.of(MUTE, DEAFEN, FLAP, ISOLATE);
       case TWO_PROXIES -> EnumSet.of(KILL, SPLIT);
-      case WESTERN_FEED -> EnumSet.of(FaultKind.DEAD_FEED, FaultKind.TAKEOVER);
+      case WESTERN_FEED ->
+          EnumSet.of(FaultKind.DEAD_FEED, FaultKind.TAKEOVER, FaultKind.CLOSED_FEED);
+      case MAIN_PART -> EnumSet.of(FaultKind.DEAD_PRODUCER);
+      case HEALTHY_FEEDS -> EnumSet.of(FaultKind.DEPLOY, FaultKind.SWITCH_OFF);
       case SITE -> EnumSet.of(FaultKind.SITE);
       case INTAKE -> EnumSet.of(FaultKind.OVERLOAD);
       case PROXIES -> EnumSet.of(FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);

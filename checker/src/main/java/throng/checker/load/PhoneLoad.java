@@ -18,6 +18,7 @@ import throng.checker.evidence.Reading;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.RunClock;
+import throng.checker.fault.FeedControl;
 import throng.checker.promise.Findings;
 import throng.checker.promise.Promise;
 import throng.city.RoughPhones;
@@ -44,7 +45,7 @@ public final class PhoneLoad {
   private final RunClock clock;
   private final Findings findings;
   private final Map<Long, ReportSheet> sheets = new ConcurrentHashMap<>();
-  private final ReportSender sender;
+  private final FeedRuns runs;
   private final Epochs epochs;
   private volatile LongConsumer onAcknowledged = epoch -> {};
   private volatile long newestAcknowledged = Epochs.NONE;
@@ -68,7 +69,16 @@ public final class PhoneLoad {
     this.clock = clock;
     this.findings = findings;
     this.epochs = epochs;
-    sender = opener.open(this::hear);
+    runs = new FeedRuns(opener, this::hear);
+    runs.startRun();
+  }
+
+  public FeedSpec lane() {
+    return lane;
+  }
+
+  public FeedControl control() {
+    return runs;
   }
 
   /** Starts sending, and tells a listener of each epoch's first acknowledgement. */
@@ -76,7 +86,7 @@ public final class PhoneLoad {
     onAcknowledged = listener;
     Runnable life =
         () -> {
-          try (sender) {
+          try (runs) {
             send(firstEpoch);
           }
         };
@@ -159,7 +169,9 @@ public final class PhoneLoad {
         Reading reading = traffic.reading(phone, tick);
         if (reading != null) {
           sheet.send(phone, reading, clock.now());
-          sender.send(tick << PHONE_BITS | index, sheet, phone);
+          if (!runs.offer(tick << PHONE_BITS | index, sheet, phone)) {
+            sheet.loseUpstream(phone, epochs.at(sheet.sentMillis(phone)));
+          }
         }
       }
     }

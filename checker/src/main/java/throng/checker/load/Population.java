@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.Reading;
@@ -30,6 +31,7 @@ import throng.model.Parameters;
  * has a feed of its own, so that a dead feed costs each area another share.
  */
 public final class Population {
+  private static final String MAIN = "feed";
   private static final int PHONES_PER_FEED = 1_000_000;
 
   /** Of the first so many phones, one in three is in each crowd. */
@@ -45,6 +47,8 @@ public final class Population {
 
   /** The unruly feed carries this share of the others' phones again, and as many of its own. */
   private static final int UNRULY_ONE_IN = 100;
+
+  private static final int SWITCHING_OFF_ONE_IN = 10;
 
   private static final int MAX_JSON_PHONES = 1_000;
 
@@ -64,6 +68,7 @@ public final class Population {
   private volatile long firstTick;
   private volatile boolean takenOver;
   private volatile boolean surging;
+  private final AtomicLong switchedOffMillis = new AtomicLong(Long.MAX_VALUE);
 
   /** Phones in a scenario that opens now. The unruly feed has those of a surge. */
   public Population(
@@ -82,12 +87,16 @@ public final class Population {
     westernDistrict = district(station.longitude() - WEST_DEGREES, station.latitude());
   }
 
-  /** The well-behaved feeds that share the phones outside the western district. */
+  /** The parts, two or more, of the well-behaved source of all but the western district. */
   public Map<FeedSpec, Traffic> mainFeeds() {
     Map<FeedSpec, Traffic> feeds = new LinkedHashMap<>();
-    for (int first = 0; first < phones; first += PHONES_PER_FEED) {
-      int size = Math.min(PHONES_PER_FEED, phones - first);
-      feeds.put(new FeedSpec("feed-" + (feeds.size() + 1), first, size, false), new Regular(false));
+    int parts = Math.max(2, IntMath.divide(phones, PHONES_PER_FEED, RoundingMode.UP));
+    int each = IntMath.divide(phones, parts, RoundingMode.UP);
+    for (int part = 0; part < parts; part++) {
+      int first = part * each;
+      feeds.put(
+          new FeedSpec(MAIN, part, parts, first, Math.min(each, phones - first), false),
+          new Regular(false));
     }
     return feeds;
   }
@@ -108,12 +117,12 @@ public final class Population {
     return Map.entry(new FeedSpec(FeedSpec.JSON, 0, jsonPhones, true), new Unruly());
   }
 
-  /** In this tick all are punctual, since no coverage can miss a phone that was never heard. */
+  /** In this tick all are punctual, so that the run has all its phones from the start. */
   public void start(long firstTick) {
     this.firstTick = firstTick;
   }
 
-  /** Moves the western feed's phones to the first main feed, or back. */
+  /** Moves the western feed's phones to the main one, or back. */
   public void setTakenOver(boolean takenOver) {
     this.takenOver = takenOver;
   }
@@ -122,9 +131,21 @@ public final class Population {
     this.surging = surging;
   }
 
+  /** Switches a tenth of the regular phones off for good, unless they are off already. */
+  public void switchOff(long now) {
+    switchedOffMillis.accumulateAndGet(now, Math::min);
+  }
+
+  /** They go in pairs, so that the rough and the punctual lose the same share. */
+  private boolean isSwitchedOff(int phone, long millis) {
+    return phone / 2 % SWITCHING_OFF_ONE_IN == 0 && millis >= switchedOffMillis.get();
+  }
+
   /** Whether a well-behaved feed carries a phone, and it is switched on. */
   public boolean isDue(int phone, long millis) {
-    return isRegular(phone) && (!isRough(phone, epochs.at(millis)) || city.isOn(phone, millis));
+    return isRegular(phone)
+        && !isSwitchedOff(phone, millis)
+        && (!isRough(phone, epochs.at(millis)) || city.isOn(phone, millis));
   }
 
   List<Integer> crowdedDistricts() {
@@ -206,6 +227,9 @@ public final class Population {
     @Override
     public @Nullable Reading reading(int phone, long tick) {
       Reading read = Population.this.reading(phone, tick);
+      if (isSwitchedOff(phone, read.timeMillis())) {
+        return null;
+      }
       boolean roams = phone % ROAMING_ONE_IN == 0 && (tick + phone) / ROAMING_TICKS % 2 == 0;
       boolean west = district(read.longitude(), read.latitude()) == westernDistrict;
       return western == (west != roams && phone < PHONES_PER_FEED && !takenOver) ? read : null;
