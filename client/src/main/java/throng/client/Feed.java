@@ -73,7 +73,7 @@ public final class Feed implements AutoCloseable {
       Network network,
       VerdictListener verdicts) {
     this(
-        run(source.origin(settings.name(), true), run & Integer.MAX_VALUE, source.index(), true),
+        run(source.origin(settings.name()), run, source.index()),
         settings,
         phoneKey,
         loop,
@@ -125,17 +125,12 @@ public final class Feed implements AutoCloseable {
       Loop loop,
       Network network,
       VerdictListener verdicts) {
-    return new Feed(
-        run(origin, run | Integer.MIN_VALUE, part, false),
-        settings,
-        phoneKey,
-        loop,
-        network,
-        verdicts);
+    return new Feed(run(origin, run, part), settings, phoneKey, loop, network, verdicts);
   }
 
-  private static Run run(Origin origin, int number, int part, boolean lasting) {
-    return new Run(origin.feed(number), origin, part, lasting);
+  private static Run run(Origin origin, int number, int part) {
+    int kind = origin.request() ? Integer.MIN_VALUE : 0;
+    return new Run(origin.feed(kind | (number & Integer.MAX_VALUE)), origin, part);
   }
 
   /** As the form below, for the source that is named after the feed's certificate. */

@@ -2,7 +2,9 @@ package throng.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.Origin;
 import throng.model.ClockSource;
@@ -58,12 +60,20 @@ final class FeedSession {
   /** The newest epoch that is known to take no more reports. */
   private volatile long closedThrough = Epochs.NONE;
 
-  /**
-   * One run of a feed.
-   *
-   * @param lasting false if it is for one JSON request
-   */
-  record Run(long id, Origin origin, int part, boolean lasting) {}
+  /** One run of a feed. */
+  record Run(long id, Origin origin, int part) {}
+
+  private final class Unpublished implements ProgressReporter.Declarations {
+    @Override
+    public List<Due> due(long until) {
+      return sentCounts.between(proxies.published(), until);
+    }
+
+    @Override
+    public List<Account> accounts(long until) {
+      return accumulator.accounts(proxies.published(), until);
+    }
+  }
 
   @SuppressWarnings("NullAway.Init") // The callbacks first run on the loop, after start().
   FeedSession(Run run, Settings settings, Loop loop, Network network, VerdictListener listener) {
@@ -80,7 +90,7 @@ final class FeedSession {
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
-    progressReporter = new ProgressReporter(feed, run.origin(), run.lasting(), loop, proxies);
+    progressReporter = new ProgressReporter(feed, run.origin(), new Unpublished(), loop, proxies);
     lateness = new LatenessReporter(feed, loop, proxies, this::review);
     loop.execute(this::start);
   }
@@ -222,15 +232,10 @@ final class FeedSession {
     boolean meant = !(feedClock && accumulator.abandoned());
     boolean done = over && meant;
     long epoch = feedClock ? Math.min(unreceipted, taken.position()) : sentCounts.open();
-    long until = done ? Long.MAX_VALUE : epoch;
     // Under the wall clock, a feed that never learned the time has no epoch to account for.
     boolean telling = feedClock || epoch != Epochs.NONE;
     if (telling) {
-      progressReporter.tell(
-          epoch,
-          done,
-          sentCounts.between(proxies.published(), until),
-          accumulator.accounts(proxies.published(), until));
+      progressReporter.tell(epoch, done);
     }
     if (answered && lateness.idle() && (!telling || !meant || progressReporter.finished())) {
       finished.complete(null);

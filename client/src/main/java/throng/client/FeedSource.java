@@ -54,7 +54,16 @@ public record FeedSource(@Nullable String name, int index, int parts) {
   }
 
   /** How a feed with a certificate names this on the wire. */
-  public Origin origin(String certificate, boolean declared) {
-    return new Origin(name == null ? certificate : name, certificate, parts, declared);
+  public Origin origin(String certificate) {
+    return new Origin(nameFor(certificate), certificate, parts, false, true);
+  }
+
+  /** As {@link #origin}, for a JSON request. */
+  public Origin originOfRequest(String certificate, boolean declared) {
+    return new Origin(nameFor(certificate), certificate, parts, true, declared);
+  }
+
+  private String nameFor(String certificate) {
+    return name == null ? certificate : name;
   }
 }

@@ -1,13 +1,13 @@
 package throng.client;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
-import throng.client.wire.Account.Square;
+import throng.client.wire.Account.Tile;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Rows;
 import throng.model.Box;
@@ -42,7 +42,22 @@ final class PartAccounts {
   private Rules rules;
   private @Nullable Grid grid;
 
-  private record Position(int latitude, int longitude) {}
+  private static final class TileRows {
+    final int latitude;
+    final int longitude;
+    long refused;
+    long backlog;
+
+    TileRows(Grid grid, int tile) {
+      Box box = grid.servedTileBox(tile);
+      latitude = Rows.units(grid.latitude(box.south() / 2.0 + box.north() / 2.0));
+      longitude = Rows.units(grid.longitude(box.west() / 2.0 + box.east() / 2.0));
+    }
+
+    Tile tile() {
+      return new Tile(latitude, longitude, refused, backlog);
+    }
+  }
 
   private static final class Range {
     long first = Long.MAX_VALUE;
@@ -61,29 +76,37 @@ final class PartAccounts {
   private static final class Entry {
     final Range arrivals = new Range();
     final Range times = new Range();
-    final Multiset<Position> squares = HashMultiset.create();
-    long sent;
+
+    /** By {@link Grid#globalTile}, since the service area may widen while the entry is open. */
+    final Map<Long, TileRows> tiles = new HashMap<>();
+
+    long received;
     long refused;
     long skipped;
     long delayed;
+    long silenceMillis;
     long holeMillis;
 
-    Account account(long epoch, int part) {
-      return new Account(
-          epoch,
-          part,
-          sent + refused + skipped,
-          refused,
-          skipped,
-          delayed,
-          arrivals.span(),
-          times.span(),
-          holeMillis,
-          squares.entrySet().stream().map(Entry::square).toList());
-    }
+    /** Null while it is out of date. The feed compares finished accounts many times a second. */
+    @Nullable Account made;
 
-    private static Square square(Multiset.Entry<Position> rows) {
-      return new Square(rows.getElement().latitude, rows.getElement().longitude, rows.getCount());
+    Account account(long epoch, int part) {
+      if (made == null) {
+        made =
+            new Account(
+                epoch,
+                part,
+                received,
+                refused,
+                skipped,
+                delayed,
+                arrivals.span(),
+                silenceMillis,
+                times.span(),
+                holeMillis,
+                tiles.values().stream().map(TileRows::tile).toList());
+      }
+      return made;
     }
   }
 
@@ -110,38 +133,39 @@ final class PartAccounts {
   }
 
   void sent(long arrivalMillis, long timeMillis) {
-    Entry entry = arrived(arrivalMillis);
-    entry.sent++;
+    Entry entry = arrived(arrivalMillis, timeMillis);
+    entry.received++;
     entry.delayed += arrivalMillis != NEVER && arrivalMillis - timeMillis > maxDelayMillis ? 1 : 0;
-    addTime(entry, timeMillis);
   }
 
-  /** A shed row shows that the part is alive. It is no loss of the part's own. */
-  void shed(long arrivalMillis, long timeMillis) {
-    addTime(arrived(arrivalMillis), timeMillis);
+  /** A row that is outside or shed is no loss of the part's, but shows that it is alive. */
+  void leftOut(long arrivalMillis, long timeMillis) {
+    arrived(arrivalMillis, timeMillis);
   }
 
   /**
    * Enters a row that was not sent.
    *
-   * @param timeMillis {@link #NEVER} if its time can't be believed
+   * @param lateMillis its time if it was refused as late, and otherwise {@link #NEVER}
    * @param latitude with {@code longitude}, as in {@link Rows}
    */
-  void refused(long arrivalMillis, long timeMillis, int latitude, int longitude) {
-    Entry entry = arrived(arrivalMillis);
-    entry.refused++;
-    if (timeMillis != NEVER) {
-      addTime(entry, timeMillis);
-    }
+  void refused(long arrivalMillis, long lateMillis, int latitude, int longitude) {
+    Entry entry = arrived(arrivalMillis, lateMillis);
+    boolean backlog = lateMillis != NEVER && newestTime - lateMillis <= maxDelayMillis;
+    entry.received++;
+    entry.delayed += backlog ? 1 : 0;
+    entry.refused += backlog ? 0 : 1;
     if (latitude != Rows.NO_POSITION) {
-      addSquare(entry, latitude, longitude);
+      place(entry, backlog, latitude, longitude);
     } else if (longitude != Rows.NOT_EVEN_ROUGHLY) {
-      addSquare(entry, Rows.roughLatitude(longitude), Rows.roughLongitude(longitude));
+      place(entry, backlog, Rows.roughLatitude(longitude), Rows.roughLongitude(longitude));
     }
   }
 
   void skipped(long arrivalMillis, long rows) {
-    arrived(arrivalMillis).skipped += rows;
+    Entry entry = arrived(arrivalMillis, NEVER);
+    entry.received += rows;
+    entry.skipped += rows;
   }
 
   /** The accounts of the epochs from one and before another. Earlier ones are forgotten. */
@@ -156,14 +180,28 @@ final class PartAccounts {
         .toList();
   }
 
-  private Entry arrived(long arrivalMillis) {
+  private Entry arrived(long arrivalMillis, long timeMillis) {
+    Entry entry;
     if (arrivalMillis == NEVER) {
       untimed = untimed == null ? new Entry() : untimed;
-      return untimed;
+      entry = untimed;
+    } else {
+      entry = entryAt(arrivalMillis);
+      entry.silenceMillis = Math.max(entry.silenceMillis, jump(entry.arrivals.last, arrivalMillis));
+      entry.arrivals.add(arrivalMillis);
     }
-    Entry entry = entryAt(arrivalMillis);
-    entry.arrivals.add(arrivalMillis);
+    if (timeMillis != NEVER) {
+      long time = arrivalMillis == NEVER ? timeMillis : Math.min(timeMillis, arrivalMillis);
+      entry.holeMillis = Math.max(entry.holeMillis, jump(newestTime, time));
+      entry.times.add(time);
+      newestTime = Math.max(newestTime, time);
+    }
+    entry.made = null;
     return entry;
+  }
+
+  private static long jump(long from, long to) {
+    return from == NEVER ? 0 : to - from;
   }
 
   private Entry entryAt(long millis) {
@@ -186,26 +224,22 @@ final class PartAccounts {
     return entry;
   }
 
-  private void addTime(Entry entry, long timeMillis) {
-    entry.times.add(timeMillis);
-    if (timeMillis > newestTime) {
-      long hole = newestTime == NEVER ? 0 : timeMillis - newestTime;
-      entry.holeMillis = Math.max(entry.holeMillis, hole);
-      newestTime = timeMillis;
-    }
-  }
-
-  private void addSquare(Entry entry, int latitude, int longitude) {
+  private void place(Entry entry, boolean backlog, int latitude, int longitude) {
     if (grid == null) {
       grid = parameters.grid(rules);
     }
     int tile =
         grid.nearestTile(
             grid.x(longitude / Grid.UNITS_PER_DEGREE), grid.y(latitude / Grid.UNITS_PER_DEGREE));
-    Box square = grid.patchBox(grid.quarterPatch(tile));
-    entry.squares.add(
-        new Position(
-            Rows.units(grid.latitude(square.south() / 2.0 + square.north() / 2.0)),
-            Rows.units(grid.longitude(square.west() / 2.0 + square.east() / 2.0))));
+    TileRows rows = entry.tiles.get(grid.globalTile(tile));
+    if (rows == null) {
+      if (entry.tiles.size() == Account.MAX_TILES) {
+        return;
+      }
+      rows = new TileRows(grid, tile);
+      entry.tiles.put(grid.globalTile(tile), rows);
+    }
+    rows.backlog += backlog ? 1 : 0;
+    rows.refused += backlog ? 0 : 1;
   }
 }

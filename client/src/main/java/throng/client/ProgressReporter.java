@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Due;
@@ -21,16 +22,26 @@ final class ProgressReporter {
   private final ProxyMetadata proxies;
   private final Set<String> informed = new HashSet<>();
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
-  private final boolean renews;
+  private final Declarations declarations;
   private Progress progress;
   private long toldAt = Long.MIN_VALUE / 2;
   private int calls;
 
-  /** One that {@code renews} also tells what has not changed, which a restarted proxy lacks. */
-  ProgressReporter(long feed, Origin origin, boolean renews, Loop loop, ProxyMetadata proxies) {
+  /** The revision of the last change that could not wait. */
+  private long changedIn;
+
+  /** What the feed has to declare for the epochs before one. */
+  interface Declarations {
+    List<Due> due(long until);
+
+    List<Account> accounts(long until);
+  }
+
+  ProgressReporter(
+      long feed, Origin origin, Declarations declarations, Loop loop, ProxyMetadata proxies) {
     this.loop = loop;
     this.proxies = proxies;
-    this.renews = renews;
+    this.declarations = declarations;
     progress = Progress.start(feed, origin);
   }
 
@@ -45,26 +56,37 @@ final class ProgressReporter {
         && (calls == 0 || proxies.all().stream().allMatch(this::informedOrSilent));
   }
 
-  void tell(long epoch, boolean done, List<Due> due, List<Account> accounts) {
+  /**
+   * Tells at once what is new of the epochs that the feed has passed. The open one changes with
+   * every row, so it waits for the next renewal, which also informs a proxy that has restarted.
+   */
+  void tell(long epoch, boolean done) {
+    // A request has all its rows at once, and its client resends them if its proxy dies.
+    boolean request = progress.origin().request();
+    long passed = done || request ? Long.MAX_VALUE : epoch;
     boolean changed =
         epoch != progress.epoch()
             || done != progress.done()
-            || !due.equals(progress.due())
-            || !accounts.equals(progress.accounts());
+            || !declarations.due(passed).equals(before(passed, progress.due(), Due::epoch))
+            || !declarations
+                .accounts(passed)
+                .equals(before(passed, progress.accounts(), Account::epoch));
     long renew = joined.isDone() ? RENEW_MILLIS : RENEW_MILLIS / 5;
+    if (!changed && (request || loop.elapsedMillis() - toldAt < renew)) {
+      return;
+    }
+    progress =
+        new Progress(
+            progress.feed(),
+            progress.revision() + 1,
+            epoch,
+            done,
+            progress.origin(),
+            declarations.due(Long.MAX_VALUE),
+            declarations.accounts(Long.MAX_VALUE));
     if (changed) {
       informed.clear();
-      progress =
-          new Progress(
-              progress.feed(),
-              progress.revision() + 1,
-              epoch,
-              done,
-              progress.origin(),
-              due,
-              accounts);
-    } else if (!renews || loop.elapsedMillis() - toldAt < renew) {
-      return;
+      changedIn = progress.revision();
     }
     Progress next = progress;
     toldAt = loop.elapsedMillis();
@@ -77,13 +99,17 @@ final class ProgressReporter {
     }
   }
 
+  private static <T> List<T> before(long epoch, List<T> told, ToLongFunction<T> epochOf) {
+    return told.stream().filter(each -> epochOf.applyAsLong(each) < epoch).toList();
+  }
+
   private boolean informedOrSilent(Node proxy) {
     return informed.contains(proxy.name()) || !proxies.answers(proxy);
   }
 
   private void heard(Node proxy, Progress told) {
     calls--;
-    if (told.revision() == progress.revision()) {
+    if (told.revision() >= changedIn) {
       informed.add(proxy.name());
     }
     List<Node> voters = proxies.all().stream().filter(Node::voter).toList();

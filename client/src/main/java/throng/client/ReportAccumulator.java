@@ -112,7 +112,7 @@ final class ReportAccumulator {
    * or why it is refused.
    *
    * @param future its epoch is too far ahead for the wall clock
-   * @param inside it is in the service area, and so in the feed's accounts
+   * @param inside it is in the service area
    */
   synchronized @Nullable Verdict add(
       long tag,
@@ -129,15 +129,13 @@ final class ReportAccumulator {
     }
     Verdict refusal =
         future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, speed, heading);
-    if (inside) {
-      long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
-      if (refusal == null) {
-        accounts.sent(arrival(believed), believed);
-      } else if (refusal == Verdict.OVERLOADED) {
-        accounts.shed(arrival(believed), believed);
-      } else {
-        accounts.refused(arrival(believed), believed, latitude, longitude);
-      }
+    long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
+    if (!inside || refusal == Verdict.OVERLOADED) {
+      accounts.leftOut(arrival(believed), believed);
+    } else if (refusal == null) {
+      accounts.sent(arrival(believed), believed);
+    } else {
+      accounts.refused(arrival(believed), believed, latitude, longitude);
     }
     return refusal;
   }

@@ -57,9 +57,12 @@ public final class SourceAdvice {
           "%s of the rows that it sent were not tallied. Check its links to the proxies."
               .formatted(share);
       case SILENT ->
-          ("no row has come for over %s. Start its feed, or run 'throng source retire %s' if it is"
+          ("its rows have stopped. Start its feed again, or run 'throng source retire %s' if it is"
                   + " gone for good.")
-              .formatted(maxDelay, source.name());
+              .formatted(source.name());
+      case HOLE ->
+          "its rows have a hole in time, so some phones are missing. That passes a carry later; if its producer pauses by design, raise carry, and allow for it with %s max-delay=TIME'."
+              .formatted(set);
       case NOT_STANDING ->
           ("%s of its reports are from phones that were not being counted. That passes once every"
                   + " phone has reported; if it lasts, raise carry with 'throng set carry=TIME'.")

@@ -12,6 +12,8 @@ public enum SourceRule {
   LOST,
   /** A part has had no row for longer than {@code max-delay}. */
   SILENT,
+  /** A part's rows have a hole in their times, in which phones' reports ran out. */
+  HOLE,
   /** Too many of a part's reports are from phones that had no standing report. */
   NOT_STANDING,
   /** Phones' reports run out before their next ones come. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Table;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ class DeclarationsTest {
   void everyProxyHearsOfEveryRowBeforeItsEpochIsSealed() {
     start(ClockSource.WALL);
     Feed feed = cluster.feed("edge", FeedSource.named("west").part(1, 2));
-    runTo(START + 500);
+    runTo(START + 1000);
     cluster.sendCrowd(feed, 10, START);
     cluster.send(feed, report("delayed", START - 24_900, LAT, LON));
     cluster.send(feed, report("late", START - 60_000, LAT, LON));
@@ -83,7 +84,7 @@ class DeclarationsTest {
 
     assertThat(heard.rowKeySet()).hasSize(3);
     for (Progress progress : heard.values()) {
-      assertThat(progress.origin()).isEqualTo(new Origin("west", "edge", 2, true));
+      assertThat(progress.origin()).isEqualTo(new Origin("west", "edge", 2, false, true));
       assertThat(progress.rowsOf(EPOCH)).as("with the one outside").isEqualTo(12);
       Account account = progress.accountsOf(EPOCH).get(0);
       assertThat(List.of(account.received(), account.refused(), account.skipped()))
@@ -91,13 +92,29 @@ class DeclarationsTest {
       assertThat(account.part()).isEqualTo(1);
       assertThat(account.delayed()).isEqualTo(1);
       assertThat(account.times()).isEqualTo(new Span(START - 60_000, START));
-      assertThat(account.arrivals().first()).isBetween(START + 300, START + 500);
-      assertThat(account.squares()).singleElement().matches(square -> square.rows() == 3);
-      Account.Square square = account.squares().get(0);
-      assertThat(square(square.latitude(), square.longitude()))
-          .isEqualTo(square(Rows.units(LAT), Rows.units(LON)));
+      assertThat(account.arrivals().first()).isBetween(START + 800, START + 1000);
+      assertThat(account.tiles()).singleElement().matches(tile -> tile.refused() == 3);
+      Account.Tile tile = account.tiles().get(0);
+      assertThat(tile(tile.latitude(), tile.longitude()))
+          .isEqualTo(tile(Rows.units(LAT), Rows.units(LON)));
     }
     assertThat(parcels).allMatch(each -> Parcel.source(each.feed()) == SourceNames.number("west"));
+  }
+
+  @Test
+  void aBacklogInOrderIsDelayedAndLeavesNoHole() {
+    start(ClockSource.WALL);
+    Feed feed = cluster.feed("edge");
+    runTo(START + 1000);
+    for (int age = 100; age >= 0; age--) {
+      cluster.send(feed, report("p" + age, START - age * 1000L, LAT, LON));
+    }
+    runTo(START + 2500);
+
+    Account open = account("proxy-0");
+    assertThat(List.of(open.received(), open.refused(), open.delayed(), open.holeMillis()))
+        .containsExactly(101L, 0L, 76L, 1000L);
+    assertThat(open.tiles()).singleElement().matches(tile -> tile.backlog() == 75);
   }
 
   @Test
@@ -107,7 +124,7 @@ class DeclarationsTest {
     runTo(START + 10_500);
 
     assertThat(account("proxy-0"))
-        .isEqualTo(new Account(EPOCH, 0, 0, 0, 0, 0, null, null, 0, List.of()));
+        .isEqualTo(new Account(EPOCH, 0, 0, 0, 0, 0, null, 0, null, 0, List.of()));
     assertThat(heard.values()).allMatch(each -> each.origin().source().equals("edge"));
   }
 
@@ -115,11 +132,11 @@ class DeclarationsTest {
   void aProxyThatRestartsHearsItAgain() {
     start(ClockSource.WALL);
     Feed feed = cluster.feed("edge");
-    runTo(START + 500);
+    runTo(START + 1000);
     cluster.sendCrowd(feed, 10, START);
     runTo(START + 10_200);
     heard.clear();
-    cluster.proxies.get(0).kill();
+    cluster.proxies.get(0).crash();
     cluster.proxies.get(0).restart();
     runTo(START + 12_000);
 
@@ -138,14 +155,14 @@ class DeclarationsTest {
 
     Span times = new Span(START + 1000, START + 8000);
     assertThat(account("proxy-0"))
-        .isEqualTo(new Account(EPOCH, 0, 21, 1, 0, 0, times, times, 7000, List.of()));
+        .isEqualTo(new Account(EPOCH, 0, 21, 1, 0, 0, times, 7000, times, 7000, List.of()));
   }
 
   @Test
   void aPoorFixSaysRoughlyWhereItIs() {
     start(ClockSource.WALL);
     Feed feed = cluster.feed("edge");
-    runTo(START + 500);
+    runTo(START + 1000);
     cluster.send(feed, new Report("p", START, 45.007, 10.016, 0, 0, 900));
     cluster.finish(feed);
 
@@ -156,29 +173,29 @@ class DeclarationsTest {
   }
 
   @Test
-  void aPartsJsonRequestsAddUpWhicheverProxyTheyReach() {
+  void everyProxyHearsOfEachJsonRequest() {
     start(ClockSource.WALL);
-    runTo(START + 500);
+    runTo(START + 1000);
     String declaration = "\"source\": \"west\", \"part\": \"1/3\", \"received\": 5,";
     Stream.of(0, 1).map(proxy -> post(proxy, declaration)).toList().forEach(world::await);
 
-    Account account = account("proxy-2");
-    assertThat(List.of(account.received(), account.refused(), account.skipped()))
-        .containsExactly(10L, 2L, 6L);
-    assertThat(account.part()).isEqualTo(1);
+    assertThat(heard.row("proxy-2").values())
+        .flatMap(progress -> progress.accountsOf(EPOCH))
+        .map(each -> List.of(each.part(), each.received(), each.refused(), each.skipped()))
+        .containsExactly(List.of(1, 5L, 1L, 3L), List.of(1, 5L, 1L, 3L));
     assertThat(heard.values())
-        .allMatch(each -> each.origin().equals(new Origin("west", "edge", 3, true)));
+        .allMatch(each -> each.origin().equals(new Origin("west", "edge", 3, true, true)));
   }
 
   @Test
   void aJsonRequestThatDeclaresNothingIsMarkedSo() {
     start(ClockSource.WALL);
-    runTo(START + 500);
+    runTo(START + 1000);
     world.await(post(0, ""));
 
     assertThat(heard.row("proxy-2").values())
         .singleElement()
-        .matches(each -> each.origin().equals(new Origin("edge", "edge", 1, false)));
+        .matches(each -> each.origin().equals(new Origin("edge", "edge", 0, true, false)));
   }
 
   @ParameterizedTest
@@ -218,13 +235,12 @@ class DeclarationsTest {
   private Account account(String proxy) {
     return heard.row(proxy).values().stream()
         .flatMap(progress -> progress.accountsOf(EPOCH).stream())
-        .reduce(Account::plus)
-        .orElseThrow();
+        .collect(MoreCollectors.onlyElement());
   }
 
-  private int square(int latitude, int longitude) {
+  private int tile(int latitude, int longitude) {
     Grid grid = cluster.parameters.grid(world.catalog().rulesAt(cluster.parameters, EPOCH));
-    return grid.quarterPatch(grid.tileOfCell(grid.cellAt(longitude, latitude)));
+    return grid.tileOfCell(grid.cellAt(longitude, latitude));
   }
 
   /** Sends one good report and one that can't be read. */

@@ -212,7 +212,7 @@ public final class ProxyCluster {
     Feed feed =
         Feed.forRequest(
             (int) context.random().nextLong(),
-            FeedSource.DEFAULT.part(0, 1).origin(name, false),
+            FeedSource.DEFAULT.originOfRequest(name, false),
             0,
             context.settings(),
             new byte[16],

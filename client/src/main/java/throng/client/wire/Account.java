@@ -3,8 +3,6 @@ package throng.client.wire;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.base.Preconditions;
-import com.google.common.collect.ImmutableList;
-import com.google.common.math.LongMath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +13,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param part its index; 0 if the run {@linkplain Origin#parts names none}
  * @param received all rows, but for those that are outside the service area, excluded or shed
- * @param refused those of them that were not sent: invalid, late, future, or with no fix
- * @param skipped those that the feed's caller passed over, such as a backlog
- * @param delayed those that were sent, but were older than the source's {@code max-delay}
- * @param arrivals when the first and last row came, shed ones included; null if none did
- * @param times the oldest and newest of those rows' own times, but for future and invalid ones
- * @param holeMillis the most by which a row was newer than all that this run had for the part
- * @param squares where the refused rows were, if they said
+ * @param refused those of them that are invalid or future, have no fix, or are late and no backlog
+ * @param skipped those that the feed's caller passed over
+ * @param delayed those that were sent though older than the source's {@code max-delay}, and the
+ *     <i>backlog</i>: late rows that are within {@code max-delay} of the part's newest so far
+ * @param arrivals when the first and last row of any kind came; null if none did
+ * @param silenceMillis the longest time between two of those arrivals
+ * @param times the oldest and newest of their own times, but for future and unreadable ones. A time
+ *     that is later than its arrival counts as its arrival.
+ * @param holeMillis the most by which a row was newer than all that this run had for the part, in
+ *     earlier epochs too
+ * @param tiles where the refused rows and the backlog were, as far as they say and the list has
+ *     room
  */
 public record Account(
     long epoch,
@@ -31,55 +34,31 @@ public record Account(
     long skipped,
     long delayed,
     @Nullable Span arrivals,
+    long silenceMillis,
     @Nullable Span times,
     long holeMillis,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Square> squares) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Tile> tiles) {
+  public static final int MAX_TILES = 4096;
 
   /** From one time to another, both included, in Unix milliseconds. */
   public record Span(long first, long last) {
     public Span {
       Preconditions.checkArgument(first <= last, "a span ends before it starts");
     }
-
-    static @Nullable Span around(@Nullable Span one, @Nullable Span other) {
-      if (one == null || other == null) {
-        return one == null ? other : one;
-      }
-      return new Span(Math.min(one.first, other.first), Math.max(one.last, other.last));
-    }
   }
 
-  /** Refused rows in the square of 4 by 4 tiles that holds a position, in 1e-7 degree. */
-  public record Square(int latitude, int longitude, long rows) {
-    public Square {
-      Preconditions.checkArgument(rows >= 0, "a square has a negative number of rows");
+  /** Rows that were not sent, in the tile that holds a position, in 1e-7 degree. */
+  public record Tile(int latitude, int longitude, long refused, long backlog) {
+    public Tile {
+      Preconditions.checkArgument((refused | backlog) >= 0, "a tile has a negative number");
     }
   }
 
   public Account {
     Preconditions.checkArgument(
-        (part | received | refused | skipped | delayed | holeMillis) >= 0,
+        (part | received | refused | skipped | delayed | silenceMillis | holeMillis) >= 0,
         "an account has a negative number");
-    squares = List.copyOf(squares);
-  }
-
-  /** The rows that were refused, skipped or delayed. */
-  public long unsound() {
-    return LongMath.saturatedAdd(refused, LongMath.saturatedAdd(skipped, delayed));
-  }
-
-  /** The part's account, when another run has held it in the same epoch. */
-  public Account plus(Account other) {
-    return new Account(
-        epoch,
-        part,
-        LongMath.saturatedAdd(received, other.received),
-        LongMath.saturatedAdd(refused, other.refused),
-        LongMath.saturatedAdd(skipped, other.skipped),
-        LongMath.saturatedAdd(delayed, other.delayed),
-        Span.around(arrivals, other.arrivals),
-        Span.around(times, other.times),
-        Math.max(holeMillis, other.holeMillis),
-        ImmutableList.<Square>builder().addAll(squares).addAll(other.squares).build());
+    Preconditions.checkArgument(tiles.size() <= MAX_TILES, "an account has too many tiles");
+    tiles = List.copyOf(tiles);
   }
 }

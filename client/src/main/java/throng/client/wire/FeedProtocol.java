@@ -79,13 +79,14 @@ public final class FeedProtocol {
   public record Due(long epoch, long rows) {}
 
   /**
-   * All that a run declares. It goes to every proxy, on each change and once a second, so it
+   * All that a run declares. It goes to every proxy, as it passes an epoch and once a second, so it
    * outlives any of them. It also moves the feed clock.
    *
    * @param revision rises with each change, since calls can overtake each other
    * @param epoch the run has passed all earlier epochs; under the feed clock, with every receipt
    * @param done it will send nothing more. That does not end its source.
-   * @param due for the epochs that it has passed, from the newest published
+   * @param due for each epoch from the newest published. One that it has not passed is as of the
+   *     last second.
    * @param accounts for the same epochs, and each part that it held in them
    */
   public record Progress(

@@ -9,10 +9,12 @@ import throng.model.SourceNames;
  * @param source its name, whose {@linkplain SourceNames#number number} starts the feed's id
  * @param certificate the name of the feed's
  * @param parts how many parts the source has; 0 if this run does not say which of them it is
+ * @param request the run is for one JSON request. Those of a source that name no part are one part.
  * @param declared false for a JSON request that does not say how many rows its client received. Its
  *     accounts are only what the proxy saw.
  */
-public record Origin(String source, String certificate, int parts, boolean declared) {
+public record Origin(
+    String source, String certificate, int parts, boolean request, boolean declared) {
   public static final int MAX_PARTS = 1024;
 
   public Origin {

@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedSource;
@@ -202,7 +204,7 @@ public final class JsonIntake implements Admission {
     Feed feed =
         Feed.forRequest(
             nextRun(),
-            source.origin(certificate(request), received != null),
+            source.originOfRequest(certificate(request), received != null),
             source.index(),
             context.settings(),
             phoneKey,
@@ -238,7 +240,9 @@ public final class JsonIntake implements Admission {
   }
 
   private static void offer(Feed feed, List<Row> rows, List<Answer> answers) {
-    for (int tag = 0; tag < rows.size(); tag++) {
+    // In any other order, a body's times would seem to have holes.
+    Comparator<Integer> byTime = Comparator.comparingLong(tag -> rows.get(tag).timeMillis());
+    for (int tag : IntStream.range(0, rows.size()).boxed().sorted(byTime).toList()) {
       Row row = rows.get(tag);
       Report report = row.report();
       if (report == null) {

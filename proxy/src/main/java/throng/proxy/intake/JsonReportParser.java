@@ -46,12 +46,16 @@ final class JsonReportParser {
    *     if it does not say
    */
   record Declaration(FeedSource source, @Nullable Long received) {
-    /** Requests can't be told apart by their runs, so those that name no part are one. */
-    static final Declaration NONE = new Declaration(FeedSource.DEFAULT.part(0, 1), null);
+    static final Declaration NONE = new Declaration(FeedSource.DEFAULT, null);
   }
 
   /** A report, unless it is invalid, and what is wrong with it, if anything. */
-  record Row(@Nullable Report report, String problem) {}
+  record Row(@Nullable Report report, String problem) {
+    /** An invalid report has no time, and comes first. */
+    long timeMillis() {
+      return report == null ? Long.MIN_VALUE : report.timeMillis();
+    }
+  }
 
   private static final Body TOO_LARGE =
       new Body(
@@ -92,7 +96,7 @@ final class JsonReportParser {
   private static Declaration declaration(JsonNode body, int reports) {
     FeedSource source =
         body.hasNonNull("source") ? FeedSource.named(text(body, "source")) : FeedSource.DEFAULT;
-    source = body.hasNonNull("part") ? source.part(text(body, "part")) : source.part(0, 1);
+    source = body.hasNonNull("part") ? source.part(text(body, "part")) : source;
     if (!body.hasNonNull("received")) {
       return new Declaration(source, null);
     }

@@ -81,7 +81,7 @@ final class ModelFeed {
             epoch,
             Math.min(epoch + 1, diedIn),
             closedIn < epoch,
-            new Origin("s" + source, String.valueOf(certificate), 0, true),
+            new Origin("s" + source, String.valueOf(certificate), 0, false, true),
             due,
             List.of()));
   }

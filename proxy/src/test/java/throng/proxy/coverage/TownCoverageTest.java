@@ -136,7 +136,7 @@ class TownCoverageTest extends TwoTowns {
 
   @Test
   void aFeedThatLosesAFewReportsIsNotShortOfAllWhoSwitchOff() {
-    Origin origin = FeedSource.DEFAULT.origin("east", true);
+    Origin origin = FeedSource.DEFAULT.origin("east");
     NodeContext context = cluster.world.client("east", Role.FEED).context();
     start(
         new Feed(
@@ -347,7 +347,7 @@ class TownCoverageTest extends TwoTowns {
     long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
     for (SimMachine<?> proxy : cluster.proxies) {
       LongStream.rangeClosed(1, FeedLeases.MAX_FEEDS)
-          .mapToObj(feed -> new Origin("s" + feed, "s" + feed, 0, true))
+          .mapToObj(feed -> new Origin("s" + feed, "s" + feed, 0, false, true))
           .map(origin -> new Progress(origin.feed(0), 1, epoch, true, origin, List.of(), List.of()))
           .map(closed -> network.call(proxy.node(), FeedProtocol.PROGRESS, closed, 5000))
           .toList()

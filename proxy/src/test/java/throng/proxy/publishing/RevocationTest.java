@@ -210,7 +210,7 @@ class RevocationTest {
     ProxyCluster replay = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
     Network edge = replay.world.client("edge", Role.FEED).network();
     replay.proxies.forEach(SimMachine::restart);
-    Origin origin = new Origin("feed", "feed", 0, true);
+    Origin origin = new Origin("feed", "feed", 0, false, true);
     FeedProtocol.Progress farAhead =
         new FeedProtocol.Progress(
             origin.feed(1), 1, 190_000_000, true, origin, List.of(), List.of());
