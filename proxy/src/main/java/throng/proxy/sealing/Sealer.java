@@ -21,13 +21,8 @@ import throng.model.Parameters;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
-import throng.proxy.catalog.Geography;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
-import throng.proxy.coverage.LastMemory;
-import throng.proxy.coverage.MissingPhones;
-import throng.proxy.coverage.StoredCrowds;
-import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -70,9 +65,7 @@ public final class Sealer {
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private final LeaderCheck leaderCheck;
-  private final GeographyCache geographies;
-  private final HoldbackSecret secret;
-  private final StoredCrowds crowds;
+  private final Releases releases;
 
   private @Nullable Attempts attempts;
   private boolean busy;
@@ -95,9 +88,7 @@ public final class Sealer {
     this.ledgerClient = ledgerClient;
     this.reconciler = reconciler;
     this.leaderCheck = leaderCheck;
-    this.geographies = geographies;
-    this.secret = secret;
-    crowds = new StoredCrowds(context);
+    releases = new Releases(context, peers, geographies, secret);
     loop = context.loop();
     parameters = context.settings().parameters();
   }
@@ -271,13 +262,10 @@ public final class Sealer {
     current.tasks = tasks;
     Set<String> talliers = tasks.stream().map(Task::proxy).collect(Collectors.toSet());
     CompletableFuture<Set<BadLink>> united = unite(current, draft, plan);
-    CompletableFuture<Geography> geography =
-        geographies.get(draft.rules(), draft.catalog().version());
     return current
         .relyingOn(
             talliers, Futures.all(tasks.stream().map(task -> tally(current, draft, task)).toList()))
-        .thenCompose(
-            replies -> CompletableFuture.allOf(united, geography).thenApply(done -> replies))
+        .thenCompose(replies -> united.thenApply(done -> replies))
         .thenCompose(
             replies -> {
               Set<String> unheard = new HashSet<>(survey.silent());
@@ -295,19 +283,15 @@ public final class Sealer {
                 return getAround(current, draft, plan, badLinks).thenApply(done -> false);
               }
               TalliedEpoch tallied = TalliedEpoch.of(plan, tasks, replies);
-              if (tallied.onlyNotices()
-                  || (!plan.hasReports() && !draft.carriesEnough(tallied.phones()))) {
-                return decide(draft.before(), draft.gap(survey.inventories()));
-              }
-              CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);
-              MissingPhones missing =
-                  new MissingPhones(
-                      draft, memory, survey.inventories(), tallied, survey.reach(unheard));
-              ReleaseBuilder builder =
-                  new ReleaseBuilder(
-                      loop, peers, draft, geography.join(), tallied, missing, secret);
               return current
-                  .relyingOn(talliers, builder.build(cloakers(current, tallied)))
+                  .relyingOn(
+                      talliers,
+                      releases.build(
+                          draft,
+                          survey.inventories(),
+                          tallied,
+                          survey.reach(unheard),
+                          cloakers(current, tallied)))
                   .thenCompose(release -> decide(draft.before(), release));
             });
   }

@@ -48,6 +48,11 @@ public record TalliedEpoch(
     return shards.stream().mapToLong(Decision.Shard::phones).sum();
   }
 
+  /** Whether the epoch has parcels of its own, and not just the reports that it carries. */
+  boolean hasReports() {
+    return shards.stream().anyMatch(shard -> shard.parcels() != Decision.NONE);
+  }
+
   /** Whether it has only notices of refused reports, and counts nobody. */
   boolean onlyNotices() {
     return phones() == 0

@@ -1,0 +1,62 @@
+package throng.proxy.sealing;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.proxy.catalog.GeographyCache;
+import throng.proxy.coverage.LastMemory;
+import throng.proxy.coverage.MissingPhones;
+import throng.proxy.coverage.StoredCrowds;
+import throng.proxy.decisions.CoverageMemory;
+import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.wire.ProxyProtocol.Inventory;
+
+/**
+ * Turns an epoch's tallies into its release. Several attempts, on several proxies, may do that at
+ * once, so it must change nothing: only the ledger's decision does.
+ */
+final class Releases {
+  private final Loop loop;
+  private final PeerClient peers;
+  private final GeographyCache geographies;
+  private final HoldbackSecret secret;
+  private final StoredCrowds crowds;
+
+  Releases(
+      NodeContext context, PeerClient peers, GeographyCache geographies, HoldbackSecret secret) {
+    this.peers = peers;
+    this.geographies = geographies;
+    this.secret = secret;
+    crowds = new StoredCrowds(context);
+    loop = context.loop();
+  }
+
+  /**
+   * Gives the release, which is a gap if the tallies count too few.
+   *
+   * @param reach the share of a feed's reports that must have reached the tallies
+   * @param cloakers the proxies that may cloak, best first
+   */
+  CompletableFuture<Release> build(
+      EpochDraft draft,
+      Collection<Inventory> inventories,
+      TalliedEpoch tallied,
+      double reach,
+      List<String> cloakers) {
+    if (tallied.onlyNotices()
+        || (!tallied.hasReports() && !draft.carriesEnough(tallied.phones()))) {
+      return CompletableFuture.completedFuture(draft.gap(inventories));
+    }
+    CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);
+    MissingPhones missing = new MissingPhones(draft, memory, inventories, tallied, reach);
+    return geographies
+        .get(draft.rules(), draft.catalog().version())
+        .thenCompose(
+            geography ->
+                new ReleaseBuilder(loop, peers, draft, geography, tallied, missing, secret)
+                    .build(cloakers));
+  }
+}
