@@ -68,6 +68,22 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{}', value: 1}]
 
+  - name: a source that stays silent pages with its name and the remedy, across a change of leader
+    interval: 10s
+    input_series:
+      - {series: 'throng_ledger_leader{instance="p1"}', values: 1x3 0x8}
+      - {series: 'throng_ledger_leader{instance="p2"}', values: 0x3 1x8}
+      - {series: 'throng_source_failing{instance="p1", source="west", rule="silent", remedy="Start it."}', values: 1x12}
+      - {series: 'throng_source_failing{instance="p2", source="west", rule="silent", remedy="Start it."}', values: 1x12}
+      - {series: 'throng_source_failing{instance="p2", source="east", rule="settling", remedy="Wait."}', values: 1x12}
+    alert_rule_test:
+      - {eval_time: 50s, alertname: ThrongSourceIncomplete, exp_alerts: []}
+      - eval_time: 70s
+        alertname: ThrongSourceIncomplete
+        exp_alerts:
+          - exp_labels: {severity: page, source: west, rule: silent, remedy: Start it.}
+            exp_annotations: {summary: Source west is not complete (silent). Start it.}
+
   - name: a coverage that stays unknown pages
     interval: 1m
     input_series:

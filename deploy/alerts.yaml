@@ -64,13 +64,22 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The proxies take only some of the phones. Add proxies, or memory.
+      - alert: ThrongSourceIncomplete
+        # Settling ends by itself, and a source that declares nothing may be meant to.
+        expr: >
+          max by (source, rule, remedy)
+          (throng_source_failing{rule!~"settling|undeclared"} and on(instance) throng_ledger_leader == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Source {{ $labels.source }} is not complete ({{ $labels.rule }}). {{ $labels.remedy }}"
       - alert: ThrongCoverageLow
         # A gap gives 0, and other alerts are for those. Unknown gives NaN, which differs from itself.
         expr: (0 < throng_coverage < 0.99 or throng_coverage != throng_coverage) and on(instance) throng_ledger_leader == 1
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: Counts are short, or may be. A feed has fallen silent, or proxies are cut off.
+          summary: "Counts are short, or may be; 'throng source list' says why."
       - alert: ThrongCountsFailing
         expr: >
           sum(rate(throng_gateway_requests_total{status=~"5.."}[5m]))

@@ -20,13 +20,13 @@ public final class SourceAdvice {
   public static String line(SourceStatus source, SourceRule rule) {
     List<Failure> failures = source.failures(rule);
     double worst = failures.stream().mapToDouble(Failure::share).max().orElse(Double.NaN);
-    return "source %s %s (%s%s): %s"
+    return "source %s %s (%s%s): %s. %s"
         .formatted(
             source.name(),
             source.complete() == null ? "is not known to be complete" : "is not complete",
             rule.word(),
             parts(source, failures),
-            explain(source, rule, Double.isNaN(worst) ? "too many" : percent(worst)));
+            finding(source, rule, Double.isNaN(worst) ? "too many" : percent(worst)), remedy(source.name(), rule));
   }
 
   private static String parts(SourceStatus source, List<Failure> failures) {
@@ -41,47 +41,44 @@ public final class SourceAdvice {
     return parts.isEmpty() ? "" : ", part " + String.join(" and ", parts);
   }
 
-  private static String explain(SourceStatus source, SourceRule rule, String share) {
+  private static String finding(SourceStatus source, SourceRule rule, String share) {
     String maxDelay = Durations.text(source.maxDelayMillis());
-    String set = "'throng source set " + source.name();
     return switch (rule) {
-      case REFUSED ->
-          ("%s of its rows were refused or skipped. Look at their verdicts, and mend the rows that"
-                  + " are invalid, late, future or have no fix.")
-              .formatted(share);
-      case DELAYED ->
-          ("%s of its rows were over %s old when they came. Let the feed catch up, check its"
-                  + " phones' clocks, or allow for it with %s max-delay=TIME'.")
-              .formatted(share, maxDelay, set);
-      case LOST ->
-          "%s of the rows that it sent were not tallied. Check its links to the proxies."
-              .formatted(share);
-      case SILENT ->
-          ("its rows have stopped. Start its feed again, or run 'throng source retire %s' if it is"
-                  + " gone for good.")
-              .formatted(source.name());
-      case HOLE ->
-          "its rows have a hole in time, so some phones are missing. That passes a carry later; if its producer pauses by design, raise carry, and allow for it with %s max-delay=TIME'."
-              .formatted(set);
-      case NOT_STANDING ->
-          ("%s of its reports are from phones that were not being counted. That passes once every"
-                  + " phone has reported; if it lasts, raise carry with 'throng set carry=TIME'.")
-              .formatted(share);
+      case REFUSED -> share + " of its rows were refused or skipped";
+      case DELAYED -> "its rows come late, and max-delay is " + maxDelay;
+      case LOST -> "rows that it sent were not tallied";
+      case SILENT -> "its rows have stopped";
+      case HOLE -> "its rows have a hole in time";
+      case NOT_STANDING -> share + " of its reports are from phones that were not being counted";
       case CARRY_TOO_SHORT ->
-          ("its phones report less often than carry allows for, so %s of them are missing. Raise"
-                  + " carry with 'throng set carry=TIME'.")
-              .formatted(share);
-      case MIN_PHONES ->
-          ("it has about %d phones, which is under its min-phones. Look for a loss upstream, or"
-                  + " lower the limit with %s min-phones=N'.")
-              .formatted(source.phones(), set);
-      case SHED ->
-          "the proxies are overloaded, and have shed some of its phones. Add proxies, or memory.";
-      case TABLE_LOST ->
-          "the proxies have lost some phones' last reports. That passes a carry after they are well.";
-      case SETTLING -> "it has been sound for less than a carry. Wait.";
-      case UNDECLARED ->
-          "it does not say how many reports it received. Add \"received\" to its JSON bodies.";
+          "its phones report less often than carry allows for, so " + share + " of them are missing";
+      case MIN_PHONES -> "it has about " + source.phones() + " phones, which is too few";
+      case SHED -> "the proxies are overloaded, and have shed some of its phones";
+      case TABLE_LOST -> "the proxies have lost some phones' last reports";
+      case SETTLING -> "it has been sound for less than a carry";
+      case UNDECLARED -> "it does not say how many reports it received";
+    };
+  }
+
+  /** What the operator can do about a rule. It holds no figure, so it can be a metric's label. */
+  public static String remedy(String source, SourceRule rule) {
+    String set = "'throng source set " + source;
+    return switch (rule) {
+      case REFUSED -> "Mend the rows whose verdict is invalid, late or future, or that have no fix.";
+      case DELAYED ->
+          "Let the feed catch up, check its clocks, or raise carry and run " + set + " max-delay=TIME'.";
+      case LOST -> "Check the feed's links to the proxies.";
+      case SILENT ->
+          "Start its feed again, or run 'throng source retire " + source + "' if it is gone for good.";
+      case HOLE ->
+          "Wait a carry. If it sends in batches, raise carry and run " + set + " max-delay=TIME'.";
+      case NOT_STANDING ->
+          "That passes once every phone has reported. If it lasts, run 'throng set carry=TIME'.";
+      case CARRY_TOO_SHORT -> "Raise carry with 'throng set carry=TIME'.";
+      case MIN_PHONES -> "Look for a loss upstream, or run " + set + " min-phones=N'.";
+      case SHED -> "Add proxies, or memory.";
+      case TABLE_LOST, SETTLING -> "Wait a carry.";
+      case UNDECLARED -> "Add 'received' to its JSON bodies.";
     };
   }
 

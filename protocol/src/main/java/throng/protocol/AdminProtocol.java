@@ -1,5 +1,7 @@
 package throng.protocol;
 
+import throng.model.SourceStatus;
+import java.util.List;
 import throng.model.Catalog;
 import throng.model.Role;
 import throng.net.rpc.Empty;
@@ -48,6 +50,12 @@ public final class AdminProtocol {
    */
   public static final RpcMethod<Empty, Time> ACCEPT_CLOCKS =
       RpcMethod.of(23, "accept-clocks", Empty.class, Time.class, Role.OPERATOR);
+
+  /** How each source stood in the newest epoch that a proxy knows to be decided, by name. */
+  public record Sources(List<SourceStatus> sources) {}
+
+  public static final RpcMethod<Empty, Sources> SOURCES =
+      RpcMethod.of(24, "sources", Empty.class, Sources.class, Role.OPERATOR);
 
   private AdminProtocol() {}
 }

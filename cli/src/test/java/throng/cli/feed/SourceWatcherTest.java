@@ -35,7 +35,7 @@ class SourceWatcherTest {
 
     assertThat(notes).hasSize(2).endsWith("source west is complete");
     assertThat(notes.get(0))
-        .startsWith("source west is not complete (delayed, part 1/2): 20% of its rows")
+        .startsWith("source west is not complete (delayed, part 1/2): its rows come late")
         .contains("throng source set west max-delay=");
     assertThatNoException().isThrownBy(watcher::check);
   }
@@ -44,7 +44,7 @@ class SourceWatcherTest {
   void phonesThatNeverComeBackAreToldOnceTheStartIsOver() {
     hear(START_EPOCHS + 2, failure(SourceRule.NOT_STANDING, 1));
 
-    assertThat(notes).singleElement().asString().contains("not-standing", "raise carry");
+    assertThat(notes).singleElement().asString().contains("not-standing", "100% of its reports", "set carry=");
   }
 
   @Test
