@@ -53,12 +53,9 @@ final class SetCommand extends ClusterCommand {
   }
 
   private static Function<RuleChange, RuleChange> edit(String assignment) {
-    int equals = assignment.indexOf('=');
-    if (equals < 0) {
-      throw new IllegalArgumentException("'" + assignment + "' is not NAME=VALUE, such as k=30");
-    }
-    String name = assignment.substring(0, equals).strip();
-    String value = assignment.substring(equals + 1).strip();
+    Assignment setting = Assignment.parse(assignment, "k=30");
+    String name = setting.name();
+    String value = setting.value();
     return switch (name) {
       case "bbox" -> {
         Bounds bounds = Values.bounds(value);

@@ -47,6 +47,7 @@ import throng.model.Durations;
       CountCommand.class,
       DumpCommand.class,
       SetCommand.class,
+      SourceCommands.class,
       PlaceCommands.class,
       KeyCommands.class,
       NodeCommands.class,
