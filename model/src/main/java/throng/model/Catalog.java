@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -26,6 +27,7 @@ import java.util.Set;
  * @param changes of the parameters, in order of time. One that was replaced before its hour began
  *     stays, before its replacement, so that a catalog shows all that it came from. An hour's first
  *     repeats the values that held before.
+ * @param parts all that was added from version 5 of the format
  */
 public record Catalog(
     long version,
@@ -35,12 +37,16 @@ public record Catalog(
     List<String> revoked,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Gap> gaps,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<RuleChange> changes) {
+        List<RuleChange> changes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) CatalogParts parts) {
   /** The version that a cluster is created with. It is in the settings, and never published. */
   public static final long FIRST_VERSION = 1;
 
-  /** Version 2 adds {@code gaps}, and version 3 {@code changes} and a place's least stay. */
-  private static final Format FORMAT = new Format("catalog", "THCA", 1, 3);
+  /**
+   * Version 2 adds {@code gaps}, version 3 {@code changes} and a place's least stay, and version 5
+   * {@code parts}. There is no version 4.
+   */
+  private static final Format FORMAT = new Format("catalog", "THCA", 1, 5);
 
   public Catalog {
     nodes = List.copyOf(nodes);
@@ -49,9 +55,23 @@ public record Catalog(
     revoked = List.copyOf(revoked);
     gaps = List.copyOf(gaps);
     changes = List.copyOf(changes);
+    // JSON leaves them out when there are none.
+    parts = Objects.requireNonNullElse(parts, CatalogParts.NONE);
   }
 
-  /** A catalog with no gap and no change. */
+  /** A catalog with no parts. */
+  public Catalog(
+      long version,
+      List<Node> nodes,
+      List<Place> places,
+      List<PartnerKey> keys,
+      List<String> revoked,
+      List<Gap> gaps,
+      List<RuleChange> changes) {
+    this(version, nodes, places, keys, revoked, gaps, changes, CatalogParts.NONE);
+  }
+
+  /** A catalog with no gap, no change and no parts. */
   public Catalog(
       long version,
       List<Node> nodes,
@@ -59,6 +79,16 @@ public record Catalog(
       List<PartnerKey> keys,
       List<String> revoked) {
     this(version, nodes, places, keys, revoked, List.of(), List.of());
+  }
+
+  public <T> T get(CatalogPart<T> part) {
+    return parts.get(part);
+  }
+
+  /** At the same version. */
+  public <T> Catalog with(CatalogPart<T> part, T value) {
+    return new Catalog(
+        version, nodes, places, keys, revoked, gaps, changes, parts.with(part, value));
   }
 
   /** Whether this is a later version than the first. */
@@ -119,7 +149,7 @@ public record Catalog(
 
   /** This with the places and the changes of another. */
   public Catalog withRulesOf(Catalog other) {
-    return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes);
+    return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes, parts);
   }
 
   /** The first version, as far as this one tells: with only the places that were always there. */
@@ -131,7 +161,7 @@ public record Catalog(
             .toList();
     return version == FIRST_VERSION
         ? this
-        : new Catalog(FIRST_VERSION, nodes, first, keys, revoked);
+        : new Catalog(FIRST_VERSION, nodes, first, keys, revoked, List.of(), List.of(), parts);
   }
 
   /** Whether this gives an epoch up to {@code last} other rules or places than another does. */
@@ -141,11 +171,11 @@ public record Catalog(
             && placesThrough(epochs.slot(last)).equals(other.placesThrough(epochs.slot(last))));
   }
 
-  private List<RuleChange> changesThrough(long epoch) {
+  List<RuleChange> changesThrough(long epoch) {
     return standing(changes).stream().filter(change -> change.from() <= epoch).toList();
   }
 
-  private List<Place> placesThrough(long slot) {
+  List<Place> placesThrough(long slot) {
     return places.stream()
         .filter(place -> place.fromSlot() <= slot)
         .map(place -> place.untilSlot() <= slot ? place : place.retiredAt(Place.FOREVER))
@@ -153,7 +183,7 @@ public record Catalog(
   }
 
   private Catalog withChanges(List<RuleChange> others) {
-    return new Catalog(version, nodes, places, keys, revoked, gaps, others);
+    return new Catalog(version, nodes, places, keys, revoked, gaps, others, parts);
   }
 
   private boolean hasOrRemoved(Node old) {
@@ -176,7 +206,7 @@ public record Catalog(
   }
 
   public Catalog withVersion(long other) {
-    return new Catalog(other, nodes, places, keys, revoked, gaps, changes);
+    return new Catalog(other, nodes, places, keys, revoked, gaps, changes, parts);
   }
 
   /** The epochs of all declared gaps. */
@@ -223,11 +253,17 @@ public record Catalog(
     return changeAt(parameters, epoch).retentionMillis();
   }
 
-  /** In the oldest version that can hold it, so that nodes yet to be upgraded can read it. */
+  /** In the oldest version that can hold it, so that one of an earlier release keeps its bytes. */
   public byte[] encode() {
+    return FORMAT.wrap(new Output().bytes(Json.write(this)).toByteArray(), oldestFormat());
+  }
+
+  private int oldestFormat() {
+    if (!parts.equals(CatalogParts.NONE)) {
+      return FORMAT.current();
+    }
     boolean stays = places.stream().anyMatch(place -> place.minStayMillis() != 0);
-    int format = stays || !changes.isEmpty() ? 3 : !gaps.isEmpty() ? 2 : 1;
-    return FORMAT.wrap(new Output().bytes(Json.write(this)).toByteArray(), format);
+    return stays || !changes.isEmpty() ? 3 : !gaps.isEmpty() ? 2 : 1;
   }
 
   public static Catalog decode(byte[] bytes) {

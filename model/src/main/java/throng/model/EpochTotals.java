@@ -5,7 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Manifest} says of its epoch as a whole, beside the blocks, in either version. */
 public sealed interface EpochTotals {
+  /** The estimator that this release names in its manifests. */
+  int CURRENT_ESTIMATOR = 1;
+
   Rules rules(Parameters parameters);
+
+  ManifestParts parts();
+
+  /** The version of the estimator that answers for the epoch; 0 for those of 0.4.0 and before. */
+  default int estimator() {
+    return parts().get(ManifestPart.ESTIMATOR).orElse(0);
+  }
 
   /** The rest object's weight, or 0 if there is none. */
   int restWeight();
@@ -41,6 +51,11 @@ public sealed interface EpochTotals {
     }
 
     @Override
+    public ManifestParts parts() {
+      return ManifestParts.NONE;
+    }
+
+    @Override
     public int restWeight() {
       return rest == null ? 0 : rest.weight();
     }
@@ -64,8 +79,28 @@ public sealed interface EpochTotals {
    * @param releasingTiles how many tiles have an object in the epoch's blocks
    */
   record V2(
-      Rules rules, int secretVersion, int restWeight, int releasingTiles, EpochCoverage coverage)
+      Rules rules,
+      int secretVersion,
+      int restWeight,
+      int releasingTiles,
+      EpochCoverage coverage,
+      ManifestParts parts)
       implements EpochTotals {
+    /** With no parts, as before version 5. */
+    public V2(
+        Rules rules,
+        int secretVersion,
+        int restWeight,
+        int releasingTiles,
+        EpochCoverage coverage) {
+      this(rules, secretVersion, restWeight, releasingTiles, coverage, ManifestParts.NONE);
+    }
+
+    public <T> V2 with(ManifestPart<T> part, T value) {
+      return new V2(
+          rules, secretVersion, restWeight, releasingTiles, coverage, parts.with(part, value));
+    }
+
     /** The totals of an epoch that no report reached. */
     public static V2 ofGap(Rules rules) {
       return new V2(rules, 0, 0, 0, new EpochCoverage(EpochCoverage.WHOLE, 0, List.of()));

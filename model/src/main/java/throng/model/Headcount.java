@@ -20,7 +20,7 @@ public record Headcount(long epoch, long phones) {
     out.signed(epoch).signed(phones);
   }
 
-  static Headcount read(Input in) {
+  public static Headcount read(Input in) {
     return new Headcount(in.signed(), in.signed());
   }
 }

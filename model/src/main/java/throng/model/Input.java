@@ -39,9 +39,18 @@ public final class Input {
     return (int) value;
   }
 
+  /** Reads an int that is not negative. */
+  public int count() {
+    return upTo(Integer.MAX_VALUE);
+  }
+
+  public double decimal() {
+    return Double.longBitsToDouble(Long.reverse(unsigned()));
+  }
+
   /** Reads the length of a list whose items take a byte or more each. */
   public int length() {
-    int length = upTo(Integer.MAX_VALUE);
+    int length = count();
     if (length > remaining()) {
       throw FormatException.corrupt("a list is cut short");
     }

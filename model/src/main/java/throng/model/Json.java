@@ -37,7 +37,7 @@ public final class Json {
       }
       return value;
     } catch (IOException e) {
-      throw FormatException.corrupt("not a " + type.getSimpleName() + ": " + e.getMessage());
+      throw FormatException.within(e, "not a " + type.getSimpleName());
     }
   }
 }

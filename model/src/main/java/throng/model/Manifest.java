@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import throng.model.legacy.LegacyManifests;
 
 /**
  * What was decided for one epoch. Manifests form a chain, so the newest signature vouches for every
@@ -29,10 +30,7 @@ public record Manifest(
     long expiredBefore,
     Headcount headcount,
     Encoding encoding) {
-  private static final Format FORMAT = new Format("manifest", "THMA", 1, 4);
-
-  /** The version of a manifest whose coverage is {@linkplain EpochCoverage#fine fine}. */
-  private static final int FINE = 4;
+  private static final Format FORMAT = new Format("manifest", "THMA", 1, 5);
 
   /** Bytes that are never changed, with their digest. */
   public static final class Encoding {
@@ -64,7 +62,6 @@ public record Manifest(
     blocks = ImmutableSortedMap.copyOf(blocks);
   }
 
-  /** A new manifest. Its format has the lowest version that has its rules and its coverage. */
   public static Manifest of(
       long epoch,
       ManifestId parent,
@@ -91,10 +88,11 @@ public record Manifest(
     }
     totals.rules().write(out);
     out.unsigned(totals.secretVersion()).unsigned(totals.restWeight());
-    totals.coverage().write(out.unsigned(totals.releasingTiles()));
+    out.unsigned(totals.releasingTiles()).unsigned(totals.coverage().fine() ? 1 : 0);
+    totals.coverage().write(out);
+    totals.parts().write(out, ManifestParts.NONE);
     headcount.write(out.signed(expiredBefore));
-    int version = totals.coverage().fine() ? FINE : Math.max(2, totals.rules().version());
-    return decode(FORMAT.wrap(out.toByteArray(), version));
+    return decode(FORMAT.wrap(out.toByteArray()));
   }
 
   public ManifestId id() {
@@ -132,44 +130,46 @@ public record Manifest(
 
   /** It keeps {@code bytes}, so the caller must not change them. */
   public static Manifest decode(byte[] bytes) {
-    return FORMAT.readVersioned(bytes, (in, version) -> read(in, version, new Encoding(bytes)));
+    Encoding encoding = new Encoding(bytes);
+    return FORMAT.readVersioned(
+        bytes,
+        (in, version) ->
+            version <= LegacyManifests.NEWEST
+                ? LegacyManifests.read(in, version, encoding)
+                : read(in, encoding));
   }
 
-  private static Manifest read(Input in, int version, Encoding encoding) {
+  private static Manifest read(Input in, Encoding encoding) {
     long epoch = in.signed();
-    long previous = in.signed();
-    Digest previousDigest = Digest.read(in);
+    ManifestId parent = ManifestId.read(in);
+    SortedMap<Integer, Digest> blocks = readBlocks(in);
+    EpochTotals totals =
+        new EpochTotals.V2(
+            Rules.read(in),
+            in.count(),
+            in.count(),
+            in.count(),
+            EpochCoverage.read(in, in.upTo(1) == 1),
+            ManifestParts.read(in, ManifestParts.NONE));
+    return new Manifest(
+        epoch,
+        parent.epoch(),
+        parent.digest(),
+        blocks,
+        totals,
+        in.signed(),
+        Headcount.read(in),
+        encoding);
+  }
+
+  /** The blocks' digests, as they are laid out from version 2. */
+  public static SortedMap<Integer, Digest> readBlocks(Input in) {
     SortedMap<Integer, Digest> blocks = new TreeMap<>();
     int partition = -1;
     for (int left = in.length(); left > 0; left--) {
-      partition += 1 + (version == 1 ? 0 : in.upTo(Integer.MAX_VALUE - 2 - Math.max(0, partition)));
+      partition += 1 + in.upTo(Integer.MAX_VALUE - 2 - Math.max(0, partition));
       blocks.put(partition, Digest.read(in));
     }
-    EpochTotals totals;
-    long expiredBefore;
-    if (version == 1) {
-      int weight = number(in);
-      Rest rest = weight == 0 ? null : new Rest(Box.read(in), weight);
-      int wholeShards = number(in);
-      int shards = number(in);
-      expiredBefore = in.signed();
-      totals = new EpochTotals.V1(rest, wholeShards, shards, PlaceCount.readAll(in));
-    } else {
-      totals =
-          new EpochTotals.V2(
-              Rules.read(in),
-              number(in),
-              number(in),
-              number(in),
-              EpochCoverage.read(in, version >= FINE));
-      expiredBefore = in.signed();
-    }
-    Headcount headcount = version == 1 ? Headcount.NONE : Headcount.read(in);
-    return new Manifest(
-        epoch, previous, previousDigest, blocks, totals, expiredBefore, headcount, encoding);
-  }
-
-  private static int number(Input in) {
-    return in.upTo(Integer.MAX_VALUE);
+    return blocks;
   }
 }

@@ -25,6 +25,11 @@ public final class Output {
     return unsigned(value << 1 ^ value >> 63);
   }
 
+  /** Writes a double's bits in reverse: round numbers end in zeros, which then take no room. */
+  public Output decimal(double value) {
+    return unsigned(Long.reverse(Double.doubleToLongBits(value)));
+  }
+
   /** Writes bytes after their length. */
   public Output bytes(byte[] value) {
     unsigned(value.length).reserve(value.length);

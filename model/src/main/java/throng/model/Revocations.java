@@ -40,7 +40,8 @@ public record Revocations(Set<String> names, Set<String> keys) {
             .toList(),
         Stream.concat(catalog.revoked().stream(), others).distinct().toList(),
         catalog.gaps(),
-        catalog.changes());
+        catalog.changes(),
+        catalog.parts());
   }
 
   /** Whether {@link #applyTo} changes a catalog. */

@@ -20,9 +20,8 @@ public record Rules(int version, Bounds bounds, int k, double holdback, long car
 
   public static Rules read(Input in) {
     int version = in.upTo(CURRENT);
-    Bounds bounds = new Bounds(number(in), number(in), number(in), number(in));
-    return new Rules(
-        version, bounds, in.upTo(Parameters.MAX_K), number(in), in.upTo(Integer.MAX_VALUE));
+    Bounds bounds = new Bounds(in.decimal(), in.decimal(), in.decimal(), in.decimal());
+    return new Rules(version, bounds, in.upTo(Parameters.MAX_K), in.decimal(), in.count());
   }
 
   /** The same settings, under an earlier or a later release. */
@@ -48,21 +47,8 @@ public record Rules(int version, Bounds bounds, int k, double holdback, long car
   }
 
   public void write(Output out) {
-    out.unsigned(version);
-    for (double edge :
-        new double[] {bounds.west(), bounds.south(), bounds.east(), bounds.north()}) {
-      write(edge, out);
-    }
-    write(holdback, out.unsigned(k));
-    out.unsigned(carryMillis);
-  }
-
-  private static void write(double number, Output out) {
-    // Round numbers end in zeros, which take no room at the front.
-    out.unsigned(Long.reverse(Double.doubleToLongBits(number)));
-  }
-
-  private static double number(Input in) {
-    return Double.longBitsToDouble(Long.reverse(in.unsigned()));
+    out.unsigned(version).decimal(bounds.west()).decimal(bounds.south());
+    out.decimal(bounds.east()).decimal(bounds.north());
+    out.unsigned(k).decimal(holdback).unsigned(carryMillis);
   }
 }

@@ -24,7 +24,6 @@ final class FormatSamples {
   }
 
   static Manifest manifest(RandomGenerator random) {
-
     Map<Integer, Digest> blocks = new HashMap<>();
     random.ints(random.nextInt(20), 16, 1100).forEach(each -> blocks.put(each, digest(random)));
     List<EpochCoverage.District> districts =
@@ -49,7 +48,12 @@ final class FormatSamples {
             number(random),
             number(random),
             new EpochCoverage(
-                random.nextInt(10_001), random.nextInt(10_001), districts, random.nextBoolean()));
+                random.nextInt(10_001), random.nextInt(10_001), districts, random.nextBoolean()),
+            random.nextBoolean()
+                ? ManifestParts.NONE
+                : ManifestParts.NONE
+                    .with(ManifestPart.ESTIMATOR, number(random))
+                    .with(ManifestPart.CATALOG, new CatalogStamp(number(random), digest(random))));
     Manifest manifest =
         Manifest.of(
             epoch(random),

@@ -63,6 +63,7 @@ final class SettingsReader {
       // These are left out while they are empty.
       fields.putIfAbsent("changes", fields.arrayNode());
       fields.putIfAbsent("gaps", fields.arrayNode());
+      fields.putIfAbsent("parts", fields.objectNode());
       for (JsonNode place : fields.path("places")) {
         if (place instanceof ObjectNode named) {
           named.putIfAbsent("minStayMillis", named.numberNode(0));

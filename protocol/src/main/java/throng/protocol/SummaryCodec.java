@@ -13,6 +13,7 @@ import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.FormatException;
 import throng.model.Input;
+import throng.model.ManifestParts;
 import throng.model.Output;
 import throng.model.PlaceCount;
 import throng.model.Rest;
@@ -34,6 +35,7 @@ final class SummaryCodec {
 
   private static final int PLACES = 64;
   private static final int FINE_COVERAGE = 128;
+  private static final int NEW_PARTS = 256;
 
   private static final Interner<List<Integer>> PARTITION_LISTS = Interners.newWeakInterner();
 
@@ -45,6 +47,7 @@ final class SummaryCodec {
   private @Nullable Rules rules;
   private int secretVersion;
   private EpochCoverage coverage = EpochCoverage.FULL;
+  private ManifestParts parts = ManifestParts.NONE;
 
   private SummaryCodec() {}
 
@@ -101,7 +104,8 @@ final class SummaryCodec {
     EpochTotals.V2 second = (EpochTotals.V2) totals;
     return (second.rules().equals(rules) && second.secretVersion() == secretVersion ? 0 : NEW_FRAME)
         | (second.coverage().equals(coverage) ? 0 : NEW_COVERAGE)
-        | (second.coverage().fine() ? FINE_COVERAGE : 0);
+        | (second.coverage().fine() ? FINE_COVERAGE : 0)
+        | (second.parts().equals(parts) ? 0 : NEW_PARTS);
   }
 
   private void put(EpochTotals.V1 totals, int flags, Output out) {
@@ -129,12 +133,16 @@ final class SummaryCodec {
       coverage = totals.coverage();
       coverage.write(out);
     }
+    if (has(flags, NEW_PARTS)) {
+      totals.parts().write(out, parts);
+      parts = totals.parts();
+    }
     out.unsigned(totals.releasingTiles());
   }
 
   private EpochSummary get(Input in) {
-    int flags = in.upTo(2 * FINE_COVERAGE - 1);
-    int weight = number(in);
+    int flags = in.upTo(2 * NEW_PARTS - 1);
+    int weight = in.count();
     epoch += has(flags, SKIPS) ? in.signed() : 1;
     if (has(flags, NEW_PARTITIONS)) {
       int length = in.length();
@@ -153,8 +161,8 @@ final class SummaryCodec {
       box = Box.read(in);
     }
     if (has(flags, NEW_COVERAGE)) {
-      wholeShards = number(in);
-      shards = number(in);
+      wholeShards = in.count();
+      shards = in.count();
     }
     return new EpochTotals.V1(
         weight == 0 ? null : new Rest(given(box), weight),
@@ -165,13 +173,16 @@ final class SummaryCodec {
 
   private EpochTotals second(int weight, int flags, Input in) {
     if (has(flags, NEW_FRAME)) {
-      secretVersion = number(in);
+      secretVersion = in.count();
       rules = Rules.read(in);
     }
     if (has(flags, NEW_COVERAGE)) {
       coverage = EpochCoverage.read(in, has(flags, FINE_COVERAGE));
     }
-    return new EpochTotals.V2(given(rules), secretVersion, weight, number(in), coverage);
+    if (has(flags, NEW_PARTS)) {
+      parts = ManifestParts.read(in, parts);
+    }
+    return new EpochTotals.V2(given(rules), secretVersion, weight, in.count(), coverage, parts);
   }
 
   private static <T> T given(@Nullable T field) {
@@ -179,10 +190,6 @@ final class SummaryCodec {
       throw FormatException.corrupt("a summary refers to a field that none before it gave");
     }
     return field;
-  }
-
-  private static int number(Input in) {
-    return in.upTo(Integer.MAX_VALUE);
   }
 
   private static boolean has(int flags, int flag) {

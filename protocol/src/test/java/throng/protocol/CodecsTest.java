@@ -17,11 +17,14 @@ import throng.index.counts.Counts;
 import throng.model.BlockId;
 import throng.model.Bounds;
 import throng.model.Box;
+import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.FormatException;
 import throng.model.ManifestId;
+import throng.model.ManifestPart;
+import throng.model.ManifestParts;
 import throng.model.PlaceCount;
 import throng.model.Rest;
 import throng.model.Rules;
@@ -132,7 +135,18 @@ class CodecsTest {
         random.nextInt(2),
         random.nextInt(9000),
         random.nextInt(900),
-        random.nextBoolean() ? EpochCoverage.FULL : new EpochCoverage(9000, 50, List.of(district)));
+        random.nextBoolean() ? EpochCoverage.FULL : new EpochCoverage(9000, 50, List.of(district)),
+        parts(random));
+  }
+
+  private static ManifestParts parts(RandomGenerator random) {
+    ManifestParts parts =
+        random.nextBoolean()
+            ? ManifestParts.NONE
+            : ManifestParts.NONE.with(ManifestPart.ESTIMATOR, random.nextInt(2));
+    return random.nextBoolean()
+        ? parts
+        : parts.with(ManifestPart.CATALOG, new CatalogStamp(random.nextInt(2), Digest.NONE));
   }
 
   private static byte[] bytes(RandomGenerator random) {

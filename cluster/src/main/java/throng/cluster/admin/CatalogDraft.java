@@ -3,16 +3,19 @@ package throng.cluster.admin;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.CatalogParts;
 import throng.model.Gap;
 import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Place;
 import throng.model.RuleChange;
 
-/** The next version of a catalog, with lists that can be changed. */
+/** The next version of a catalog, with lists and parts that can be changed. */
 public record CatalogDraft(
     long version,
     List<Node> nodes,
@@ -20,7 +23,8 @@ public record CatalogDraft(
     List<PartnerKey> keys,
     List<String> revoked,
     List<Gap> gaps,
-    List<RuleChange> changes) {
+    List<RuleChange> changes,
+    AtomicReference<CatalogParts> parts) {
   public static CatalogDraft after(Catalog catalog) {
     return new CatalogDraft(
         catalog.version() + 1,
@@ -29,7 +33,16 @@ public record CatalogDraft(
         new ArrayList<>(catalog.keys()),
         new ArrayList<>(catalog.revoked()),
         new ArrayList<>(catalog.gaps()),
-        new ArrayList<>(catalog.changes()));
+        new ArrayList<>(catalog.changes()),
+        new AtomicReference<>(catalog.parts()));
+  }
+
+  public <T> T get(CatalogPart<T> part) {
+    return build().get(part);
+  }
+
+  public <T> void set(CatalogPart<T> part, T value) {
+    parts.updateAndGet(all -> all.with(part, value));
   }
 
   public void chooseVoters() {
@@ -41,6 +54,6 @@ public record CatalogDraft(
   }
 
   Catalog build() {
-    return new Catalog(version, nodes, places, keys, revoked, gaps, changes);
+    return new Catalog(version, nodes, places, keys, revoked, gaps, changes, parts.get());
   }
 }

@@ -240,12 +240,14 @@ public record CoverageMemory(
         .collect(Collectors.toSet());
   }
 
-  void write(Output out) {
+  byte[] encode() {
+    Output out = new Output();
     out.signed(released).signed(unknownThrough).unsigned(sources.size());
     sources.forEach(each -> each.write(out));
     out.unsigned(catalog.revoked()).unsigned(catalog.nodes());
     writeByGround(crowds, out, phones -> out.unsigned(phones));
     writeByGround(dark, out, each -> each.write(out));
+    return out.toByteArray();
   }
 
   private static <T> void writeByGround(
@@ -269,7 +271,11 @@ public record CoverageMemory(
     return values;
   }
 
-  static CoverageMemory read(Input in) {
+  static CoverageMemory decode(byte[] bytes) {
+    return read(new Input(bytes));
+  }
+
+  public static CoverageMemory read(Input in) {
     long released = in.signed();
     long unknownThrough = in.signed();
     List<Source> sources = new ArrayList<>();

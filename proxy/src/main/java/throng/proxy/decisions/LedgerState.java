@@ -1,17 +1,13 @@
 package throng.proxy.decisions;
 
 import com.google.common.primitives.ImmutableIntArray;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
 import throng.model.Epochs;
-import throng.model.Format;
-import throng.model.Input;
 import throng.model.Manifest;
-import throng.model.Output;
 import throng.proxy.decisions.LedgerEntry.Change;
 import throng.proxy.decisions.LedgerEntry.Closed;
 import throng.proxy.decisions.LedgerEntry.NothingLost;
@@ -20,6 +16,7 @@ import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerEntry.Resume;
 import throng.proxy.decisions.LedgerEntry.StartOver;
 import throng.proxy.decisions.LedgerEntry.TimelyChange;
+import throng.proxy.decisions.legacy.LegacyLedger;
 
 /**
  * All that the ledger's entries add up to, as an immutable value.
@@ -41,8 +38,6 @@ public record LedgerState(
 
   /** Enough for over a minute of the shortest epochs. */
   public static final int RECENT = 128;
-
-  private static final Format FORMAT = new Format("ledger state", "THDE", 1, Decision.VERSION);
 
   public long lastEpoch() {
     return last == null ? Epochs.NONE : last.epoch();
@@ -156,43 +151,11 @@ public record LedgerState(
   }
 
   byte[] encode() {
-    Output out = new Output();
-    out.bytes(catalog == null ? new byte[0] : catalog.encode());
-    out.bytes(last == null ? new byte[0] : last.encode());
-    out.unsigned(recent.size());
-    recent.forEach(decision -> decision.write(out));
-    out.unsigned(unpublished.size());
-    unpublished.forEach(release -> out.bytes(release.encode()));
-    out.unsigned(recovered ? 1 : 0);
-    return FORMAT.wrap(out.toByteArray());
+    return LedgerCodec.encode(LedgerCodec.STATE, this);
   }
 
   static LedgerState decode(byte[] bytes) {
-    return FORMAT.readVersioned(bytes, LedgerState::read);
-  }
-
-  private static LedgerState read(Input in, int version) {
-    byte[] catalog = in.bytes();
-    byte[] last = in.bytes();
-    List<Decision> recent = new ArrayList<>();
-    for (int left = in.length(); left > 0; left--) {
-      recent.add(Decision.read(in, version));
-    }
-    List<Release> unpublished = new ArrayList<>();
-    for (int left = in.length(); left > 0; left--) {
-      unpublished.add((Release) LedgerEntry.decode(in.bytes()));
-    }
-    boolean recovered = in.upTo(1) == 1;
-    // Version 1 ends with the newest blocks.
-    while (version == 1 && in.remaining() > 0) {
-      in.bytes();
-    }
-    return new LedgerState(
-        catalog.length == 0 ? null : Catalog.decode(catalog),
-        last.length == 0 ? null : Manifest.decode(last),
-        recent,
-        unpublished,
-        recovered);
+    return LedgerCodec.decode(LedgerCodec.STATE, bytes, LedgerState.class, LegacyLedger::readState);
   }
 
   private static <T> List<T> with(List<T> list, T next) {

@@ -7,12 +7,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import throng.model.Catalog;
+import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.Rules;
@@ -142,7 +144,9 @@ public record EpochDraft(
         epoch,
         parent,
         blocks,
-        totals,
+        totals
+            .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
+            .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
         new ExpiryMark(parameters, catalog).at(epoch, last),
         headcount);
   }

@@ -1,0 +1,35 @@
+package throng.model;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import java.util.List;
+
+/**
+ * A setting that a catalog may have. To add one, declare it here with a name that was never used,
+ * and list it in {@link #ALL}. Its values must be immutable, with {@code equals}, and map to JSON.
+ * Storage and gateways see them.
+ *
+ * @param absent its value in a catalog that does not state it, which must never change
+ */
+public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
+  /** The newest cluster version that this release can work in. */
+  public static final int NEWEST_CLUSTER_VERSION = 5;
+
+  /** The version of the formats that nodes write. None is written in a version before 5. */
+  public static final CatalogPart<Integer> CLUSTER_VERSION =
+      new CatalogPart<>("clusterVersion", new TypeReference<>() {}, 5);
+
+  private static final List<CatalogPart<?>> ALL = List.of(CLUSTER_VERSION);
+
+  /** A part that is unknown may revoke or forbid something, so it is never skipped. */
+  static CatalogPart<?> named(String name) {
+    return ALL.stream()
+        .filter(part -> part.name.equals(name))
+        .findFirst()
+        .orElseThrow(() -> FormatException.unknownPart("catalog", name));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

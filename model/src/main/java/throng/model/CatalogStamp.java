@@ -1,0 +1,41 @@
+package throng.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+
+/**
+ * Names the catalog that an epoch was made under.
+ *
+ * @param version of that catalog
+ * @param digest of its places and parameters up to the epoch. A change only takes effect later, so
+ *     every catalog that came from that one gives the epoch the same digest.
+ */
+public record CatalogStamp(long version, Digest digest) {
+  public static CatalogStamp of(Catalog catalog, Epochs epochs, long epoch) {
+    // Stored manifests hold digests of these bytes, so their layout must never change.
+    Output out = new Output();
+    List<Place> places = catalog.placesThrough(epochs.slot(epoch));
+    out.unsigned(places.size());
+    for (Place place : places) {
+      out.unsigned(place.id()).bytes(place.name().getBytes(UTF_8));
+      out.bytes(place.shape().getBytes(UTF_8));
+      out.signed(place.fromSlot()).signed(place.untilSlot()).unsigned(place.minStayMillis());
+    }
+    for (RuleChange change : catalog.changesThrough(epoch)) {
+      Bounds bounds = change.bounds();
+      out.signed(change.from()).decimal(bounds.west()).decimal(bounds.south());
+      out.decimal(bounds.east()).decimal(bounds.north()).unsigned(change.k());
+      out.unsigned(change.carryMillis()).unsigned(change.retentionMillis());
+    }
+    return new CatalogStamp(catalog.version(), Digest.of(out.toByteArray()));
+  }
+
+  void write(Output out) {
+    digest.write(out.unsigned(version));
+  }
+
+  static CatalogStamp read(Input in) {
+    return new CatalogStamp(in.unsigned(), Digest.read(in));
+  }
+}

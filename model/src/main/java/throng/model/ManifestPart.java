@@ -1,0 +1,37 @@
+package throng.model;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * A kind of fact that a manifest may state about its epoch. To add one, declare it here with a tag
+ * that was never used, and list it in {@link #ALL}. Its values must be immutable, with {@code
+ * equals}. Storage sees them, so a number of phones must be held back like any count.
+ */
+public record ManifestPart<T>(
+    int tag, String name, Class<T> type, BiConsumer<T, Output> writer, Function<Input, T> reader) {
+  /** The catalog that the epoch was made under. */
+  public static final ManifestPart<CatalogStamp> CATALOG =
+      new ManifestPart<>(1, "catalog", CatalogStamp.class, CatalogStamp::write, CatalogStamp::read);
+
+  /** The version of the estimator that answers for the epoch. */
+  public static final ManifestPart<Integer> ESTIMATOR =
+      new ManifestPart<>(
+          2, "estimator", Integer.class, (version, out) -> out.unsigned(version), Input::count);
+
+  private static final List<ManifestPart<?>> ALL = List.of(CATALOG, ESTIMATOR);
+
+  /** A part that is unknown may change what the epoch means, so it is never skipped. */
+  static ManifestPart<?> tagged(int tag) {
+    return ALL.stream()
+        .filter(part -> part.tag == tag)
+        .findFirst()
+        .orElseThrow(() -> FormatException.unknownPart("manifest", tag));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

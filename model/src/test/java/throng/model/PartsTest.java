@@ -1,0 +1,83 @@
+package throng.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import throng.model.FormatException.Kind;
+
+class PartsTest {
+  private static final Epochs EPOCHS = new Epochs(10_000);
+  private static final Bounds BOUNDS = new Bounds(9, 44, 10, 45);
+  private static final Place QUAY = new Place(1, "Quay", "POLYGON EMPTY", 0, Place.FOREVER);
+  private static final Catalog EMPTY = new Catalog(1, List.of(), List.of(), List.of(), List.of());
+
+  @Test
+  void aManifestWithAnUnknownPartIsTooNew() {
+    ManifestPart<Integer> later =
+        new ManifestPart<>(999, "later", Integer.class, (n, out) -> out.unsigned(n), Input::count);
+    EpochTotals.V2 totals = EpochTotals.V2.ofGap(new Rules(3, BOUNDS, 20, 1, 0)).with(later, 7);
+    assertThat(failure(() -> Manifest.of(1, ManifestId.NONE, Map.of(), totals, 0)))
+        .isEqualTo(Kind.TOO_NEW);
+  }
+
+  @Test
+  void aCatalogWithAnUnknownPartOrALaterClusterVersionIsTooNew() {
+    CatalogPart<Integer> later = new CatalogPart<>("later", CatalogPart.CLUSTER_VERSION.type(), 0);
+    assertThat(failure(() -> Catalog.decode(EMPTY.with(later, 1).encode())))
+        .isEqualTo(Kind.TOO_NEW);
+    Catalog raised =
+        EMPTY.with(CatalogPart.CLUSTER_VERSION, CatalogPart.NEWEST_CLUSTER_VERSION + 1);
+    assertThat(failure(() -> Catalog.decode(raised.encode()))).isEqualTo(Kind.TOO_NEW);
+  }
+
+  @Test
+  void aCatalogKeepsItsPartsThroughEveryCopy() {
+    Catalog stated = EMPTY.withVersion(2).with(CatalogPart.CLUSTER_VERSION, 4);
+    assertThat(Format.versionOf(stated.encode())).isEqualTo(5);
+    assertThat(
+            List.of(
+                Catalog.decode(stated.encode()),
+                stated.withVersion(3),
+                stated.withRulesOf(EMPTY),
+                stated.asCreated(),
+                Revocations.of(EMPTY).applyTo(stated)))
+        .allMatch(copy -> copy.get(CatalogPart.CLUSTER_VERSION) == 4);
+  }
+
+  @Test
+  void aCatalogWithoutPartsHasTheBytesOfEarlierReleases() {
+    Catalog usual = EMPTY.with(CatalogPart.CLUSTER_VERSION, CatalogPart.CLUSTER_VERSION.absent());
+    assertThat(Format.versionOf(usual.encode())).isEqualTo(1);
+    assertThat(new String(Json.write(usual), UTF_8))
+        .isEqualTo("{\"version\":1,\"nodes\":[],\"places\":[],\"keys\":[],\"revoked\":[]}");
+  }
+
+  @Test
+  void aStampChangesOnlyWithWhatHoldsUpToItsEpoch() {
+    RuleChange later = new RuleChange(360, BOUNDS, 50, 30_000, 86_400_000);
+    Catalog first = catalog(List.of(QUAY), List.of());
+    for (Catalog changed :
+        List.of(
+            catalog(List.of(QUAY.retiredAt(12)), List.of()),
+            catalog(List.of(QUAY, new Place(2, "Pier", "POLYGON EMPTY", 12, 13)), List.of()),
+            catalog(List.of(QUAY), List.of(later)))) {
+      assertThat(CatalogStamp.of(changed, EPOCHS, 359))
+          .isEqualTo(CatalogStamp.of(first, EPOCHS, 359));
+      assertThat(CatalogStamp.of(changed, EPOCHS, 360))
+          .isNotEqualTo(CatalogStamp.of(first, EPOCHS, 360));
+    }
+  }
+
+  private static Catalog catalog(List<Place> places, List<RuleChange> changes) {
+    return new Catalog(2, List.of(), places, List.of(), List.of(), List.of(), changes);
+  }
+
+  private static Kind failure(ThrowingCallable call) {
+    return catchThrowableOfType(FormatException.class, call).kind();
+  }
+}
