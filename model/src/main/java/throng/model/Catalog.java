@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * All that an operator can change on a running cluster. The ledger decides each version, proxies
@@ -102,6 +103,29 @@ public record Catalog(
 
   public Optional<Node> node(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+
+  public List<Source> sources() {
+    return get(CatalogPart.SOURCES);
+  }
+
+  public Optional<Source> source(String name) {
+    return sources().stream().filter(source -> source.name().equals(name)).findFirst();
+  }
+
+  /** At the same version, with a source added or in place of its namesake. */
+  public Catalog withSource(Source source) {
+    return with(
+        CatalogPart.SOURCES,
+        Stream.concat(withoutSource(source.name()).sources().stream(), Stream.of(source))
+            .sorted(Comparator.comparing(Source::name))
+            .toList());
+  }
+
+  /** At the same version. */
+  public Catalog withoutSource(String name) {
+    return with(
+        CatalogPart.SOURCES, sources().stream().filter(each -> !each.name().equals(name)).toList());
   }
 
   /** Whether this is the other, or can have come from it by changes, which take nothing back. */

@@ -18,7 +18,11 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<Integer> CLUSTER_VERSION =
       new CatalogPart<>("clusterVersion", new TypeReference<>() {}, 5);
 
-  private static final List<CatalogPart<?>> ALL = List.of(CLUSTER_VERSION);
+  /** The sources of reports, by name. */
+  public static final CatalogPart<List<Source>> SOURCES =
+      new CatalogPart<>("sources", new TypeReference<>() {}, List.of());
+
+  private static final List<CatalogPart<?>> ALL = List.of(CLUSTER_VERSION, SOURCES);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {

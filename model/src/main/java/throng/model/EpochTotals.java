@@ -1,6 +1,7 @@
 package throng.model;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Manifest} says of its epoch as a whole, beside the blocks, in either version. */
@@ -30,8 +31,18 @@ public sealed interface EpochTotals {
         : (this instanceof V1 && other instanceof V1);
   }
 
-  /** The coverage of the whole service area; NaN if it is unknown. */
-  double overallCoverage();
+  /** Where its count is whole; nothing for a gap, and before version 5. */
+  default Optional<Completeness> completeness() {
+    return parts().get(ManifestPart.COMPLETENESS);
+  }
+
+  /** The coverage of the whole service area. */
+  Coverage overall();
+
+  /** Its share; NaN if that is unknown. */
+  default double overallCoverage() {
+    return overall().share();
+  }
 
   /**
    * An epoch of release 0.3.0 or before, whose rules are those that the cluster was created with.
@@ -66,8 +77,8 @@ public sealed interface EpochTotals {
     }
 
     @Override
-    public double overallCoverage() {
-      return (double) wholeShards / shards;
+    public Coverage overall() {
+      return Coverage.unstated((double) wholeShards / shards);
     }
   }
 
@@ -96,6 +107,13 @@ public sealed interface EpochTotals {
       this(rules, secretVersion, restWeight, releasingTiles, coverage, ManifestParts.NONE);
     }
 
+    /** The totals of a new epoch that is no gap. */
+    public static V2 of(Rules rules, int secretVersion, int restWeight, int releasingTiles, Completeness completeness) {
+      EpochCoverage admitted = new EpochCoverage(completeness.admitted(), EpochCoverage.WHOLE, List.of());
+      return new V2(rules, secretVersion, restWeight, releasingTiles, admitted)
+          .with(ManifestPart.COMPLETENESS, completeness);
+    }
+
     public <T> V2 with(ManifestPart<T> part, T value) {
       return new V2(
           rules, secretVersion, restWeight, releasingTiles, coverage, parts.with(part, value));
@@ -117,8 +135,10 @@ public sealed interface EpochTotals {
     }
 
     @Override
-    public double overallCoverage() {
-      return coverage.of(rules.holdback(), district -> 1, patch -> 1);
+    public Coverage overall() {
+      return completeness()
+          .map(Completeness::overall)
+          .orElseGet(() -> Coverage.unstated(coverage.of(rules.holdback(), district -> 1, patch -> 1)));
     }
   }
 }

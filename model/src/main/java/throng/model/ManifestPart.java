@@ -20,7 +20,11 @@ public record ManifestPart<T>(
       new ManifestPart<>(
           2, "estimator", Integer.class, (version, out) -> out.unsigned(version), Input::count);
 
-  private static final List<ManifestPart<?>> ALL = List.of(CATALOG, ESTIMATOR);
+  /** Where the epoch's count is whole. A gap has none. */
+  public static final ManifestPart<Completeness> COMPLETENESS =
+      new ManifestPart<>(3, "completeness", Completeness.class, Completeness::write, Completeness::read);
+
+  private static final List<ManifestPart<?>> ALL = List.of(CATALOG, ESTIMATOR, COMPLETENESS);
 
   /** A part that is unknown may change what the epoch means, so it is never skipped. */
   static ManifestPart<?> tagged(int tag) {

@@ -3,6 +3,7 @@ package throng.protocol;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
+import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
 import throng.model.Partitions;
@@ -44,6 +45,7 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
   public int districts() {
     return totals instanceof EpochTotals.V2 second
         ? second.coverage().districts().stream().mapToInt(each -> 1 + each.patches().size()).sum()
+ + totals.completeness().map(Completeness::listed).orElse(0)
         : 0;
   }
 

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.Completeness;
 import throng.model.EpochCoverage;
+import throng.model.Grid;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
@@ -212,7 +214,8 @@ public final class ReadProtocol {
 
   /** How many fit one answer. With short epochs in a large area, that is less than a span. */
   public static long summariesACall(ReferenceFrame frame) {
-    int entries = frame.grid().districts() + EpochCoverage.maxPatches(frame.grid());
+    Grid grid = frame.grid();
+    int entries = grid.districts() + Math.max(EpochCoverage.maxPatches(grid), Completeness.maxUnderDistricts(grid));
     return Math.min(MAX_SUMMARIES, MAX_DISTRICTS / entries);
   }
 }

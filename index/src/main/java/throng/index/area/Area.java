@@ -31,6 +31,8 @@ import throng.index.geometry.Shape;
 import throng.index.geometry.SweptOutline;
 import throng.index.geometry.Translation;
 import throng.model.Box;
+import throng.model.Completeness;
+import throng.model.Coverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Place;
@@ -274,14 +276,22 @@ public final class Area {
 
   /** The share of this area's phones that an epoch counted; NaN if that is unknown. */
   public double coverage(EpochTotals totals) {
-    return totals instanceof EpochTotals.V2 second
-        ? second
-            .coverage()
-            .of(
-                second.rules().holdback(),
-                district -> cover().shareOfDistrict(district),
-                patch -> cover().shareOfPatch(patch))
-        : totals.overallCoverage();
+    return coverageIn(totals).share();
+  }
+
+  /** Whether an epoch's count of this area is whole, and how short it is if not. */
+  public Coverage coverageIn(EpochTotals totals) {
+    if (!(totals instanceof EpochTotals.V2 second)) {
+      return totals.overall();
+    }
+    double holdback = second.rules().holdback();
+    Completeness stated = totals.completeness().orElse(null);
+    if (stated == null) {
+      return Coverage.unstated(
+          second.coverage().of(holdback, district -> cover().shareOfDistrict(district), patch -> cover().shareOfPatch(patch)));
+    }
+    // Most epochs list nothing, and then the area need not be measured.
+    return stated.listed() == 0 ? stated.overall() : cover().patches().coverage(stated, holdback);
   }
 
   /**

@@ -27,6 +27,7 @@ public final class AreaCover {
   private final Grid grid;
   private final TileRuns whole = new TileRuns();
   private final Supplier<Int2DoubleMap> districtShares = Suppliers.memoize(this::measureDistricts);
+  private final Supplier<PatchCover> patches;
   private final Map<Long, Double> measuredPatches = new ConcurrentHashMap<>();
   private final Int2ObjectSortedMap<PartitionCover> byPartition = new Int2ObjectAVLTreeMap<>();
   private final List<Integer> partitions;
@@ -36,6 +37,7 @@ public final class AreaCover {
   AreaCover(Area area) {
     this.area = area;
     grid = area.frame().grid();
+    patches = Suppliers.memoize(() -> new PatchCover(grid, this::measure));
     Rectangle around = area.shape().envelope();
     int lastRow = grid.tileRowAt(around.north());
     for (int row = grid.tileRowAt(around.south() - 1); row <= lastRow; row++) {
@@ -46,6 +48,10 @@ public final class AreaCover {
 
   public PartitionCover of(int partition) {
     return byPartition.getOrDefault(partition, NONE);
+  }
+
+  PatchCover patches() {
+    return patches.get();
   }
 
   /** The part of a district that is in the area; at least 2<sup>-32</sup> if they overlap. */

@@ -1,0 +1,90 @@
+package throng.index.area;
+
+import java.util.ArrayList;
+import java.util.List;
+import throng.model.Completeness.Patch;
+import throng.model.Completeness.State;
+import throng.model.HoldbackSpec;
+
+/** Adds up the present and missing phones of the patches that an area overlaps. */
+final class LossSum {
+  /** Two such deviations are the 0.05 by which a coverage may be off. */
+  private static final double MOST_DOUBT = 0.025;
+
+  /** The smallest area whose coverage is promised. A smaller one may be off by as many phones. */
+  private static final double FEWEST_PHONES = 8_000;
+
+  /** A loss counts as lower or higher than another's only beyond so many deviations of noise. */
+  private static final double CLEAR = 3;
+
+  /**
+   * @param inside the area's share of its ground
+   * @param noise the deviation of its phones that the holdback causes
+   */
+  private record Piece(double phones, double inside, double loss, double noise) {}
+
+  private final double noise;
+  private final List<Piece> pieces = new ArrayList<>();
+  private State worst = State.COMPLETE;
+  private double phones;
+  private double missing;
+
+  /** The highest loss around the area's ground that is short, for an area that shows no phones. */
+  private double lossAround;
+
+  LossSum(double holdback) {
+    noise = Math.sqrt(2) * HoldbackSpec.STILL.sd() * holdback;
+  }
+
+  /** Adds ground whose numbers were made from so many held-back ones. */
+  void add(Patch patch, double inside, int terms) {
+    double all = (double) patch.present() + (double) patch.missing();
+    worst = worst.worse(patch.state());
+    phones += inside * all;
+    missing += inside * (double) patch.missing();
+    if (all > 0) {
+      pieces.add(new Piece(all, inside, patch.loss(), noise * Math.sqrt(terms)));
+    }
+  }
+
+  /** Adds ground that may show no phones, in a patch that has this loss. */
+  void addWithoutPhones(State state, double loss) {
+    worst = worst.worse(state);
+    if (state == State.SHORT) {
+      lossAround = Math.max(lossAround, loss);
+    }
+  }
+
+  State worst() {
+    return worst;
+  }
+
+  /** The share of the area's phones that are missing. */
+  double loss() {
+    return phones == 0 ? lossAround : missing / phones;
+  }
+
+  /**
+   * Whether {@link #loss} could be off by more than is promised. Nothing says where in a patch its
+   * phones stand, which matters where the area cuts patches whose losses differ.
+   */
+  boolean isInDoubt() {
+    double least = 1;
+    double most = 0;
+    for (Piece each : pieces) {
+      least = Math.min(least, each.loss + CLEAR * each.noise / each.phones);
+      most = Math.max(most, each.loss - CLEAR * each.noise / each.phones);
+    }
+    if (least >= most) {
+      return false;
+    }
+    double variance = 0;
+    for (Piece each : pieces) {
+      // A loss between two others may be a mix of those.
+      double mixed = Math.max(0, each.loss - least) * Math.max(0, most - each.loss);
+      double spread = Math.pow(each.loss - loss(), 2) + mixed;
+      variance += each.phones * each.phones * each.inside * (1 - each.inside) * spread;
+    }
+    return Math.sqrt(variance) > MOST_DOUBT * Math.max(FEWEST_PHONES, phones);
+  }
+}

@@ -1,0 +1,124 @@
+package throng.index.area;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import throng.model.Box;
+import throng.model.Completeness;
+import throng.model.Completeness.Patch;
+import throng.model.Completeness.State;
+import throng.model.Coverage;
+import throng.model.Grid;
+
+/**
+ * An area's shares of the patches of {@link Completeness}, from which its coverage in any epoch
+ * follows. A patch is measured when an epoch first lists its parent's children. Thread-safe.
+ */
+public final class PatchCover {
+  /**
+   * @param share 0 only if the area does not overlap it
+   */
+  private record Ground(int id, double size, double share, Supplier<List<Ground>> children) {}
+
+  private final Grid grid;
+  private final ToDoubleFunction<Box> shareOfBox;
+  private final Ground serviceArea;
+
+  /** Takes the part of any box that is in the area, which is over 0 if they overlap at all. */
+  public PatchCover(Grid grid, ToDoubleFunction<Box> shareOfBox) {
+    this.grid = grid;
+    this.shareOfBox = shareOfBox;
+    serviceArea = ground(0, grid.extent(), this::districts);
+  }
+
+  /** {@code holdback} is the epoch's setting. */
+  public Coverage coverage(Completeness epoch, double holdback) {
+    if (serviceArea.share == 1 || epoch.listed() == 0) {
+      return epoch.overall();
+    }
+    LossSum sum = new LossSum(holdback);
+    add(serviceArea, epoch.whole(), List.of(epoch.districts(), epoch.squares(), epoch.tiles()), sum);
+    Coverage coverage = epoch.of(sum.worst(), sum.loss());
+    return coverage.isIncomplete() && sum.isInDoubt() ? Coverage.incomplete(Double.NaN) : coverage;
+  }
+
+  /** Adds a listed patch that the area overlaps, given the lists of the levels under it. */
+  private void add(Ground ground, Patch patch, List<List<Patch>> under, LossSum sum) {
+    if (under.isEmpty()) {
+      sum.add(patch, ground.share, 1);
+      return;
+    }
+    long present = patch.present();
+    long missing = patch.missing();
+    double restSize = 0;
+    double restInside = 0;
+    int listed = 0;
+    for (Ground child : ground.children.get()) {
+      Optional<Patch> own = Completeness.find(under.get(0), child.id);
+      if (own.isEmpty()) {
+        restSize += child.size;
+        restInside += child.size * child.share;
+        continue;
+      }
+      listed++;
+      present -= own.get().present();
+      missing -= own.get().missing();
+      if (child.share > 0) {
+        add(child, own.get(), under.subList(1, under.size()), sum);
+      }
+    }
+    if (restInside == 0) {
+      return;
+    }
+    sum.addWithoutPhones(patch.state(), patch.loss());
+    // What the service area has beyond its districts is mostly phones with no position.
+    if (!ground.equals(serviceArea)) {
+      Patch rest = new Patch(patch.id(), Math.max(0, present), Math.max(0, missing), patch.state());
+      sum.add(rest, restInside / restSize, 1 + listed);
+    }
+  }
+
+  private List<Ground> districts() {
+    return IntStream.range(0, grid.districts())
+        .mapToObj(id -> ground(id, grid.districtBox(id), () -> squares(id)))
+        .toList();
+  }
+
+  private List<Ground> squares(int district) {
+    List<Ground> squares = new ArrayList<>();
+    tilesIn(grid.districtBox(district))
+        .boxed()
+        .collect(groupingBy(grid::quarterPatch, TreeMap::new, toList()))
+        .forEach(
+            (patch, tiles) ->
+                squares.add(
+                    ground(Grid.tileOfPatch(patch), grid.patchBox(patch), () -> tiles(tiles))));
+    return squares;
+  }
+
+  private List<Ground> tiles(List<Integer> ids) {
+    return ids.stream().map(id -> ground(id, grid.servedTileBox(id), List::of)).toList();
+  }
+
+  private IntStream tilesIn(Box box) {
+    return IntStream.rangeClosed(grid.tileRowAt(box.south()), grid.tileRowAt(box.north() - 1))
+        .flatMap(
+            row ->
+                IntStream.rangeClosed(
+                    grid.tileInRow(row, box.west()), grid.tileInRow(row, box.east() - 1)));
+  }
+
+  private Ground ground(int id, Box box, Supplier<List<Ground>> children) {
+    double size = (double) (box.east() - box.west()) * (box.north() - box.south());
+    double share = box.isEmpty() ? 0 : shareOfBox.applyAsDouble(box);
+    return new Ground(id, size, share, Suppliers.memoize(children::get));
+  }
+}

@@ -1,0 +1,177 @@
+package throng.model;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where an epoch's count is whole, and how many phones it lacks elsewhere. The ground is a fixed
+ * tree of <em>patches</em>: the service area, its districts, their squares of 4 by 4 tiles, and
+ * their tiles. A patch is listed only if its parent is.
+ *
+ * @param admitted the share of phones that were not shed, of {@link #WHOLE}
+ * @param reached a further share of those, while tables refill after shedding
+ * @param whole the service area, with id 0. Its numbers include phones that have no position.
+ * @param districts by their numbers
+ * @param squares by their south-west tiles
+ */
+public record Completeness(
+    int admitted,
+    int reached,
+    Patch whole,
+    List<Patch> districts,
+    List<Patch> squares,
+    List<Patch> tiles) {
+  public static final int WHOLE = EpochCoverage.WHOLE;
+  public static final int MAX_SQUARES = 4096;
+  public static final int MAX_TILES = 2048;
+
+  /** An epoch in which every source was complete. */
+  public static final Completeness COMPLETE = everywhere(State.COMPLETE);
+
+  private static final int SQUARES_OF_DISTRICT = 16;
+
+  /** An area that lacks more of its phones is not complete, whatever its sources are. */
+  private static final double MOST_MISSING = 0.02;
+
+  /** What the sources that serve some ground are, from the best to the worst. */
+  public enum State {
+    COMPLETE,
+    /** There is none, or one does not say how many rows it received. */
+    UNDECLARED,
+    /** One is not complete, and its loss is in {@link Patch#missing}. */
+    SHORT,
+    /** One is not complete, and nobody can tell its loss. */
+    UNKNOWN;
+
+    public State worse(State other) {
+      return Ordering.natural().max(this, other);
+    }
+  }
+
+  /**
+   * The phones that were counted in a patch, and those that it lacks. Both are held back, and both
+   * include its children's.
+   *
+   * @param state that of its <em>rest</em>: the ground that is in no listed child
+   */
+  public record Patch(int id, long present, long missing, State state) {
+    public Patch {
+      if (id < 0 || present < 0 || missing < 0) {
+        throw new IllegalArgumentException("a patch's numbers can't be negative");
+      }
+    }
+
+    /** The share of its phones that are missing. */
+    public double loss() {
+      return missing / Math.max(1, (double) present + (double) missing);
+    }
+
+    private void write(Output out, int lastId) {
+      out.unsigned(id - lastId).unsigned(present).unsigned(missing).unsigned(state.ordinal());
+    }
+
+    private static Patch read(Input in, int lastId) {
+      return new Patch(
+          lastId + in.upTo(Integer.MAX_VALUE - lastId),
+          in.count(),
+          in.count(),
+          State.values()[in.upTo(State.values().length - 1)]);
+    }
+  }
+
+  public Completeness {
+    districts = byId(districts);
+    squares = byId(squares);
+    tiles = byId(tiles);
+    if (Math.min(admitted, reached) < 0 || Math.max(admitted, reached) > WHOLE) {
+      throw new IllegalArgumentException("a share must be from 0 to " + WHOLE);
+    }
+  }
+
+  /** An epoch that shed nothing and lists no patch. */
+  public static Completeness everywhere(State state) {
+    return new Completeness(
+        WHOLE, WHOLE, new Patch(0, 0, 0, state), List.of(), List.of(), List.of());
+  }
+
+  /** The most squares and tiles that an epoch lists. */
+  public static int maxUnderDistricts(Grid grid) {
+    long squares = (long) SQUARES_OF_DISTRICT * grid.districts();
+    return (int) Math.min(MAX_SQUARES, squares) + Math.min(MAX_TILES, grid.tiles());
+  }
+
+  /** Looks a patch up in one of the lists. */
+  public static Optional<Patch> find(List<Patch> patches, int id) {
+    int at = Collections.binarySearch(Lists.transform(patches, Patch::id), id);
+    return at < 0 ? Optional.empty() : Optional.of(patches.get(at));
+  }
+
+  /** How many patches it lists, beside the whole. */
+  public int listed() {
+    return districts.size() + squares.size() + tiles.size();
+  }
+
+  /** The coverage of the whole service area. */
+  public Coverage overall() {
+    State worst = whole.state;
+    for (Patch each : Iterables.concat(districts, squares, tiles)) {
+      worst = worst.worse(each.state);
+    }
+    return of(worst, whole.loss());
+  }
+
+  /**
+   * The coverage of an area.
+   *
+   * @param worst of the ground that it overlaps
+   * @param loss the share of its phones that are missing
+   */
+  public Coverage of(State worst, double loss) {
+    double kept = (double) admitted * reached / WHOLE / WHOLE;
+    if (worst == State.UNKNOWN) {
+      return Coverage.incomplete(Double.NaN);
+    }
+    if (worst == State.SHORT || kept < 1 || loss > MOST_MISSING) {
+      return Coverage.incomplete(kept * (1 - loss));
+    }
+    return worst == State.UNDECLARED ? Coverage.unstated(1) : Coverage.COMPLETE;
+  }
+
+  void write(Output out) {
+    whole.write(out.unsigned(WHOLE - admitted).unsigned(WHOLE - reached), 0);
+    for (List<Patch> patches : List.of(districts, squares, tiles)) {
+      out.unsigned(patches.size());
+      for (int i = 0; i < patches.size(); i++) {
+        patches.get(i).write(out, i == 0 ? 0 : patches.get(i - 1).id);
+      }
+    }
+  }
+
+  static Completeness read(Input in) {
+    return new Completeness(
+        WHOLE - in.upTo(WHOLE),
+        WHOLE - in.upTo(WHOLE),
+        Patch.read(in, 0),
+        readPatches(in),
+        readPatches(in),
+        readPatches(in));
+  }
+
+  private static List<Patch> readPatches(Input in) {
+    List<Patch> patches = new ArrayList<>();
+    for (int left = in.length(); left > 0; left--) {
+      patches.add(Patch.read(in, patches.isEmpty() ? 0 : Iterables.getLast(patches).id));
+    }
+    return patches;
+  }
+
+  private static List<Patch> byId(List<Patch> patches) {
+    return patches.stream().sorted(Comparator.comparingInt(Patch::id)).toList();
+  }
+}
