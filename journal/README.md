@@ -24,6 +24,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Why 100 million phones lost half an epoch](large-epochs.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)
 - [Time that does not follow a jump of the clocks](clock-jumps.md)
+- [One clock that leaves out stalls](running-clock.md)
 - [A Raft log whose members may forget](ledger.md)
 - [Who a feed believes](stolen-proxy-key.md)
 - [Moving the feed clock with a recording](replaying-recordings.md)

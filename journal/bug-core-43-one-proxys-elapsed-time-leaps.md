@@ -18,7 +18,11 @@ Its own reading can then only raise the majority's, so the right one wins. What 
 **Test.** `ClockJumpTest.oneProxyWhoseElapsedTimeLeapsClosesNothingAndMisleadsNoFeed` failed in all six cases before the fix.
 
 **Cost.** A proxy that wakes from a pause of 2 s or more takes no report and seals nothing for one heartbeat's round trip. A leap of under 2 s is not seen, and can close one epoch that much early.
-A feed whose own machine leaps is outside the fault budget. It refuses its reports as `late`, and must be started again.
 
-**Left.** A JSON request is a small feed inside its proxy, so its patience leaps too. On real processes, an hour's leap on the leader and a minute's on a follower now closed nothing early and lost no phone,
-but 142 waiting JSON reports got `unknown` from the first. `JsonFaultsTest.aRequestThatWaitsWhileItsProxysClockLeapsIsCounted` is expected to fail. No fix was tried.
+**JSON requests and feeds.** A JSON request is a small feed inside its proxy, so its patience and its time leapt too. On real processes, an hour's leap on the leader gave 142 waiting JSON reports `unknown`.
+A feed whose own machine leapt refused every report as `late` until it was started again, since it believes the latest time that it knows.
+
+Patience now goes by [the running clock](running-clock.md). And a feed does as a proxy does: after 2 s of stalls it has no time, and takes none from an answer that was asked for before them.
+That costs a round trip after a pause. Running the feed's time by the running clock was the shorter patch, but after a true pause of over an epoch it would refuse good reports as `future`.
+
+`JsonFaultsTest.aRequestThatWaitsWhileItsProxysClockLeapsIsCounted` and `ClockJumpTest.aFeedWhoseElapsedTimeLeapsGoesOnByTheClustersTime` show both.

@@ -215,7 +215,7 @@ final class FeedSession {
       }
     }
     if (!feedClock) {
-      boolean heldUp = stalls.check() > 0 || !accumulator.hasRoom();
+      boolean heldUp = stalls.check() || !accumulator.hasRoom();
       sentCounts.advance(clockEpoch(), heldUp && !taken.ended());
     }
     long now = clockEpoch();

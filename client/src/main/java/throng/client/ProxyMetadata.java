@@ -54,6 +54,9 @@ final class ProxyMetadata {
   /** Once two have answered, the others get so long. Else stolen keys could win by being quick. */
   private static final long DISSENT_MILLIS = 1000;
 
+  /** So long a stall may have been a leap of elapsed time, so the cluster's time is asked anew. */
+  private static final long LEAP_MILLIS = 2000;
+
   private static final int MAX_SHED_EPOCHS = 128;
 
   private final Loop loop;
@@ -82,6 +85,8 @@ final class ProxyMetadata {
 
   /** The cluster's time; under the wall clock, less {@link Loop#elapsedMillis}. */
   private volatile long time = View.NO_TIME;
+
+  private volatile long stalledWhenTimeHeard;
 
   /** A name alone is not enough: a false membership may give a proxy another address. */
   private record Address(String name, String host, int port) {
@@ -124,7 +129,7 @@ final class ProxyMetadata {
     this.onRestart = onRestart;
     feedClock = settings.parameters().clock() == ClockSource.FEED;
     timeoutMillis = settings.parameters().clock().timeoutMillis(TIMEOUT_MILLIS);
-    heardAt = loop.elapsedMillis();
+    heardAt = loop.runningMillis();
     publishedAt = heardAt;
     membership =
         new ProxyMembership(settings.catalog().version(), settings.catalog().nodes(Role.PROXY));
@@ -183,13 +188,20 @@ final class ProxyMetadata {
   }
 
   long silentMillis() {
-    return loop.elapsedMillis() - heardAt;
+    return loop.runningMillis() - heardAt;
   }
 
   /** The cluster's time, or {@link View#NO_TIME}. Any thread may ask. */
   long nowMillis() {
     long known = time;
-    return feedClock || known == View.NO_TIME ? known : known + loop.elapsedMillis();
+    if (feedClock || known == View.NO_TIME) {
+      return known;
+    }
+    return stalledSince(stalledWhenTimeHeard) ? View.NO_TIME : known + loop.elapsedMillis();
+  }
+
+  private boolean stalledSince(long stalledMillis) {
+    return loop.stalledMillis() - stalledMillis >= LEAP_MILLIS;
   }
 
   /** The best proxy for a shard, of those that answer. */
@@ -201,7 +213,7 @@ final class ProxyMetadata {
     return reached.isDone()
         ? shards.preference(shard).stream()
             .filter(proxy -> answers(proxy) && !except.contains(proxy))
-            .min(Comparator.comparing(proxy -> loop.elapsedMillis() < link(proxy).slowUntil))
+            .min(Comparator.comparing(proxy -> loop.runningMillis() < link(proxy).slowUntil))
         : Optional.empty();
   }
 
@@ -209,26 +221,26 @@ final class ProxyMetadata {
     Link link = links.get(new Address(proxy));
     return link != null
         && !link.failed
-        && loop.elapsedMillis() >= link.avoidUntil
-        && (link.owed == 0 || loop.elapsedMillis() - link.quietSince < timeoutMillis);
+        && loop.runningMillis() >= link.avoidUntil
+        && (link.owed == 0 || loop.runningMillis() - link.quietSince < timeoutMillis);
   }
 
   /** Leaves a proxy alone for a moment. */
   void avoid(Node proxy) {
-    link(proxy).avoidUntil = loop.elapsedMillis() + REDIAL_MILLIS;
+    link(proxy).avoidUntil = loop.runningMillis() + REDIAL_MILLIS;
   }
 
   /** Makes a call that should be answered promptly. */
   <Q, R> CompletableFuture<R> call(Node proxy, RpcMethod<Q, R> method, Q request) {
     Link link = link(proxy);
     if (link.owed++ == 0) {
-      link.quietSince = loop.elapsedMillis();
+      link.quietSince = loop.runningMillis();
     }
     return network
         .call(proxy, method, request, CALL_MILLIS)
         .whenComplete(
             (response, failure) -> {
-              long now = loop.elapsedMillis();
+              long now = loop.runningMillis();
               if (method.equals(FeedProtocol.SUBMIT) && now - link.quietSince >= timeoutMillis) {
                 link.late(now);
               }
@@ -268,11 +280,16 @@ final class ProxyMetadata {
     if (closed || !link.equals(links.get(new Address(proxy)))) {
       return;
     }
+    long stalledBefore = loop.stalledMillis();
     loop.when(
         network.call(proxy, FeedProtocol.WATCH, new Watch(seen, immediately), CALL_MILLIS),
         view -> {
-          learn(link, view);
-          watch(proxy, link, view.published(), false);
+          // An answer that waited through a pause tells a time that is long past.
+          boolean stale = stalledSince(stalledBefore);
+          if (!stale) {
+            learn(link, view);
+          }
+          watch(proxy, link, view.published(), stale);
         },
         failure -> redial(proxy, link, failure));
   }
@@ -294,7 +311,7 @@ final class ProxyMetadata {
   }
 
   private void believe(Node proxy, Link link, View view) {
-    heardAt = loop.elapsedMillis();
+    heardAt = loop.runningMillis();
     link.believed = true;
     if (link.boot != 0 && link.boot != view.boot()) {
       onRestart.accept(proxy.name());
@@ -306,7 +323,8 @@ final class ProxyMetadata {
       long now = loop.elapsedMillis();
       long reported = view.nowMillis() - (feedClock ? 0 : now);
       long faded = feedClock || time == View.NO_TIME ? 0 : 1 + (now - timeHeardAt) / DRIFT_ONE_IN;
-      time = Math.max(time - faded, reported);
+      time = nowMillis() == View.NO_TIME ? reported : Math.max(time - faded, reported);
+      stalledWhenTimeHeard = loop.stalledMillis();
       timeHeardAt = now;
     }
     if (view.rules() != null && view.published() >= published) {
@@ -318,7 +336,7 @@ final class ProxyMetadata {
     }
     if (view.published() > published) {
       published = view.published();
-      publishedAt = loop.elapsedMillis();
+      publishedAt = loop.runningMillis();
       onPublished.run();
     }
   }

@@ -82,7 +82,7 @@ final class Sender {
     latestEpoch = latest;
     for (PendingParcel parcel : parcels) {
       tracker.open(parcel);
-      parcel.seekingSince = loop.elapsedMillis();
+      parcel.seekingSince = loop.runningMillis();
       if (parcel.epoch <= closedThrough) {
         parcel.ifMissing = Verdict.LATE;
       }
@@ -121,7 +121,7 @@ final class Sender {
 
   private void seekAgain(PendingParcel parcel) {
     accumulator.setUnreceipted(parcel, true);
-    parcel.seekingSince = loop.elapsedMillis();
+    parcel.seekingSince = loop.runningMillis();
     enqueue(parcel);
   }
 
@@ -137,7 +137,7 @@ final class Sender {
     queue = new ArrayDeque<>();
     Map<Node, Flight> filling = new HashMap<>();
     int launched = flights.size();
-    long now = loop.elapsedMillis();
+    long now = loop.runningMillis();
     for (PendingParcel parcel : waiting) {
       parcel.queued = false;
       long waited = now - Math.max(parcel.seekingSince, proxies.publishedAt());
@@ -201,7 +201,7 @@ final class Sender {
             && FeedProtocol.beyondSlowestFeed(flight.epoch, closedThrough + 1);
     for (PendingParcel parcel : flight.parcels) {
       if (waitsForSlowerFeed) {
-        parcel.seekingSince = loop.elapsedMillis();
+        parcel.seekingSince = loop.runningMillis();
       }
       if (receipt == Receipt.HELD) {
         sentCounts.enter(parcel);

@@ -21,8 +21,8 @@ final class VerdictFetcher {
   /** How long to wait for a proxy that can prove what became of a published epoch's parcels. */
   private static final long PROOF_TIMEOUT_MILLIS = 20_000;
 
-  /** Rounds of asking that an overdue epoch still gets. */
-  private static final int LAST_ROUNDS = 20;
+  /** What comes just as either time is up is still asked for. */
+  private static final long LAST_CALL_MILLIS = 2000;
 
   private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
@@ -50,7 +50,7 @@ final class VerdictFetcher {
         withdraw(question);
       }
     }
-    long now = loop.elapsedMillis();
+    long now = loop.runningMillis();
     for (Account account : tracker.all()) {
       if (account.epoch > closedThrough) {
         account.dueSince = Math.max(account.dueSince, now - proxies.silentMillis());
@@ -63,12 +63,8 @@ final class VerdictFetcher {
       } else if (account.unanswered > 0) {
         ask(account);
       }
-      // Patience is counted in rounds too, so that a feed that was itself paused still asks.
-      boolean overdue =
-          now - account.dueSince > PUBLISHING_TIMEOUT_MILLIS
-              || now - account.publishedSince > PROOF_TIMEOUT_MILLIS;
-      account.overdueRounds = overdue ? account.overdueRounds + 1 : 0;
-      if (account.overdueRounds > LAST_ROUNDS) {
+      if (now - account.dueSince > PUBLISHING_TIMEOUT_MILLIS + LAST_CALL_MILLIS
+          || now - account.publishedSince > PROOF_TIMEOUT_MILLIS + LAST_CALL_MILLIS) {
         account.waiting().forEach(tracker::giveUp);
       }
     }
@@ -103,7 +99,7 @@ final class VerdictFetcher {
           answer.rulings().forEach(ruling -> apply(account.shards.get(ruling.shard()), ruling));
           if (!answer.rulings().isEmpty()) {
             // Many verdicts come in pages, and each page is progress.
-            account.publishedSince = loop.elapsedMillis();
+            account.publishedSince = loop.runningMillis();
             account.dueSince = account.publishedSince;
           }
           if (answer.rulings().size() < question.shards.size()) {

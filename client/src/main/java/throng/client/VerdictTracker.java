@@ -49,7 +49,6 @@ final class VerdictTracker {
     /** The last moment at which the epoch was not known to be published, or verdicts came. */
     long publishedSince;
 
-    int overdueRounds;
     int unanswered;
 
     private Account(long epoch, long now) {
@@ -79,7 +78,7 @@ final class VerdictTracker {
   /** Gives a parcel its sequence number. */
   void open(PendingParcel parcel) {
     Account account =
-        epochs.computeIfAbsent(parcel.epoch, epoch -> new Account(epoch, loop.elapsedMillis()));
+        epochs.computeIfAbsent(parcel.epoch, epoch -> new Account(epoch, loop.runningMillis()));
     List<PendingParcel> shard = account.shards.get(parcel.shard);
     parcel.sequence = shard.size();
     shard.add(parcel);

@@ -63,6 +63,27 @@ class ClockJumpTest {
     assertCountsAt(running, 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3", "60", "3600"})
+  void aFeedWhoseElapsedTimeLeapsGoesOnByTheClustersTime(long seconds) {
+    Feed running = cluster.feed("a");
+    cluster.world.runFor(12_000);
+    cluster.world.machine("a").leap(seconds * 1000);
+
+    assertCountsAt(running, 0);
+  }
+
+  @Test
+  void oneThatWasPausedRefusesNothingAsTooFarAhead() {
+    Feed running = cluster.feed("a");
+    cluster.world.runFor(12_000);
+    cluster.world.machine("a").pause();
+    cluster.world.runFor(60_000);
+    cluster.world.machine("a").resume();
+
+    assertCountsAt(running, 0);
+  }
+
   @Test
   void reportsAreCountedWhileEveryClockIsWrong() {
     cluster.proxies.forEach(proxy -> proxy.setClockOffset(DAYS_40));

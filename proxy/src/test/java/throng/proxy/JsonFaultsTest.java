@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.net.http.Response;
 import throng.proxy.intake.JsonIntake;
@@ -106,9 +105,6 @@ class JsonFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-43: a request's own patience leaps with its proxy's elapsed time",
-      withExceptions = AssertionError.class)
   void aRequestThatWaitsWhileItsProxysClockLeapsIsCounted() {
     world.runFor(3000);
     CompletableFuture<Response> response = post(follower, "a");

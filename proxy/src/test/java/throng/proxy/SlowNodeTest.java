@@ -274,9 +274,6 @@ class SlowNodeTest {
 
   /** Each proxy answers late while it first leads. If the first stayed, it would take 13.5 s. */
   @Test
-  @ExpectedToFail(
-      value = "core-6: new leaders that are short of CPU hand over in turn",
-      withExceptions = AssertionError.class)
   void aNewLeaderThatIsBusyForAMomentMakesNoReportLate() {
     ProxyCluster cluster = ProxyCluster.inRacks(1, "abcab", Long.MAX_VALUE);
     World world = cluster.world;

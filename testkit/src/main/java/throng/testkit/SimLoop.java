@@ -25,6 +25,8 @@ final class SimLoop implements Loop {
   private final Consumer<Throwable> onBug;
   private final Queue<Runnable> overdue = new ArrayDeque<>();
   private long startMicros;
+  private long pausedAt;
+  private long stalledMillis;
   private boolean paused;
   private boolean dead;
   private int workSlowdown = 1;
@@ -87,6 +89,20 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public long stalledMillis() {
+    return stalledMillis + (paused ? stallIn(elapsedMillis() - pausedAt) : 0);
+  }
+
+  @Override
+  public long runningMillis() {
+    return elapsedMillis() - stalledMillis();
+  }
+
+  private static long stallIn(long gapMillis) {
+    return Math.max(0, gapMillis - TURN_MILLIS);
+  }
+
+  @Override
   public void execute(Runnable task) {
     after(0, task);
   }
@@ -139,13 +155,16 @@ final class SimLoop implements Loop {
 
   void leap(long millis) {
     startMicros -= millis * MICROS_PER_MILLI;
+    stalledMillis += paused ? 0 : stallIn(millis);
   }
 
   void pause() {
+    pausedAt = paused ? pausedAt : elapsedMillis();
     paused = true;
   }
 
   void resume() {
+    stalledMillis = stalledMillis();
     paused = false;
     events.after(0, this::catchUp);
   }

@@ -153,7 +153,7 @@ final class SimProcess implements Network {
       return result;
     }
     Loop.Timer timeout =
-        loop.schedule(
+        loop.timeout(
             timeoutMillis,
             () ->
                 result.completeExceptionally(

@@ -13,6 +13,9 @@ import throng.net.CallException;
  * invariant, and stops the node.
  */
 public interface Loop extends Executor {
+  /** The longest that a loop can go without taking up new work, and not be stalled. */
+  long TURN_MILLIS = 100;
+
   /** A task that has yet to run. */
   interface Timer {
     void cancel();
@@ -24,7 +27,24 @@ public interface Loop extends Executor {
   /** Time since some fixed moment. It never jumps, and runs on while the process is paused. */
   long elapsedMillis();
 
+  /**
+   * The part of {@link #elapsedMillis} in which this loop stood still for longer than a turn: in a
+   * pause, a collection or one long task, for want of a core, or as elapsed time leapt.
+   */
+  long stalledMillis();
+
+  /**
+   * Elapsed time without the stalls. Patience with another process goes by this clock, since its
+   * answer may have been waiting all through a stall.
+   */
+  long runningMillis();
+
   Timer schedule(long delayMillis, Runnable task);
+
+  /** As {@link #schedule}, but by {@link #runningMillis}, for giving up on another process. */
+  default Timer timeout(long delayMillis, Runnable task) {
+    return new Timeout(this, delayMillis, task);
+  }
 
   /** Runs a task again and again, waiting {@code delayMillis} before each run. */
   Timer repeat(long delayMillis, Runnable task);

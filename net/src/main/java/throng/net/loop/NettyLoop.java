@@ -31,9 +31,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final long WORKER_IDLE_SECONDS = 60;
   private static final long STOP_SECONDS = 5;
 
-  /** A timeout that is this late shows that the loop stood still, and is put off by as much. */
-  private static final long STALL_MILLIS = 50;
-
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("loop", true), NioIoHandler.newFactory());
@@ -48,6 +45,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
           new DefaultThreadFactory("offload", true),
           new ThreadPoolExecutor.DiscardPolicy());
   private final long startNanos = System.nanoTime();
+  private final RunningClock running = new RunningClock(this::elapsedMillis);
   private final long clockOffsetMillis;
   private final Consumer<Throwable> onBroken;
 
@@ -56,6 +54,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     this.clockOffsetMillis = clockOffsetMillis;
     this.onBroken = onBroken;
     workers.allowCoreThreadTimeOut(true);
+    repeat(RunningClock.PULSE_MILLIS, running::pulse);
   }
 
   public EventLoop thread() {
@@ -100,6 +99,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public long stalledMillis() {
+    return running.stalledMillis();
+  }
+
+  @Override
+  public long runningMillis() {
+    return running.runningMillis();
+  }
+
+  @Override
   public void execute(Runnable task) {
     offer(task);
   }
@@ -132,26 +141,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public Timer repeat(long delayMillis, Runnable task) {
     return timer(
         thread.scheduleWithFixedDelay(guarded(task), delayMillis, delayMillis, MILLISECONDS));
-  }
-
-  /**
-   * As {@link #schedule}, for giving up on a peer. If it was this process that stood still, the
-   * answer may be waiting in a socket, so reads get their turn first.
-   */
-  public Timer timeout(long delayMillis, Runnable task) {
-    long start = elapsedMillis();
-    Timer[] current = new Timer[1];
-    current[0] =
-        schedule(
-            delayMillis,
-            () -> {
-              if (elapsedMillis() - start - delayMillis > STALL_MILLIS) {
-                current[0] = schedule(STALL_MILLIS, task);
-              } else {
-                task.run();
-              }
-            });
-    return () -> current[0].cancel();
   }
 
   @Override

@@ -1,22 +1,22 @@
 package throng.net.loop;
 
-/** Tells a task that runs regularly that its process stood still, as in a pause or a collection. */
+/** Tells a task that runs regularly that its loop stood still, as in a pause or a collection. */
 public final class StallDetector {
   private final Loop loop;
   private final long limitMillis;
-  private long checkedAt;
+  private long stalledAtCheck;
 
-  /** A time of {@code limitMillis} or more between two checks is a stall. */
+  /** Standing still for {@code limitMillis} or more between two checks is a stall. */
   public StallDetector(Loop loop, long limitMillis) {
     this.loop = loop;
     this.limitMillis = limitMillis;
-    checkedAt = loop.elapsedMillis();
+    stalledAtCheck = loop.stalledMillis();
   }
 
-  /** Returns the time since the last check if that was a stall, and otherwise 0. */
-  public long check() {
-    long before = checkedAt;
-    checkedAt = loop.elapsedMillis();
-    return checkedAt - before >= limitMillis ? checkedAt - before : 0;
+  /** Whether there was a stall since the last check. */
+  public boolean check() {
+    long before = stalledAtCheck;
+    stalledAtCheck = loop.stalledMillis();
+    return stalledAtCheck - before + Loop.TURN_MILLIS >= limitMillis;
   }
 }

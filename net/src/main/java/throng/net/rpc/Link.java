@@ -40,7 +40,7 @@ public abstract class Link extends ByteToMessageDecoder {
     this.loop = loop;
     this.channel = channel;
     this.tls = tls;
-    heardMillis = loop.elapsedMillis();
+    heardMillis = loop.runningMillis();
   }
 
   /** Called when the peer has shown a good certificate; returns the longest body it may send. */
@@ -76,7 +76,7 @@ public abstract class Link extends ByteToMessageDecoder {
   }
 
   final long silentMillis() {
-    return loop.elapsedMillis() - heardMillis;
+    return loop.runningMillis() - heardMillis;
   }
 
   final long unsentBytes() {
@@ -121,7 +121,7 @@ public abstract class Link extends ByteToMessageDecoder {
 
   @Override
   protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    heardMillis = loop.elapsedMillis();
+    heardMillis = loop.runningMillis();
     if (closed) {
       in.skipBytes(in.readableBytes());
       return;

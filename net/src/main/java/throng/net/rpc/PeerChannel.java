@@ -75,7 +75,7 @@ final class PeerChannel {
 
   /** Takes over the frame of a call, and sends it now or when a link opens. */
   <R> void call(RpcMethod<?, R> method, ByteBuf frame, CompletableFuture<R> result, long timeout) {
-    calledMillis = loop.elapsedMillis();
+    calledMillis = loop.runningMillis();
     boolean refused = link == null && calledMillis < refusedUntilMillis;
     if (refused
         || calls.size() >= Frames.MAX_CALLS
@@ -164,13 +164,13 @@ final class PeerChannel {
   private void attemptFailed(String reason) {
     if (isDown()) {
       refusal = reason;
-      refusedUntilMillis = loop.elapsedMillis() + REFUSED_MILLIS;
+      refusedUntilMillis = loop.runningMillis() + REFUSED_MILLIS;
       failAll(reason);
     }
   }
 
   boolean isIdle() {
-    return calls.isEmpty() && loop.elapsedMillis() - calledMillis > IDLE_MILLIS;
+    return calls.isEmpty() && loop.runningMillis() - calledMillis > IDLE_MILLIS;
   }
 
   void close(String reason) {
@@ -185,14 +185,14 @@ final class PeerChannel {
   private void startWatching() {
     if (!watching) {
       watching = true;
-      askedMillis = loop.elapsedMillis();
+      askedMillis = loop.runningMillis();
       loop.timeout(PING_MILLIS, this::watch);
     }
   }
 
   /** Runs while calls wait, or the link has not been heard from since one was made. */
   private void watch() {
-    long now = loop.elapsedMillis();
+    long now = loop.runningMillis();
     long silence = Math.min(now - askedMillis, link == null ? Long.MAX_VALUE : link.silentMillis());
     boolean answered = link != null && link.silentMillis() <= now - askedMillis;
     boolean healthy = answered && silence < REDIAL_MILLIS;
@@ -226,7 +226,7 @@ final class PeerChannel {
     if (attempts.size() > 1) {
       attempts.remove(1).close("replaced");
     }
-    dialledMillis = loop.elapsedMillis();
+    dialledMillis = loop.runningMillis();
     try {
       attempts.add(client.dial(node, this));
     } catch (ChannelException noSocket) {

@@ -63,7 +63,7 @@ public final class FeedLeases {
 
   /** Forgets silent feeds, and returns whether the reading changed. */
   boolean update() {
-    if (stalls.check() > 0) {
+    if (stalls.check()) {
       startedAt = loop.elapsedMillis();
     }
     if (loop.elapsedMillis() - startedAt < REJOIN_MILLIS) {

@@ -134,7 +134,7 @@ final class SteadyTime {
 
   /** Peers' readings run on by this proxy's elapsed time, so they would all leap with it. */
   private void noticeStall() {
-    if (stalls.check() > 0) {
+    if (stalls.check()) {
       steady.forgetAll();
       machines.forgetAll();
     }

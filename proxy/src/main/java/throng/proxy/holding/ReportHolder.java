@@ -268,7 +268,7 @@ public final class ReportHolder {
    * Feeds could not deliver the last reports of an epoch that ended while this process stood still.
    */
   private void noticeStall() {
-    if (stalls.check() > 0 && clock.hasDeadlines()) {
+    if (stalls.check() && clock.hasDeadlines()) {
       held.tailMap(frozenThrough, false)
           .forEach(
               (epoch, tallier) -> {

@@ -61,9 +61,6 @@ public final class JsonIntake implements Admission {
   /** A request that has not found the other proxies by then is better sent to one of them. */
   private static final long CONNECT_MILLIS = 1000;
 
-  /** That wait is counted in steps, so that time in which this process stands still is left out. */
-  private static final long CONNECT_STEP_MILLIS = 100;
-
   private final NodeContext context;
   private final byte[] phoneKey;
   private final PeerClient peers;
@@ -210,7 +207,7 @@ public final class JsonIntake implements Admission {
                         answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
-    giveUpAfter(CONNECT_MILLIS, waited);
+    context.loop().timeout(CONNECT_MILLIS, () -> waited.complete(null));
     return waited.thenCompose(
         over -> {
           if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
@@ -219,16 +216,6 @@ public final class JsonIntake implements Admission {
           offer(feed, rows, answers);
           return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
         });
-  }
-
-  private void giveUpAfter(long millis, CompletableFuture<Void> waited) {
-    if (millis <= 0) {
-      waited.complete(null);
-    } else if (!waited.isDone()) {
-      context
-          .loop()
-          .schedule(CONNECT_STEP_MILLIS, () -> giveUpAfter(millis - CONNECT_STEP_MILLIS, waited));
-    }
   }
 
   private static void offer(Feed feed, List<Row> rows, List<Answer> answers) {

@@ -10,7 +10,10 @@ final class Peer {
   final RoundTrips probes;
 
   final Slowness slowness = new Slowness();
+
+  /** When it last answered a heartbeat. Moments here are by {@link Loop#runningMillis}. */
   long heardAt;
+
   boolean failed;
   long heldMillis;
 
@@ -34,9 +37,9 @@ final class Peer {
 
   /** A peer is taken to be up until it has had the time to say so. */
   Peer(Loop loop) {
-    heartbeats = new RoundTrips(loop, PeerClient.HEARTBEAT_MILLIS);
-    probes = new RoundTrips(loop, PeerClient.HEARTBEAT_MILLIS);
-    heardAt = loop.elapsedMillis();
+    heartbeats = new RoundTrips(loop);
+    probes = new RoundTrips(loop);
+    heardAt = loop.runningMillis();
     toldAt = heardAt - PeerClient.CONTACT_MILLIS;
   }
 

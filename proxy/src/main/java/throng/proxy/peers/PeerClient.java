@@ -61,7 +61,6 @@ public final class PeerClient {
   private final OwnSlowness ownSlowness = new OwnSlowness();
   private final long boot;
   private final Map<String, Long> boots = new HashMap<>();
-  private long pulsedAt;
   private long saysSlowUntil = Long.MIN_VALUE;
   private long lastLossAt = Long.MIN_VALUE;
 
@@ -84,7 +83,6 @@ public final class PeerClient {
     loop = context.loop();
     stalls = new StallDetector(loop, 2 * HEARTBEAT_MILLIS);
     boot = context.random().nextLong(1, Long.MAX_VALUE);
-    pulsedAt = loop.elapsedMillis();
     loop.repeat(HEARTBEAT_MILLIS, this::tick);
     context.router().answer(ProxyProtocol.HEARTBEAT, heartbeat -> onHeartbeat(heartbeat, false));
     context.router().answer(ProxyProtocol.PROBE, nothing -> nothing);
@@ -120,10 +118,15 @@ public final class PeerClient {
 
   public boolean up(Node node) {
     Peer peer = peer(node);
-    // Silence is judged at the last tick, so that this process's own pause is not held against
-    // others.
-    return isSelf(node)
-        || (!peer.failed && pulsedAt - peer.heardAt < timeout(SILENCE_MILLIS) - HEARTBEAT_MILLIS);
+    return isSelf(node) || (!peer.failed && silentMillis(peer) < timeout(SILENCE_MILLIS));
+  }
+
+  private long silentMillis(Peer peer) {
+    return loop.runningMillis() - peer.heardAt;
+  }
+
+  private boolean heardSince(Node node, long moment) {
+    return silentMillis(peer(node)) <= loop.elapsedMillis() - moment;
   }
 
   public boolean up(String name) {
@@ -132,7 +135,7 @@ public final class PeerClient {
 
   /** Whether a proxy has answered since a moment of {@link Loop#elapsedMillis}. */
   public boolean heardSince(String name, long moment) {
-    return find(name).filter(node -> isSelf(node) || peer(node).heardAt >= moment).isPresent();
+    return find(name).filter(node -> isSelf(node) || heardSince(node, moment)).isPresent();
   }
 
   /** For how long any of these proxies has held reports, going by its last heartbeat. */
@@ -141,7 +144,7 @@ public final class PeerClient {
         .filter(node -> names.contains(node.name()))
         .map(this::peer)
         .filter(peer -> peer.heldMillis > 0)
-        .mapToLong(peer -> peer.heldMillis + loop.elapsedMillis() - peer.heardAt)
+        .mapToLong(peer -> peer.heldMillis + silentMillis(peer))
         .reduce(0, Math::max);
   }
 
@@ -249,7 +252,8 @@ public final class PeerClient {
   }
 
   private Stream<Node> inContact() {
-    return others().stream().filter(node -> pulsedAt - peer(node).toldAt < CONTACT_MILLIS);
+    return others().stream()
+        .filter(node -> loop.runningMillis() - peer(node).toldAt < CONTACT_MILLIS);
   }
 
   /** Whether some proxy, when it was last heard, could not read manifests of version 4. */
@@ -277,7 +281,7 @@ public final class PeerClient {
 
   /** The others that have not answered since a moment of {@link Loop#elapsedMillis}. */
   public List<String> silentSince(long moment) {
-    return others().stream().filter(node -> peer(node).heardAt < moment).map(Node::name).toList();
+    return others().stream().filter(node -> !heardSince(node, moment)).map(Node::name).toList();
   }
 
   /** Calls a proxy, which may be this one. The call fails as soon as that proxy is not up. */
@@ -313,13 +317,8 @@ public final class PeerClient {
   }
 
   private void tick() {
-    long now = loop.elapsedMillis();
-    long paused = stalls.check();
     for (Node node : others()) {
       Peer peer = peer(node);
-      if (paused > 0 && up(node)) {
-        peer.heardAt = Math.min(now, peer.heardAt + paused - HEARTBEAT_MILLIS);
-      }
       peer.heartbeats.tick();
       peer.probes.tick();
       if (peer.heartbeats.idle()) {
@@ -330,10 +329,9 @@ public final class PeerClient {
             context.network().call(node, ProxyProtocol.PROBE, Empty.VALUE, CALL_MILLIS));
       }
     }
-    pulsedAt = now;
     failCallsTo(node -> !up(node));
     judgeSlowness();
-    ownSlowness.tick(now, passedOver(), paused > 0);
+    ownSlowness.tick(loop.elapsedMillis(), passedOver(), stalls.check());
   }
 
   private void judgeSlowness() {
@@ -375,8 +373,8 @@ public final class PeerClient {
         heartbeat -> {
           peer.failed = false;
           peer.heldMillis = heartbeat.heldMillis();
-          peer.heardAt = loop.elapsedMillis();
-          onHeartbeat(heartbeat, peer.heardAt - sentAt < SILENCE_MILLIS);
+          peer.heardAt = loop.runningMillis();
+          onHeartbeat(heartbeat, loop.elapsedMillis() - sentAt < SILENCE_MILLIS);
         },
         failure -> peer.failed = true);
     if (peer.heartbeats.idle()) {
@@ -395,7 +393,7 @@ public final class PeerClient {
         .map(this::peer)
         .ifPresent(
             peer -> {
-              peer.toldAt = loop.elapsedMillis();
+              peer.toldAt = loop.runningMillis();
               peer.toldDown = heartbeat.down();
               peer.older = !heartbeat.fine();
               peer.toldRoundTripMillis = heartbeat.roundTripMillis();

@@ -5,24 +5,18 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import throng.net.loop.Loop;
 
-/**
- * Times short calls on one connection to a peer, one call at a time. Time in which this process
- * stood still is left out.
- */
+/** Times short calls on one connection to a peer, one call at a time, by the running clock. */
 final class RoundTrips {
   private static final int RECENT_TICKS = 5;
 
   private final Loop loop;
-  private final long tickMillis;
   private final Queue<Long> recent = EvictingQueue.create(RECENT_TICKS);
   private boolean underWay;
-  private long countedUntil;
-  private long waitedMillis;
+  private long sentAt;
   private long millis;
 
-  RoundTrips(Loop loop, long tickMillis) {
+  RoundTrips(Loop loop) {
     this.loop = loop;
-    this.tickMillis = tickMillis;
   }
 
   /** The last round trip, or how long the next had taken at the last tick, if that is more. */
@@ -49,8 +43,7 @@ final class RoundTrips {
   /** Times a call that has just been made. The last must have ended. */
   void time(CompletableFuture<?> call) {
     underWay = true;
-    countedUntil = loop.elapsedMillis();
-    waitedMillis = 0;
+    sentAt = loop.runningMillis();
     loop.when(
         call,
         answer -> {
@@ -61,9 +54,6 @@ final class RoundTrips {
   }
 
   private long waited() {
-    long now = loop.elapsedMillis();
-    waitedMillis += Math.min(now - countedUntil, tickMillis);
-    countedUntil = now;
-    return waitedMillis;
+    return loop.runningMillis() - sentAt;
   }
 }
