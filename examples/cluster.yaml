@@ -15,6 +15,9 @@ holdback: 1
 retention: 92d
 clock: wall
 
+# If phones are named by their numbers, the country of those. Default: none.
+# country: IT
+
 # Named places, relative to this file. More can be added later.
 places: halvern-places.geojson
 # Count only phones that stay this long, unless a Feature has its own min_stay.

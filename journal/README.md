@@ -18,6 +18,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
 - [Keeping each phone's last report](phone-tables.md)
+- [Strict CSV](strict-csv.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knows what it lacks](coverage.md)
 - [What a proxy spends its time on](proxy-cost.md)
@@ -79,7 +80,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 ## Bugs
 
-Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The README lists [those that are open](../docs/known-issues.md).
+Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The manual lists [those that are open](../docs/known-issues.md).
 
 ### The core
 

@@ -36,5 +36,33 @@ In `ReplayEndingTest`, `threeTenthsOfThePhonesNeverMoveTimeWithOneFastClock` and
 
 **Cost.** A recording of fewer than k phones, the last rows of a thin one, an ending in which half of the crowd leaves at once and the rest all joined later, and a file that starts over a day after the last need `--to`. Counting each epoch's phones costs a hash-set insert a row.
 
-**Left.** About a third of the phones with one wrong clock still win, or a tenth if the recording starts small or comes in bursts, and so do k phones that are fast by exactly one epoch, for that epoch. A new cluster believes a first file that is up to five years ahead.
-No rule can end this: each of these files is, byte for byte, also a true recording. Only `--to` says which. `ReplayEndingTest.norDoAsManyAsTheRest` is expected to fail.
+**Left then.** About a third of the phones with one wrong clock still win, or a tenth if the recording starts small or comes in bursts, and so do k phones that are fast by exactly one epoch, for that epoch. A new cluster believes a first file that is up to five years ahead.
+No rule can end this: each of these files is, byte for byte, also a true recording. Only `--to` says which.
+
+## Asking for the end
+
+`CrowdFollower` tried to pick the true end from the sizes of epochs, by several ratios. It is replaced by `Watermark`, which only has to notice a doubt: time stops there, the rows beyond are not sent, and `feed` asks for `--to`.
+The evidence is each phone's own pace. A phone is overdue one of its steps after its last row, and time goes on while more phones have come than are overdue.
+
+| Option | Why not, or why |
+|---|---|
+| Always ask for `--to` | Ordinary files, and every stream, would stop. |
+| The median of the phones' last times | Riders who come and go all day put it at noon. |
+| Phones whose first and last rows span an epoch, against the most in five minutes | With reports a minute apart, only a sixth of the crowd is due in each epoch, so one fast phone would lead time on for three. Reasoned, not run. |
+| **Phones that came, against phones that are overdue** | It needs no ratio. |
+
+Three wrong guesses, each shown by the tests:
+
+- Counting only those overdue after the watermark. An epoch that is half read, or a recording that ends inside one, splits the crowd's stop over two epochs, and 150 fast phones beside 500 then moved time by their whole skew. The watermark's own epoch now counts too.
+- An export that renames all phones at once was a tie, and so in doubt. Newcomers now take the place of those who stop just then.
+- Allowing that before the input has ended. At some moment of every stream, the fast clocks' first epoch is just where the crowd has got to, and 400 fast phones beside 500 moved time.
+
+| Fast phones beside 500 | `CrowdFollower` | `Watermark` |
+|---|---|---|
+| 60, 150, 210 | Time stays | Time stays |
+| 500 | Time moves by an hour | Time stays, at four skews, in a file and a stream, and `feed` exits with 1 |
+
+**Cost.** Three kinds of true recording now need `--to`: a few phones that come back after a hole; a fall to under half, of phones that all joined later; and, in a file of over 2 million rows, a renaming of all phones at once that leaves no more of them.
+`LastReports` keeps a sample of at most 65,536 phones.
+
+**A limit.** If most phones share a wrong clock, the recording is, byte for byte, a true one. So is one in which k of the first phones' clocks jump ahead by less than the rest of its length, and a first file that is dated up to five years ahead.

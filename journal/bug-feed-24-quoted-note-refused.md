@@ -8,5 +8,7 @@
 
 **Test.** `ReportCsvTest.aQuotedNoteMayHaveManyLinesAndCommas` failed before the fix.
 
-**Left, and no fix is possible.** A note that holds a whole report is, byte for byte, a row between two stray quotes, and is read as that. `aQuotedNoteMayHoldAWholeReport` is expected to fail.
+**Left then.** A note that holds a whole report is, byte for byte, a row between two stray quotes, and was read as that.
+
+**Now** that ambiguity [stops `feed`](strict-csv.md), with its line.
 A line with no time that lies between two stray quotes is read as part of a note, as RFC 4180 has it, where it would have been `invalid`.

@@ -16,4 +16,4 @@ each of at least ten rows above. Refusing every file without a final line break 
 **Cost.** A whole file whose last value happens to be its shortest needs a final line break, and the message says so.
 
 **Left, and no fix is possible.** A plain file that is cut at a line's end, or whose cut value is as long as some whole one, is itself a valid file. No reader can tell; gzip can.
-`ReportCsvTest.aFileThatIsCutAtTheEndOfALineIsAnError` is expected to fail.
+It is listed as a limit. Refusing every file whose last line has no line break was weighed again, and would still miss a cut at a line's end.

@@ -31,4 +31,19 @@ A number with and without its country code was still two phones. A plus is often
 **Cost.** One national number in two countries is one phone. So is one local number in two areas whose codes are also countries', as with +55 51 and +55 84: without the 55, they can be valid numbers of Peru and Vietnam. The library's version is part of the hash. Case-sensitive ids such as `AB3` and `ab3` are one, by the same choice of k over a count:
 1.3% of all base-62 ids of three characters are lost so, and 0.4% of four.
 
-**Left.** A national prefix other than 0, such as Russia's 8 or Hungary's 06, can't be told from digits without the country. Nor is the code taken off a number of under 10 digits in all, or one that is not listed as mobile, since ids that are counted up would then merge. `orWithAPrefixThatOnlyItsOwnCountryDials` is expected to fail.
+**Left then.** A national prefix other than 0, such as Russia's 8 or Hungary's 06, can't be told from digits without the country. Nor is the code taken off a number of under 10 digits in all, or one that is not listed as mobile, since ids that are counted up would then merge.
+
+## A stated country
+
+The objection to a setting was that every feed must agree on it. So it is one of the cluster's parameters, which every link checks as it opens. With it, libphonenumber parses the digits as they are dialled there.
+
+| Option | Why not, or why |
+|---|---|
+| In the catalog, changed by `set` | Feeds would take it up at different times, and meanwhile one phone would be two. |
+| An option of `feed` | The same, for good, and JSON has no such option. |
+| Drop the guess where no country is given | `+44 7400 123456` and `07400 123456` would be two phones by default. |
+| **A parameter, with the guess as the default** | Existing clusters keep their hashes. |
+
+`everyCountrysMobileNumberIsOnePhoneInEachOfItsForms` tries each of the library's regions. It refuted taking the first valid reading: a German mobile number with its 49 is also a valid German landline. The shorter name now wins.
+
+**Cost.** Up to six parses a name, in clusters that state a country. That was not timed.

@@ -27,7 +27,6 @@ The first fix compared each position with the one row above. A tester, a model, 
 if the whole degrees of the 100 rows above stand in other columns. `oddPositionsOnEitherSideOfALineOfWordsStopNothing` failed before that. A row that shows nothing either way no longer ends the doubt (`aRowThatShowsNothingDoesNotHideSuchAHeader`).
 
 **Left.** If time and position stay in their columns, nothing tells such a header from a bad row, and a change in the other columns is missed.
-`stopsAtAHeaderOfUnknownNamesThatChangesOnlyTheMotion` is expected to fail.
 
 The `v-late` tester, a model, broke that twice. Two rows from a new whole-degree square hid a swapped header, since they joined the rows that the next were compared with: 802 good rows were `outside`, with exit 0.
 And a line of words above ten short rows stopped a good file. Now the squares are fixed at the line of words (`norDoRowsFromTheNextDegree`, which failed before).
@@ -41,3 +40,5 @@ Ten unreadable rows in turn below a line of words still stop a file that goes on
 A sample can always miss, but the service area is known. So such a part of rows that are `outside`, and would be inside if swapped, now gives exit 1, whatever stands above it (`LossesTest`, `RealInputsIT`).
 That changes the exit code for a file that is swapped throughout, which was 0 with a hint. Where latitude and longitude are nearly equal, true rows from the mirrored town do the same: Alexandria's, in a cluster for Cairo.
 A header that moves the position to other columns is still missed if all its rows are from another whole-degree square.
+
+The guesses of this section were replaced by [one rule](strict-csv.md).

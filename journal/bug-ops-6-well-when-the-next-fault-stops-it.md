@@ -14,7 +14,7 @@
 `status` is silent where no single move of a vote helps, as with only two racks.
 
 **What can't be told.** A gateway that starts while its own clock and most of storage's are ahead alike gives 503 until they are mended: it sees just what it would if the proxies were that far behind.
-`StorageClocksTest.aGatewayThatStartsWhileItsOwnClockIsAheadTooAnswers` is expected to fail.
+It is listed as a limit. Having the proxies state their own clocks in each manifest was weighed too: it would end the case of a suspended cluster, but not that of proxies whose clocks are all behind. Two sides disagree, and there is no third.
 
 **Tried, and no fix is possible.** The proxies queue at most eight releases, so a gateway was patched to go by the epochs once more than eight had arrived at an even pace. It answered after twelve epochs.
 But it also served hour-old counts as `now` when every clock of its own side was right and the cluster's time was an hour behind, as it is after every proxy's machine was suspended, until `clock accept`.

@@ -44,6 +44,7 @@ final class ClusterFile {
           "grace",
           "carry",
           "holdback",
+          "country",
           "retention",
           "clock",
           "places",
@@ -134,7 +135,8 @@ final class ClusterFile {
           top.get("retention", millis, usual.retentionMillis()),
           top.get("clock", ClusterFile::clock, usual.clock()),
           top.get("carry", millis, usual.carryMillis()),
-          top.get("holdback", ClusterFile::number, usual.holdback()));
+          top.get("holdback", ClusterFile::number, usual.holdback()),
+          top.get("country", code -> code, usual.country()));
     } catch (IllegalArgumentException e) {
       String.valueOf(e.getMessage()).lines().forEach(line -> top.problem(settingIn(line), line));
       return usual;

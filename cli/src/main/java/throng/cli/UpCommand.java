@@ -92,6 +92,12 @@ final class UpCommand extends ClusterCommand {
               + " k-anonymity, for trials with small crowds. Default: 1.")
   private @Nullable Double holdback;
 
+  @Option(
+      names = "--country",
+      paramLabel = "CODE",
+      description = "If phones are named by their numbers, the country of those, such as IT.")
+  private @Nullable String country;
+
   @Option(names = "--retention", paramLabel = "T", description = "Default: 92d.")
   private @Nullable Duration retention;
 
@@ -146,7 +152,8 @@ final class UpCommand extends ClusterCommand {
                 retention == null ? usual.retentionMillis() : retention.toMillis(),
                 requireNonNullElse(clock, usual.clock()),
                 carry == null ? usual.carryMillis() : carry.toMillis(),
-                requireNonNullElse(holdback, usual.holdback())));
+                requireNonNullElse(holdback, usual.holdback()),
+                requireNonNullElse(country, usual.country())));
     return spec.withNodes(
             requireNonNullElse(proxies, spec.proxies()),
             requireNonNullElse(storage, spec.storage()),
@@ -183,6 +190,11 @@ final class UpCommand extends ClusterCommand {
     check("--grace", grace, Duration.ofMillis(fixed.graceMillis()), time);
     checkAny(
         "--carry", carry, Lists.transform(values, at -> Duration.ofMillis(at.carryMillis())), time);
+    check(
+        "--country",
+        country == null ? null : Ascii.toUpperCase(country),
+        fixed.country(),
+        code -> code.isEmpty() ? "none" : code);
     check("--holdback", holdback, fixed.holdback(), String::valueOf);
     checkAny(
         "--retention",

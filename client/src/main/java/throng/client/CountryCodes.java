@@ -1,15 +1,14 @@
 package throng.client;
 
+import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import java.util.List;
 import java.util.Set;
 
-/**
- * Takes the country code off a mobile number. A plus is often lost, so digits alone must show that
- * they have one: they are a valid mobile number of that country. Ids that are counted up seldom
- * are.
- */
+/** Gives a number one form, however it is dialled. A plus and leading zeros are often lost. */
 final class CountryCodes {
   private static final int MIN_DIGITS = 10;
 
@@ -22,8 +21,42 @@ final class CountryCodes {
 
   private CountryCodes() {}
 
-  /** Takes digits with no leading zeros, and returns the same. */
-  static String without(String digits) {
+  /** Takes digits with no leading zeros, and returns the same. The country may be empty. */
+  static String without(String digits, String country) {
+    return country.isEmpty() ? withoutAnyCode(digits) : asDialledIn(country, digits);
+  }
+
+  /** A number of that country without its code or prefix, and a foreign one with its code. */
+  private static String asDialledIn(String country, String digits) {
+    int home = NUMBERS.getCountryCodeForRegion(country);
+    for (String dialled : List.of(digits, "0" + digits, "+" + digits)) {
+      PhoneNumber number;
+      try {
+        number = NUMBERS.parse(dialled, country);
+      } catch (NumberParseException e) {
+        continue;
+      }
+      boolean isHome = number.getCountryCode() == home;
+      String name =
+          (isHome ? "" : String.valueOf(number.getCountryCode())) + number.getNationalNumber();
+      // Operators issue numbers that the library has yet to list.
+      boolean unlisted =
+          isHome
+              && dialled.startsWith("+")
+              && NUMBERS.isPossibleNumberWithReason(number) == ValidationResult.IS_POSSIBLE;
+      if (name.length() < digits.length() && (unlisted || NUMBERS.isValidNumber(number))) {
+        // What is left must get the same name as when it is written alone.
+        return asDialledIn(country, name);
+      }
+    }
+    return digits;
+  }
+
+  /**
+   * With no country to go by, the digits must show that they have a code: they are a valid mobile
+   * number with one. Ids that are counted up seldom are.
+   */
+  private static String withoutAnyCode(String digits) {
     if (digits.length() < MIN_DIGITS || digits.length() > MAX_DIGITS) {
       return digits;
     }
@@ -33,9 +66,8 @@ final class CountryCodes {
         long national = Long.parseLong(digits, length, digits.length(), 10);
         PhoneNumber number = new PhoneNumber().setCountryCode(code).setNationalNumber(national);
         PhoneNumberType type = NUMBERS.getNumberType(number);
-        // What is left must get the same name as when it is written alone.
         return type == PhoneNumberType.MOBILE || type == PhoneNumberType.FIXED_LINE_OR_MOBILE
-            ? without(Long.toString(national))
+            ? withoutAnyCode(Long.toString(national))
             : digits;
       }
     }

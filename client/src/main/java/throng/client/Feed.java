@@ -196,7 +196,9 @@ public final class Feed implements AutoCloseable {
   public long phone(String name) {
     return PhoneNames.problem(name).isPresent()
         ? NO_PHONE
-        : phoneHash.hashString(PhoneNames.canonical(name), StandardCharsets.UTF_8).asLong();
+        : phoneHash
+            .hashString(PhoneNames.canonical(name, parameters.country()), StandardCharsets.UTF_8)
+            .asLong();
   }
 
   /**

@@ -118,8 +118,8 @@ public final class PhoneNames {
     return Optional.empty();
   }
 
-  /** The one spelling of a name, which is the one that is hashed. */
-  static String canonical(String text) {
+  /** The one spelling of a name, which is the one that is hashed. The country may be empty. */
+  static String canonical(String text, String country) {
     String name = PADDING.trimFrom(text);
     if (hasPointOrComma(name)) {
       Matcher number = FORMATTED.matcher(name);
@@ -137,7 +137,7 @@ public final class PhoneNames {
     if (DIGIT.matchesAllOf(name)) {
       // A spreadsheet drops leading zeros, and a dialled number may have 00 for its plus.
       name = CharMatcher.is('0').trimLeadingFrom(name);
-      return name.isEmpty() ? "0" : CountryCodes.without(name);
+      return name.isEmpty() ? "0" : CountryCodes.without(name, country);
     }
     return Accents.compose(name);
   }

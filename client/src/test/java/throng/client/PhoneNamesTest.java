@@ -2,13 +2,17 @@ package throng.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
+import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PhoneNamesTest {
   @ParameterizedTest
@@ -50,7 +54,7 @@ class PhoneNamesTest {
       })
   void otherTextsAreNamesAsTheyStand(String text) {
     assertThat(PhoneNames.problem(text)).isEmpty();
-    assertThat(PhoneNames.canonical(text)).isEqualTo(text);
+    assertThat(PhoneNames.canonical(text, "")).isEqualTo(text);
   }
 
   @ParameterizedTest
@@ -80,7 +84,7 @@ class PhoneNamesTest {
   })
   void aPhoneHasOneNameHoweverItIsFormatted(String text, String name) {
     assertThat(PhoneNames.problem(text)).isEmpty();
-    assertThat(PhoneNames.canonical(text)).isEqualTo(name);
+    assertThat(PhoneNames.canonical(text, "")).isEqualTo(name);
   }
 
   @ParameterizedTest
@@ -101,16 +105,48 @@ class PhoneNamesTest {
     "+1 479 234 5678, 4792345678"
   })
   void aNumberIsOnePhoneWithAndWithoutItsCountryCode(String international, String national) {
-    assertThat(PhoneNames.canonical(international)).isEqualTo(PhoneNames.canonical(national));
+    assertThat(PhoneNames.canonical(international, ""))
+        .isEqualTo(PhoneNames.canonical(national, ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RU, +7 912 345 6789, 8 912 345 6789",
+    "HU, +36 20 123 4567, 06 20 123 4567",
+    "GB, +44 20 7946 0018, 020 7946 0018",
+    "AD, +376 312 345, 312345",
+    "AR, +54 9 11 2345 6789, 011 15 2345 6789",
+    "US, +44 7400 123456, 011 44 7400 123456",
+    "GB, +44 7700 900123, 07700 900123"
+  })
+  void orHoweverItIsDialledInACountryThatIsStated(String country, String one, String other) {
+    assertThat(PhoneNames.canonical(one, country)).isEqualTo(PhoneNames.canonical(other, country));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "feed-7: a prefix other than 0 can't be told without knowing the country",
-      withExceptions = AssertionError.class)
-  void orWithAPrefixThatOnlyItsOwnCountryDials() {
-    assertThat(PhoneNames.canonical("8 912 345 6789"))
-        .isEqualTo(PhoneNames.canonical("+7 912 345 6789"));
+  void everyCountrysMobileNumberIsOnePhoneInEachOfItsForms() {
+    PhoneNumberUtil numbers = PhoneNumberUtil.getInstance();
+    for (String country : numbers.getSupportedRegions()) {
+      PhoneNumber number = numbers.getExampleNumberForType(country, PhoneNumberType.MOBILE);
+      if (number == null) {
+        continue;
+      }
+      assertThat(
+              Stream.of(PhoneNumberFormat.E164, PhoneNumberFormat.NATIONAL)
+                  .map(form -> numbers.format(number, form).replaceAll("\\D", ""))
+                  .map(digits -> PhoneNames.canonical(digits, country))
+                  .distinct())
+          .as(country)
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void aStatedCountryKeepsApartWhatOnlyLooksAlike() {
+    assertThat(PhoneNames.canonical("+55 51 96123 4567", "BR"))
+        .isNotEqualTo(PhoneNames.canonical("+51 961 234 567", ""));
+    assertThat(PhoneNames.canonical("+33 6 12 34 56 78", "NL"))
+        .isNotEqualTo(PhoneNames.canonical("+31 6 12345678", "NL"));
   }
 
   @Test
@@ -125,6 +161,6 @@ class PhoneNamesTest {
     for (int area : List.of(11, 21, 31, 41, 51, 61, 71, 81, 91)) {
       names.add("+55" + area + "961234567");
     }
-    assertThat(names).map(PhoneNames::canonical).doesNotHaveDuplicates();
+    assertThat(names).map(name -> PhoneNames.canonical(name, "")).doesNotHaveDuplicates();
   }
 }

@@ -3,6 +3,7 @@ package throng.model;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * What a cluster is created with. Stored data has no meaning without it. The catalog holds later
@@ -15,6 +16,7 @@ import java.util.List;
  * @param speeds the speeds of the motion table, rising, in metres a second
  * @param carryMillis how long a report stands for its phone
  * @param holdback scales every holdback; 0 is plain k-anonymity
+ * @param country the ISO 3166 code of the country whose numbers name the phones, or empty
  */
 public record Parameters(
     Bounds bounds,
@@ -28,7 +30,8 @@ public record Parameters(
     long retentionMillis,
     ClockSource clock,
     long carryMillis,
-    double holdback) {
+    double holdback,
+    String country) {
   public static final int DEFAULT_K = 20;
   public static final int DEFAULT_MIN_CELL = 100;
   public static final int DEFAULT_MAX_CELL = 1600;
@@ -45,9 +48,13 @@ public record Parameters(
   private static final int MAX_HOLDBACK = 10;
   private static final int MAX_DOUBLINGS = 6;
 
+  /** It has phone numbers of its own, but no code in the standard. */
+  private static final String KOSOVO = "XK";
+
   /** Throws an {@link IllegalArgumentException} that lists every problem, a line each. */
   public Parameters {
     speeds = List.copyOf(speeds);
+    country = country.strip().toUpperCase(Locale.ROOT);
     List<String> problems = new ArrayList<>();
     if (k < 2 || k > MAX_K) {
       problems.add("k must be from 2 to " + MAX_K + ", not " + k);
@@ -83,12 +90,17 @@ public record Parameters(
     if (!(holdback >= 0 && holdback <= MAX_HOLDBACK)) {
       problems.add("holdback must be from 0 to " + MAX_HOLDBACK + ", not " + holdback);
     }
+    if (!country.isEmpty()
+        && !Locale.getISOCountries(Locale.IsoCountryCode.PART1_ALPHA2).contains(country)
+        && !country.equals(KOSOVO)) {
+      problems.add("country must be a code of two letters, such as IT or GB, not " + country);
+    }
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", problems));
     }
   }
 
-  /** Parameters with the default carry and holdback. */
+  /** Parameters with the default carry and holdback, and no country. */
   public Parameters(
       Bounds bounds,
       int k,
@@ -111,7 +123,8 @@ public record Parameters(
         retentionMillis,
         clock,
         DEFAULT_CARRY_MILLIS,
-        DEFAULT_HOLDBACK);
+        DEFAULT_HOLDBACK,
+        "");
   }
 
   /** The margin unless another is asked for: a fifth of k, rounded down. */
@@ -163,7 +176,8 @@ public record Parameters(
         change.retentionMillis(),
         clock,
         change.carryMillis(),
-        holdback);
+        holdback,
+        country);
   }
 
   /** The rules of new epochs until the catalog changes them. */

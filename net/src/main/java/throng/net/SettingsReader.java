@@ -57,6 +57,8 @@ final class SettingsReader {
       // And they lack these.
       fixed.putIfAbsent("carryMillis", fixed.numberNode(Parameters.DEFAULT_CARRY_MILLIS));
       fixed.putIfAbsent("holdback", fixed.numberNode(Parameters.DEFAULT_HOLDBACK));
+      // Those of 0.4.0 lack this too.
+      fixed.putIfAbsent("country", fixed.textNode(""));
     }
     Optional<Parameters> parameters = required("parameters", new TypeReference<Parameters>() {});
     if (unread.get("catalog") instanceof ObjectNode fields) {

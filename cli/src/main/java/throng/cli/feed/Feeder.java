@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -168,9 +169,9 @@ final class Feeder {
     target.losses.noteReplayed(replay.crowdedTimes());
     if (target.unreached > 0 && options.to == null) {
       notes.accept(
-          ("time did not follow %s rows: they are of too few phones, or too far ahead. If their"
-                  + " times are true, feed them again with --from and --to, the times at which they start and end")
-              .formatted(target.unreached));
+          ("time did not follow %s rows, from %s on: they are of too few phones, or too far ahead, so their"
+                  + " clocks may be fast. If their times are true, feed them again with --from and --to, the times at which they start and end")
+              .formatted(target.unreached, Instant.ofEpochMilli(target.firstUnreachedMillis)));
     }
     return target.losses;
   }
@@ -316,6 +317,8 @@ final class Feeder {
     /** How many rows were refused because time did not get to them. */
     long unreached;
 
+    long firstUnreachedMillis = Long.MAX_VALUE;
+
     private final Feed feed;
     private final Thread thread = Thread.currentThread();
     private @Nullable Row offered;
@@ -359,7 +362,10 @@ final class Feeder {
     @Override
     public void refuse(Row row, Verdict verdict) {
       losses.noteRefused(row, verdict);
-      unreached += verdict == Verdict.FUTURE || verdict == Verdict.SPARSE ? 1 : 0;
+      if (verdict == Verdict.FUTURE || verdict == Verdict.SPARSE) {
+        unreached++;
+        firstUnreachedMillis = Math.min(firstUnreachedMillis, row.timeMillis());
+      }
       Feeder.this.refuse(row.number(), feed.parameters().epochs().at(row.timeMillis()), verdict);
     }
   }

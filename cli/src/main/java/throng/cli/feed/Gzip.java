@@ -11,7 +11,7 @@ import java.util.zip.ZipException;
 /** Unpacks input that is compressed with gzip, to its very end. */
 final class Gzip extends GZIPInputStream {
   /** How gzip data starts when it is read as UTF-8. */
-  static final String AS_TEXT = "\u001f\uFFFD\b";
+  private static final String AS_TEXT = "\u001f\uFFFD\b";
 
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int TRAILER_BYTES = 8;
@@ -44,6 +44,11 @@ final class Gzip extends GZIPInputStream {
           }
         };
     return new Gzip(input, new CountingInputStream(neverEmpty));
+  }
+
+  /** Whether gzip data starts in a text. */
+  static boolean startsIn(String text) {
+    return text.contains(AS_TEXT);
   }
 
   @Override

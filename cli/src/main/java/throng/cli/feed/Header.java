@@ -23,6 +23,10 @@ final class Header {
 
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_LINE = 20;
+
+  /** The parser takes no more in one line. */
+  static final int MAX_FIELDS = 16_384;
+
   private static final int MAX_LISTED_CHARS = 400;
   private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('"'));
   private static final CharMatcher NOT_TEXT = CharMatcher.anyOf("\0\uFFFD");
@@ -59,12 +63,12 @@ final class Header {
     width = named;
   }
 
-  /** Reads up to the header and past it, or throws an {@link IllegalArgumentException}. */
-  static Header find(Lines lines, Choices choices) throws IOException {
+  /** Reads up to the start of the header, or throws an {@link IllegalArgumentException}. */
+  static Header find(CsvText text, Choices choices) throws IOException {
     Header best = of(1, "", choices);
     List<String> read = new ArrayList<>();
     while (read.size() < MAX_LINE && !best.layout.missing().isEmpty()) {
-      String line = lines.next();
+      String line = text.markedLine();
       if (line == null) {
         break;
       }
@@ -87,6 +91,7 @@ final class Header {
                 .formatted(above, best.line));
       }
     }
+    text.reset();
     return best;
   }
 
@@ -94,8 +99,11 @@ final class Header {
   static Header of(long number, String line, Choices choices) {
     Header best = new Header(number, ',', List.of(), choices);
     for (char separator : SEPARATORS) {
-      if (CharMatcher.is(separator).countIn(line) < QuoteFilter.MAX_FIELDS) {
-        for (CsvRecord fields : parser(separator).ofCsvRecord(line.replace("\uFEFF", ""))) {
+      if (CharMatcher.is(separator).countIn(line) < MAX_FIELDS) {
+        // A title may have quotes anywhere.
+        CsvReader.CsvReaderBuilder parser =
+            parser(separator).allowExtraCharsAfterClosingQuote(true);
+        for (CsvRecord fields : parser.ofCsvRecord(line.replace("\uFEFF", ""))) {
           Header header = new Header(number, separator, fields.getFields(), choices);
           best = LIKELIER.compare(header, best) > 0 ? header : best;
         }
@@ -118,8 +126,7 @@ final class Header {
     return CsvReader.builder()
         .fieldSeparator(separator)
         .allowExtraFields(true)
-        .allowMissingFields(true)
-        .allowExtraCharsAfterClosingQuote(true);
+        .allowMissingFields(true);
   }
 
   /** Throws an {@link IllegalArgumentException}, with what to do, if no row can be read by it. */
@@ -131,16 +138,16 @@ final class Header {
   }
 
   /**
-   * Some exports give the units in a row of their own, under the header. Throws an {@link
-   * IllegalArgumentException} for such a row, unless they are the units that would be read.
+   * Whether a row gives the units, as some exports do under the header. Throws an {@link
+   * IllegalArgumentException} if they are not the units that would be read.
    */
-  void checkUnits(CsvRecord row, long number) {
+  boolean isUnits(CsvRecord row, long number) {
     boolean units =
         PhoneNames.isNoValue(text(row, ReportField.PHONE).strip())
             || Arrays.stream(ReportField.values())
                 .anyMatch(field -> field.looksLikeUnit(text(row, field)));
     if (!units || isNumber(text(row, ReportField.LAT)) || isNumber(text(row, ReportField.LON))) {
-      return;
+      return false;
     }
     for (ReportField field : MEASURES) {
       String unit = text(row, field).strip();
@@ -158,9 +165,11 @@ final class Header {
                     field == ReportField.SPEED ? ", or give --speed-unit" : ""));
       }
     }
+    return true;
   }
 
-  private Optional<String> problem() {
+  /** Why no row can be read by it, and what to do. */
+  Optional<String> problem() {
     List<ReportField> missing = layout.missing();
     if (!missing.isEmpty()) {
       String found = names.stream().map(ReportLayout::quoted).collect(Collectors.joining(", "));

@@ -1,6 +1,7 @@
 package throng.cli.feed;
 
 import com.google.common.collect.Range;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -17,11 +18,10 @@ import throng.model.Parameters;
 import throng.model.Rules;
 
 /**
- * Puts a recording in time order, and moves the feed clock with its {@linkplain CrowdFollower
- * crowd}.
+ * Puts a recording in time order, and moves the feed clock with its {@link Watermark}.
  *
  * <p>Rows wait here by epoch. When too many wait, the earlier half goes out, and when the input
- * ends or pauses, all that the crowd has reached. A row that time does not reach is refused alone.
+ * ends or pauses, all up to the watermark. A row that time does not reach is refused alone.
  *
  * <p>Rows with no position in the service area go out with the rest, but never move time. Otherwise
  * a file whose latitudes and longitudes are swapped would make its own correction late.
@@ -32,6 +32,11 @@ final class Replay {
 
   /** A row waits for time until this many halves of the window have come after it. */
   private static final int MAX_HALVES = 4;
+
+  private static final Duration MAX_BREAK = Duration.ofDays(1);
+
+  /** No true recording is from the future, but a simulated one may well be dated ahead. */
+  private static final Duration MAX_AHEAD = Duration.ofDays(5 * 365);
 
   /** Where rows go. */
   interface Target {
@@ -51,7 +56,7 @@ final class Replay {
   private final int capacity;
   private final Known known;
   private final Target target;
-  private final CrowdFollower crowd;
+  private final Watermark watermark;
   private final NavigableMap<Long, EpochBuffer> waiting = new TreeMap<>();
 
   /** The number of the last row in each of the latest halves of a window. */
@@ -62,7 +67,6 @@ final class Replay {
   private boolean evicted;
   private int held;
   private long added;
-  private long sent;
   private long lastRowSent;
 
   /**
@@ -84,15 +88,19 @@ final class Replay {
     this.target = target;
     epochs = parameters.epochs();
     this.rules = rules;
-    crowd = new CrowdFollower(parameters, rules.get().k(), capacity, known.end, nowMillis);
+    // An end that is named may be any time ahead.
+    watermark =
+        new Watermark(
+            parameters,
+            rules.get().k(),
+            known.end ? Long.MAX_VALUE : latestStart(nowMillis),
+            capacity);
   }
 
   void add(Row row) {
     long epoch = epochs.at(row.timeMillis());
+    watermark.add(row, epoch);
     if (advanced && epoch <= clock) {
-      if (epoch == clock) {
-        crowd.addAtClock(row);
-      }
       send(row);
     } else if (epoch < clock && row.timeMillis() < epochs.referenceMillis(clock) - carryMillis()) {
       refuse(row, Verdict.LATE);
@@ -113,24 +121,14 @@ final class Replay {
     }
   }
 
-  /** At a pause in the input, moves time with the crowd. Rows ahead of it go on waiting. */
+  /** At a pause in the input, moves time to the watermark. Rows ahead of it go on waiting. */
   void pause() {
-    releaseThrough(reach());
+    releaseThrough(reach(false));
   }
 
   /** Ends an input that was read to its end. */
   void finish() {
-    long end = reach();
-    if (known.end) {
-      end = Long.MAX_VALUE;
-    } else if (end != Epochs.NONE || advanced) {
-      end = Math.max(end, clock);
-      end += crowd.endsJustAfter(waiting, end) ? 1 : 0;
-    }
-    releaseThrough(end);
-    if (advanced) {
-      releaseThrough(crowd.ending(waiting, clock));
-    }
+    releaseThrough(known.end ? Long.MAX_VALUE : reach(true));
     refuseTheRest();
   }
 
@@ -162,7 +160,7 @@ final class Replay {
     Set<Long> crowded =
         rest.stream()
             .map(each -> each.epoch)
-            .filter(epoch -> crowd.hasCrowdAround(waiting, epoch, carry))
+            .filter(epoch -> watermark.hasCrowdAround(waiting, epoch, carry))
             .collect(Collectors.toSet());
     boolean goesOn =
         held > 1
@@ -189,18 +187,25 @@ final class Replay {
     return rules.get().carryMillis();
   }
 
-  private long reach() {
-    return crowd.reach(waiting.tailMap(start(), true), clock, sent, held >= capacity);
+  /** A recording starts at most a day after the last, and a first one within years of today. */
+  private long latestStart(long nowMillis) {
+    return epochs.at(
+        clock == Epochs.NONE
+            ? nowMillis + MAX_AHEAD.toMillis()
+            : epochs.startMillis(clock) + MAX_BREAK.toMillis());
+  }
+
+  private long reach(boolean ended) {
+    return watermark.advance(waiting.tailMap(start(), true), advanced ? clock : Epochs.NONE, ended);
   }
 
   /** A cluster's history must not begin in 1970 for the sake of a few rows. */
   private long start() {
-    return clock == Epochs.NONE && !known.start ? crowd.start(waiting) : Epochs.NONE;
+    return clock == Epochs.NONE && !known.start ? watermark.start(waiting) : Epochs.NONE;
   }
 
   private void makeRoom() {
-    long reach = reach();
-    releaseThrough(known.end ? medianEpoch() : Math.min(medianEpoch(), reach));
+    releaseThrough(known.end ? medianEpoch() : Math.min(medianEpoch(), reach(false)));
     for (long number : halves) {
       if (held > capacity - capacity / 4) {
         evictThrough(number);
@@ -219,7 +224,6 @@ final class Replay {
       return;
     }
     take(waiting.headMap(start).values(), Long.MAX_VALUE, row -> refuse(row, Verdict.LATE));
-    crowd.moveTo(last);
     for (EpochBuffer buffer : List.copyOf(waiting.headMap(last.epoch, true).values())) {
       if (buffer.anyPlaced()) {
         clock = buffer.epoch;
@@ -232,7 +236,7 @@ final class Replay {
 
   /** Gives up on the rows that are numbered up to {@code last}, and on no other. */
   private void evictThrough(long last) {
-    if (advanced && crowd.hasCrowd(waiting, clock + 1)) {
+    if (advanced && watermark.hasCrowd(waiting, clock + 1)) {
       // The cluster takes the next epoch's rows without time moving.
       take(waiting.headMap(clock + 1, true).values(), last, this::send);
     }
@@ -262,7 +266,6 @@ final class Replay {
   }
 
   private void send(Row row) {
-    sent++;
     lastRowSent = Math.max(lastRowSent, row.number());
     target.send(row);
   }

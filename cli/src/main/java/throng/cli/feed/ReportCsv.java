@@ -1,14 +1,18 @@
 package throng.cli.feed;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.client.PhoneNames;
@@ -18,18 +22,16 @@ import throng.client.input.ReportLayout.Choices;
 /**
  * Cuts a CSV into rows, and tells which header each stands under. There are several in files that
  * were joined, and they may order their columns differently. Every line below the first header is a
- * header, blank, or part of a row.
+ * header, blank, or part of a row. The grammar is RFC 4180's, and what could be read in two ways is
+ * refused.
  */
 final class ReportCsv {
   private static final int MAX_UNUSED = 100;
 
-  /** A line with digits is a header only if it names this many fields. */
-  private static final int SURE_NAMES = 3;
-
   /** So many rows show how long the values of a column are. */
   private static final int SAMPLE_ROWS = 10;
 
-  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
 
   /**
    * A row that is not blank.
@@ -50,11 +52,14 @@ final class ReportCsv {
     }
   }
 
-  private final Lines lines;
+  private final CsvText text;
   private final Choices choices;
   private final Header first;
   private final Set<String> unused = new LinkedHashSet<>();
   private Header header;
+
+  /** The lines of words since the last row, by their widths. Each may be a header. */
+  private final Map<Integer, Header> possibleHeaders = new TreeMap<>();
 
   /** How many rows with a position stand under the header, and their shortest last field. */
   private long rowsUnderHeader;
@@ -64,8 +69,8 @@ final class ReportCsv {
   /** Reads the header, or throws an {@link IllegalArgumentException} that says what is wrong. */
   ReportCsv(InputStream in, Choices choices) throws IOException {
     this.choices = choices;
-    lines = new Lines(new InputStreamReader(in, StandardCharsets.UTF_8));
-    first = Header.find(lines, choices);
+    text = new CsvText(in);
+    first = Header.find(text, choices);
     header = first;
     follow(first);
   }
@@ -84,62 +89,118 @@ final class ReportCsv {
    * Reads to the end.
    *
    * @throws IOException if the input is cut short or damaged
-   * @throws IllegalArgumentException at a line that the rows below it can't be read by
+   * @throws IllegalArgumentException at a line that could be read in two ways
    */
-  void split(Consumer<Fields> consumer) throws IOException {
-    UnknownHeaders rows = new UnknownHeaders(consumer);
-    char separator = first.separator;
-    QuoteFilter text = new QuoteFilter(lines, separator, () -> header.width);
-    for (CsvRecord row : Header.parser(separator).ofCsvRecord(text)) {
-      long line = first.line + row.getStartingLineNumber();
-      if (Header.blankFrom(row, 0)) {
-        continue;
+  void split(Consumer<Fields> rows) throws IOException {
+    CsvReader<CsvRecord> parser =
+        Header.parser(first.separator)
+            .trimWhitespacesAroundQuotes(true)
+            .maxBufferSize(CsvText.MAX_CHARS)
+            .skipEmptyLines(false)
+            .build(
+                CsvRecordHandler.of(
+                    row -> row.maxFieldSize(CsvText.MAX_CHARS).maxRecordSize(CsvText.MAX_CHARS)),
+                text);
+    long line = first.line - 1;
+    List<String> last = List.of();
+    try {
+      for (CsvRecord row : parser) {
+        line = first.line - 1 + row.getStartingLineNumber();
+        last = row.getFields();
+        if (line > first.line && !Header.blankFrom(row, 0)) {
+          take(new Fields(header, row, line, header.fits(row) ? null : misfit(row)), rows);
+        }
       }
-      Fields fields = new Fields(header, row, line, header.fits(row) ? null : misfit(row));
-      if (fields.hasPosition()) {
-        checkWhole(row, line);
-        shortestEnd = Math.min(shortestEnd, row.getField(header.width - 1).length());
-        rowsUnderHeader++;
-        rows.add(fields);
-      } else {
-        odd(fields, rows);
-      }
+    } catch (CsvParseException e) {
+      throw new IllegalArgumentException(
+          ("line %d is not CSV: it has a stray quote, over %d characters, or over %d fields."
+                  + " A quote inside a quoted field is written twice")
+              .formatted(
+                  line + (String.join(",", last) + ",").lines().count(),
+                  CsvText.MAX_CHARS,
+                  Header.MAX_FIELDS),
+          e);
     }
-    rows.release();
   }
 
-  /** Takes a line that is no plain row. */
-  private void odd(Fields fields, UnknownHeaders rows) throws IOException {
+  private void take(Fields fields, Consumer<Fields> rows) throws IOException {
     CsvRecord row = fields.record;
-    long line = fields.line;
-    if (row.getFields().stream().anyMatch(field -> field.contains(Gzip.AS_TEXT))) {
-      throw new IOException("line " + line + " starts gzip data; unpack files before joining them");
+    if (!fields.hasPosition() && row.getFields().stream().anyMatch(Gzip::startsIn)) {
+      throw new IOException(
+          "line " + fields.line + " starts gzip data; unpack files before joining them");
     }
-    Header next = asHeader(row, line);
-    if (next == null) {
-      checkWhole(row, line);
-      if (rowsUnderHeader == 0) {
-        header.checkUnits(row, line);
-      }
-      if (isWords(row)) {
-        rows.addSuspect(fields);
-      } else {
-        rows.add(fields);
-      }
-    } else if (next.separator != first.separator) {
-      throw new IllegalArgumentException(
-          "line " + line + ": this header has another separator than the first; feed it apart");
-    } else if (fields.problem != null
-        && (fields.hasNumber(ReportField.LAT) || fields.hasNumber(ReportField.LON))) {
+    checkQuotes(fields);
+    if (fields.hasPosition()) {
+      checkWhole(row, fields.line);
+      shortestEnd = Math.min(shortestEnd, row.getField(header.width - 1).length());
+      rowsUnderHeader++;
+      checkPossibleHeaders(fields);
+      rows.accept(fields);
+      return;
+    }
+    Header names =
+        row.getFieldCount() == 1
+            ? Header.of(fields.line, row.getField(0), choices)
+            : new Header(fields.line, first.separator, row.getFields(), choices);
+    boolean hasValue = fields.hasNumber(ReportField.LAT) || fields.hasNumber(ReportField.LON);
+    if (hasValue && fields.problem != null && names.layout.size() >= Header.REQUIRED - 1) {
+      // The header's first name is fused with the row's last value.
       String cause = "it runs into the header of another file, with no line break";
-      if (!endsLikeHeader(next)) {
-        throw new IllegalArgumentException("line " + line + ": " + cause);
+      if (!String.join("\n", names.names).endsWith(String.join("\n", header.names))) {
+        throw new IllegalArgumentException("line " + fields.line + ": " + cause);
       }
-      rows.add(new Fields(header, row, line, cause));
+      rows.accept(new Fields(header, row, fields.line, cause));
+    } else if (names.layout.missing().isEmpty()) {
+      follow(names);
     } else {
-      rows.release();
-      follow(next);
+      checkWhole(row, fields.line);
+      boolean units = rowsUnderHeader == 0 && header.isUnits(row, fields.line);
+      // With another separator, a row's values run together and may pass for words.
+      String joined = String.join(String.valueOf(first.separator), row.getFields());
+      if (!units && isWords(names) && isWords(Header.of(fields.line, joined, choices))) {
+        possibleHeaders.put(names.width, names);
+      } else if (!units) {
+        checkPossibleHeaders(fields);
+      }
+      rows.accept(fields);
     }
+  }
+
+  /** Two stray quotes make one field of all that is between them, just as a note of many lines. */
+  private void checkQuotes(Fields fields) {
+    List<String> values = fields.record.getFields();
+    if (values.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+      return;
+    }
+    String joined = String.join(String.valueOf(first.separator), values);
+    if (fields.problem != null
+        || text.endedInQuotes(values.get(values.size() - 1))
+        || joined.lines().filter(this::looksLikeRow).count() > 1) {
+      throw new IllegalArgumentException(
+          ("line %d opens a quote that takes in the lines below it, which may be rows. Remove the"
+                  + " stray quote, or the line breaks in that field")
+              .formatted(fields.line));
+    }
+  }
+
+  /** Whether a line has a time, and two numbers for a position. */
+  private boolean looksLikeRow(String line) {
+    List<String> values = Splitter.on(first.separator).trimResults().splitToList(line);
+    return values.size() >= header.width
+        && values.stream().filter(Header::isNumber).count() >= 2
+        && values.stream().anyMatch(RowParser::isTime);
+  }
+
+  /** A line of words is only a bad row if the row below it fits the header, and not that line. */
+  private void checkPossibleHeaders(Fields next) {
+    for (Header words : possibleHeaders.values()) {
+      if (next.problem != null || words.fits(next.record)) {
+        throw new IllegalArgumentException(
+            "line %d: this may be the header of the rows below it. If it is not, remove it. If it is, feed that part apart: %s"
+                .formatted(words.line, words.problem().orElseThrow()));
+      }
+    }
+    possibleHeaders.clear();
   }
 
   /**
@@ -148,7 +209,7 @@ final class ReportCsv {
    */
   private void checkWhole(CsvRecord row, long line) throws IOException {
     int last = header.width - 1;
-    if (lines.endedInLine()
+    if (text.endedInLine()
         && (row.getFieldCount() <= last
             || (rowsUnderHeader >= SAMPLE_ROWS
                 && row.getField(last).length() < shortestEnd
@@ -161,52 +222,28 @@ final class ReportCsv {
   }
 
   /** Whether a line has a name for each value that a report needs, and no value. */
-  private boolean isWords(CsvRecord row) {
-    List<String> fields =
-        row.getFieldCount() == 1 ? Header.of(0, row.getField(0), choices).names : row.getFields();
-    return fields.stream().noneMatch(Header::isNumber)
-        && fields.stream().filter(field -> !PhoneNames.isNoValue(field.strip())).distinct().count()
-            >= Header.REQUIRED
-        && fields.stream().noneMatch(RowParser::isTime);
-  }
-
-  private @Nullable Header asHeader(CsvRecord row, long line) {
-    List<String> fields = row.getFields();
-    String text = String.join(String.valueOf(first.separator), fields);
-    if (fields.size() == 1) {
-      Header other = Header.of(line, text, choices);
-      return other.layout.size() >= SURE_NAMES ? other : null;
-    }
-    long words =
-        fields.stream()
-            .filter(field -> DIGIT.matchesNoneOf(field) && !PhoneNames.isNoValue(field.strip()))
-            .count();
-    if (words < SURE_NAMES) {
-      return null;
-    }
-    Header next = new Header(line, first.separator, fields, choices);
-    return next.layout.size() >= (DIGIT.matchesAnyOf(text) ? SURE_NAMES : 1) ? next : null;
-  }
-
-  /** Whether a line ends in the current header, whose first name is then fused with a value. */
-  private boolean endsLikeHeader(Header line) {
-    return String.join("\n", line.names).endsWith(String.join("\n", header.names));
+  private static boolean isWords(Header line) {
+    return line.names.stream().noneMatch(name -> Header.isNumber(name) || RowParser.isTime(name))
+        && line.names.stream().filter(name -> !PhoneNames.isNoValue(name)).distinct().count()
+            >= Header.REQUIRED;
   }
 
   private void follow(Header next) {
+    if (next.separator != first.separator) {
+      throw new IllegalArgumentException(
+          "line "
+              + next.line
+              + ": this header has another separator than the first; feed it apart");
+    }
     next.check();
     header = next;
+    possibleHeaders.clear();
     rowsUnderHeader = 0;
     shortestEnd = Integer.MAX_VALUE;
     header.unused().stream().takeWhile(name -> unused.size() < MAX_UNUSED).forEach(unused::add);
   }
 
   private String misfit(CsvRecord row) {
-    return switch (row.getField(0)) {
-      case Lines.TOO_LONG -> "the line is longer than " + Lines.MAX_CHARS + " characters";
-      case QuoteFilter.TOO_WIDE -> "it has over " + QuoteFilter.MAX_FIELDS + " fields";
-      case QuoteFilter.UNCLOSED -> "a quote is not closed at the end of its field";
-      default -> "it has " + row.getFieldCount() + " fields, and the header " + header.names.size();
-    };
+    return "it has " + row.getFieldCount() + " fields, and the header " + header.names.size();
   }
 }

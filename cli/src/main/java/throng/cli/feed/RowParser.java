@@ -97,8 +97,7 @@ final class RowParser {
               measure(row, ReportField.ACCURACY)),
           id);
     } catch (BadRow e) {
-      return new Invalid(
-          phone.startsWith("\0") ? "" : phone, row.line(), String.valueOf(e.getMessage()), e.flaw);
+      return new Invalid(phone, row.line(), String.valueOf(e.getMessage()), e.flaw);
     }
   }
 

@@ -22,6 +22,7 @@ abstract class Recordings {
   static final long HOUR = 360;
   static final long DAY = 24 * HOUR;
   static final int ROOMY = 100_000;
+  static final Replay.Known END_NAMED = new Replay.Known(false, true);
 
   /** Stands for the cluster: it takes a row for its current epoch or the next. */
   static final class Cluster implements Replay.Target {

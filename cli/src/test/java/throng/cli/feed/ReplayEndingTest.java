@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -209,25 +208,35 @@ class ReplayEndingTest extends Recordings {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {60, 150, 210})
-  void threeTenthsOfThePhonesNeverMoveTimeWithOneFastClock(int fast) {
+  @ValueSource(ints = {60, 150, 210, 400, 500})
+  void halfOfThePhonesNeverMoveTimeWithOneFastClock(int fast) {
     for (long skew : List.of(3L, 12L, 40L, HOUR)) {
       for (int capacity : List.of(8000, ROOMY)) {
         for (boolean stream : List.of(false, true)) {
-          assertThat(withFastGroup(fast, skew, capacity, stream).clock)
-              .as("skew %d, capacity %d, stream %b", skew, capacity, stream)
-              .isEqualTo(NOW + 59);
+          Cluster cluster = withFastGroup(fast, skew, capacity, stream);
+          String run = "skew %d, capacity %d, stream %b".formatted(skew, capacity, stream);
+          assertThat(cluster.fails()).as(run).isTrue();
+          assertThat(cluster.clock).as(run).isEqualTo(NOW + 59);
         }
       }
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "feed-2: so many fast clocks read just as a crowd that comes and leaves later",
-      withExceptions = AssertionError.class)
-  void norDoAsManyAsTheRest() {
-    assertThat(withFastGroup(500, HOUR, ROOMY, false).clock).isEqualTo(NOW + 59);
+  /** There are more phones than {@link LastReports} keeps, and they report at irregular times. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40_000})
+  void aLargeRecordingIsJudgedByASampleOfItsPhones(int fast) {
+    Random random = new Random(fast);
+    Cluster cluster = new Cluster(NOW, 20 * ROOMY);
+    for (int epoch = 0; epoch < 12; epoch++) {
+      for (int phone = -fast; phone < 160_000; phone++) {
+        if (random.nextInt(3) == 0) {
+          cluster.add(phone, NOW + epoch + (phone < 0 ? HOUR : 0));
+        }
+      }
+    }
+    assertThat(cluster.fails()).isEqualTo(fast > 0);
+    assertThat(cluster.clock).isEqualTo(NOW + 11);
   }
 
   private static Cluster withFastGroup(int fast, long skew, int capacity, boolean stream) {
@@ -241,7 +250,7 @@ class ReplayEndingTest extends Recordings {
         cluster.replay.pause();
       }
     }
-    return cluster.replay(List.of());
+    return cluster;
   }
 
   @Test
@@ -256,11 +265,11 @@ class ReplayEndingTest extends Recordings {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, 1", "200, 3", "200, 40", "500, 1", "500, 3"})
-  void andOneThatIsBackToItsUsualSizeAfterASurge(int atStart, int surge) {
+  @CsvSource({"200, 900, 1", "200, 350, 3", "200, 350, 40", "500, 900, 1"})
+  void andOneThatSurgesAndGetsNewNames(int atStart, int most, int surge) {
     Cluster cluster = new Cluster(NOW, ROOMY);
     for (int epoch = 0; epoch < 180; epoch++) {
-      int phones = epoch < 6 ? atStart : epoch >= 140 - surge && epoch < 140 ? 900 : 200;
+      int phones = epoch < 6 ? atStart : epoch >= 140 - surge && epoch < 140 ? most : 200;
       for (int phone = 0; phone < phones; phone++) {
         cluster.add(epoch / 30 * 1000 + phone, NOW + epoch);
       }
@@ -270,13 +279,19 @@ class ReplayEndingTest extends Recordings {
 
   @ParameterizedTest
   @ValueSource(ints = {25, 100})
-  void soIsOneThatFallsAtOnceAndGoesOnForLongerThanRowsCanWait(int left) {
+  void aFewNewPhonesThatGoOnAfterTheCrowdNeedTheEndNamedHoweverLong(int left) {
     for (int length = 8000 / left; length < 16_000 / left; length += 7) {
-      Cluster cluster = new Cluster(NOW, 4000).add(recording(NOW, 60, 500));
-      for (int row = 0; row < length * left; row++) {
-        cluster.add(-1 - row % left, NOW + 60 + row / left);
+      Cluster doubted = new Cluster(NOW, 4000);
+      Cluster told = new Cluster(NOW, 4000, END_NAMED);
+      for (Cluster cluster : List.of(doubted, told)) {
+        cluster.add(recording(NOW, 60, 500));
+        for (int row = 0; row < length * left; row++) {
+          cluster.add(-1 - row % left, NOW + 60 + row / left);
+        }
       }
-      assertThat(cluster.replay(List.of()).refused).as("%d epochs", length).isEmpty();
+      assertThat(doubted.fails()).as("%d epochs", length).isTrue();
+      assertThat(doubted.clock).isEqualTo(NOW + 59);
+      assertThat(told.replay(List.of()).refused).as("%d epochs", length).isEmpty();
     }
   }
 
@@ -286,7 +301,6 @@ class ReplayEndingTest extends Recordings {
     Cluster doubted = new Cluster(Epochs.NONE, ROOMY).add(rows);
     assertThat(doubted.fails()).isTrue();
     assertThat(doubted.visited).isEmpty();
-    assertThat(new Cluster(Epochs.NONE, ROOMY, new Replay.Known(false, true)).replay(rows).refused)
-        .isEmpty();
+    assertThat(new Cluster(Epochs.NONE, ROOMY, END_NAMED).replay(rows).refused).isEmpty();
   }
 }

@@ -204,8 +204,7 @@ class ReplayTest extends Recordings {
     Cluster doubted = new Cluster(NOW, capacity).replay(rows);
     assertThat(doubted.visited).isEmpty();
     assertThat(doubted.refused.values()).hasSize(400).containsOnly(Verdict.FUTURE);
-    assertThat(new Cluster(NOW, capacity, new Replay.Known(false, true)).replay(rows).refused)
-        .isEmpty();
+    assertThat(new Cluster(NOW, capacity, END_NAMED).replay(rows).refused).isEmpty();
     assertThat(new Cluster(NOW, capacity).replay(recording(NOW + DAY, 10, 40)).refused).isEmpty();
   }
 
@@ -278,7 +277,7 @@ class ReplayTest extends Recordings {
     List<Long> rows = recording(NOW + HOUR, 20, 2);
     rows.addAll(recording(NOW + 6 * HOUR, 20, 1));
     assertThat(new Cluster(NOW, ROOMY).replay(rows).visited).isEmpty();
-    Cluster cluster = new Cluster(NOW, ROOMY, new Replay.Known(false, true)).replay(rows);
+    Cluster cluster = new Cluster(NOW, ROOMY, END_NAMED).replay(rows);
     assertThat(cluster.refused).isEmpty();
     assertThat(cluster.clock).isEqualTo(NOW + 6 * HOUR + 19);
   }
@@ -311,15 +310,18 @@ class ReplayTest extends Recordings {
     rows.addAll(List.of(NOW - 330 * DAY, NOW + 330 * DAY));
     assertThat(new Cluster(Epochs.NONE, ROOMY, new Replay.Known(true, false)).replay(rows).refused)
         .isEqualTo(Map.of(1002L, Verdict.FUTURE));
-    assertThat(new Cluster(Epochs.NONE, ROOMY, new Replay.Known(false, true)).replay(rows).refused)
+    assertThat(new Cluster(Epochs.NONE, ROOMY, END_NAMED).replay(rows).refused)
         .isEqualTo(Map.of(1001L, Verdict.LATE));
   }
 
   @Test
-  void followsAShortDenseEndingAfterAHole() {
-    List<Long> rows = recording(NOW, 50, 100);
-    rows.addAll(recording(NOW + 3 * HOUR, 1, PARAMETERS.k()));
-    assertThat(new Cluster(NOW, ROOMY).replay(rows).refused).isEmpty();
+  void crossesAHoleWithMostOfItsPhonesAndAsksForTheEndIfFewComeBack() {
+    for (int back : List.of(PARAMETERS.k(), 50, 51, 100)) {
+      List<Long> rows = recording(NOW, 50, 100);
+      rows.addAll(recording(NOW + 3 * HOUR, 1, back));
+      assertThat(new Cluster(NOW, ROOMY).add(rows).fails()).as("%d", back).isEqualTo(back <= 50);
+      assertThat(new Cluster(NOW, ROOMY, END_NAMED).replay(rows).refused).isEmpty();
+    }
   }
 
   @Test

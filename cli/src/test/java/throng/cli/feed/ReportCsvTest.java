@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import throng.client.Feed;
 import throng.client.PhoneNames;
@@ -93,7 +92,7 @@ class ReportCsvTest {
           ,2027-01-05T17:00:03Z,45,10,,             | phone is missing
           NULL,2027-01-05T17:00:03Z,45,10,,         | phone 'NULL' is a placeholder
           1.01E+12,2027-01-05T17:00:03Z,45,10,,     | phone '1.01E+12' is a number with an exponent
-          "a,2027-01-05T17:00:03Z,45,10,,           | a quote is not closed
+          not,a,valid,row                           | it has 4 fields, and the header 6
           """)
   void refusesABadRowAloneWithItsLineAndCause(String row, String cause) throws IOException {
     List<Object> rows =
@@ -200,39 +199,85 @@ class ReportCsvTest {
         .withMessageContainingAll("line 3: ", cause);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          numero,ora,est,nord,v,rotta   | 007,1799168403,10.25,45.5,1.5,90
+          numero,ora,nord,est,rotta,v   | 007,1799168403,45.5,10.25,90,1.5
+          numero,ora,est,nord,v,rotta   | 007,1799168403,0,0,0,0
+          numero,ora,est,nord,v,rotta   | 007,1799168403,,,,
+          ora,numero,nord,est,v,rotta   | 1799168403,007,45.5,10.25,1.5,90
+          numero,ora,nord,est           | 007,1799168403,45.5,10.25
+          numero,ora,nord,est,v,rotta,c | 007,1799168403,45.5,10.25,1.5,90,
+          numero;ora;nord;est;v;rotta   | 007;1799168403;45,5;10,25;1,5;90
+          col1,col2,col3,col4,col5,col6 | 007,1799168403,10.25,45.5,1.5,90
+          """)
+  void stopsAtALineOfWordsThatMayBeTheHeaderOfTheRowBelow(String words, String row) {
+    List<ReportCsv.Fields> rows = new ArrayList<>();
+    byte[] csv = (HEADER + ROW + words + "\n" + row + "\n").getBytes(UTF_8);
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                new ReportCsv(new ByteArrayInputStream(csv), new FeedOptions().choices())
+                    .split(rows::add))
+        .withMessageContainingAll("line 3: ", "header", "--column");
+    assertThat(rows).map(ReportCsv.Fields::line).containsExactly(2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void stopsAtAStrayQuoteAndNamesItsLine(String ending) {
+    String above = "Reports\n" + HEADER.strip() + ",note\n" + ROW.strip() + ",\"a\nb\"\n\n";
+    String row = ROW.strip() + ",x\n";
+    for (String rest :
+        List.of(
+            ROW.strip() + ",\"open\n",
+            ROW.strip() + ",\"open\n" + row.repeat(3),
+            ROW.strip() + ",\"open\n" + row.repeat(5000),
+            ROW.strip() + ",\"It sent\n" + ROW.strip() + ",6\"\n",
+            ROW.strip() + ",\"6\" wide\n" + row,
+            "\"x\n" + ROW.strip() + ",6\"\n",
+            ",".repeat(20_000) + "x\n",
+            "x".repeat(70_000) + "\n")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> read((above + rest).replace("\n", ending)))
+          .withMessageStartingWith("line 6 ");
+    }
+  }
+
   /** Each line names its phone by its number, so a line that vanishes or is misread shows. */
   @Test
-  void everyLineThatIsNoHeaderAndNotBlankIsOneRowWhateverIsAroundIt() throws IOException {
-    String[] notes = {
-      "x", "", "\"a,b\"", " \"a,b\" ", "6\"", "\"6\" wide\"", "\"6\" wide", "\"\"\"\""
-    };
-    String[] junk = {
+  void everyLineThatIsNoHeaderAndNotBlankIsOneRowUnlessAFaultStopsTheRun() throws IOException {
+    String[] notes = {"x", "", "\"a,b\"", " \"a,b\" ", "6\"", "\"\"\"\""};
+    String[] junk = {"time", "long,NULL,NULL,NULL,NULL", "q,1799168403"};
+    String[] faults = {
       "\"x",
-      "time",
-      "long,NULL,NULL,NULL,NULL",
       "not,a,valid,row,either",
-      ",".repeat(20_000) + "x",
-      "x".repeat(70_000),
       "q,1799168403,45.5,10.25,\"open",
       "\"q,1799168403,45.5,10.25,x",
       "q,1799168403,\"45.5,10.25,x"
     };
-    for (int seed = 0; seed < 300; seed++) {
+    int stops = 0;
+    for (int seed = 0; seed < 600; seed++) {
       Random random = new Random(seed);
       String ending = List.of("\n", "\r\n", "\r").get(random.nextInt(3));
       StringBuilder csv = new StringBuilder("phone,time,lat,lon,note" + ending);
       List<String> expected = new ArrayList<>();
       String position = ",1799168403,45.5,10.25,";
+      int faulty = seed % 2 == 0 ? 0 : 2 + random.nextInt(38);
       for (int line = 2; line < 40; line++) {
-        switch (random.nextInt(10)) {
+        switch (line == faulty ? -1 : random.nextInt(10)) {
           case 0 -> csv.append(random.nextBoolean() ? " " : ",,,,");
           case 1 -> {
             boolean swapped = random.nextBoolean();
             csv.append(swapped ? "phone,time,lon,lat,note2" : "phone,time,lat,lon,note");
             position = swapped ? ",1799168403,10.25,45.5," : ",1799168403,45.5,10.25,";
           }
-          case 2, 3 -> {
-            csv.append(junk[random.nextInt(junk.length)]);
+          case -1, 2, 3 -> {
+            String[] lines = line == faulty ? faults : junk;
+            csv.append(lines[random.nextInt(lines.length)]);
             expected.add("line " + line);
           }
           default -> {
@@ -242,15 +287,21 @@ class ReportCsvTest {
         }
         csv.append(ending);
       }
-      assertThat(read(csv.toString()))
-          .as("seed %d", seed)
-          .map(
-              row ->
-                  row instanceof Report report
-                      ? report.phone() + " at " + report.lat()
-                      : row.toString().replaceAll(":.*", ""))
-          .isEqualTo(expected);
+      try {
+        assertThat(read(csv.toString()))
+            .as("seed %d", seed)
+            .map(
+                row ->
+                    row instanceof Report report
+                        ? report.phone() + " at " + report.lat()
+                        : row.toString().replaceAll(":.*", ""))
+            .isEqualTo(expected);
+      } catch (IllegalArgumentException e) {
+        assertThat(e).as("seed %d", seed).hasMessageMatching("line " + faulty + "\\D.*");
+        stops++;
+      }
     }
+    assertThat(stops).isBetween(200, 300);
   }
 
   @Test
@@ -280,25 +331,6 @@ class ReportCsvTest {
       String row = ROW.strip() + ",\"" + note + "\"\n";
       assertThat(read(header + row + row)).containsExactly(REPORT, REPORT);
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "feed-24: a whole report in a note reads just as a row between two stray quotes",
-      withExceptions = AssertionError.class)
-  void aQuotedNoteMayHoldAWholeReport() throws IOException {
-    String row = ROW.strip() + ",\"It sent\n" + ROW.strip() + ",x\"\n";
-    assertThat(read(HEADER.strip() + ",note\n" + row)).containsExactly(REPORT);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "feed-6: plain text that is cut at a line's end reads just as a shorter file",
-      withExceptions = AssertionError.class)
-  void aFileThatIsCutAtTheEndOfALineIsAnError() {
-    String whole = HEADER + ROW.repeat(20);
-    assertThatIOException()
-        .isThrownBy(() -> read(whole.substring(0, whole.length() - ROW.length())));
   }
 
   @Test

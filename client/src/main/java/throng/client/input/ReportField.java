@@ -45,7 +45,14 @@ public enum ReportField {
           HEADING,
           Pattern.compile("heading|course|bearing|azimuth|\\b(direction|dir|hdg|angle)\\b|^track$"),
           ACCURACY,
-          Pattern.compile("^(horizontal |gps |location |position )?accuracy"));
+          Pattern.compile(
+              "accura|uncertain|precision|\\b(h?acc|eph|e?hpe|hpa|cep\\d*|radius|err|error)\\b"));
+
+  /** Words that make a name such as {@code speed_accuracy} one of another quantity's accuracy. */
+  private static final Pattern NOT_OF_POSITION =
+      Pattern.compile(
+          "vert|altitude|elevation|speed|veloc|heading|course|bearing|time|clock"
+              + "|\\b(v|alt|z|code|message|msg|text|flag|count)\\b");
 
   /** The last word of a unit that is not read, as in {@code cm/s} or {@code ft per min}. */
   private static final Pattern OTHER_UNIT =
@@ -89,7 +96,11 @@ public enum ReportField {
 
   boolean isSuggestedBy(List<String> words) {
     Pattern hint = HINTS.get(this);
-    return hint != null && !words.contains("id") && hint.matcher(String.join(" ", words)).find();
+    String name = String.join(" ", words);
+    return hint != null
+        && !words.contains("id")
+        && hint.matcher(name).find()
+        && !(this == ACCURACY && NOT_OF_POSITION.matcher(name).find());
   }
 
   static boolean isHemisphere(List<String> words) {

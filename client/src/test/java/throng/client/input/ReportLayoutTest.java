@@ -36,12 +36,25 @@ class ReportLayoutTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"verticalAccuracy", "speed_accuracy", "altitude error", "error_code", "account"})
+  void anotherQuantitysAccuracyIsOnlyUnused(String name) {
+    ReportLayout layout = new ReportLayout(List.of(name, "speed"), Choices.NONE);
+    assertThat(layout.doubts()).isEmpty();
+    assertThat(layout.unused()).containsExactly(0);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "vel, SPEED",
     "SOG, SPEED",
     "vx, SPEED",
     "direction, HEADING",
-    "trueHeading, HEADING"
+    "trueHeading, HEADING",
+    "locationHorizontalAccuracy(m), ACCURACY",
+    "fix_uncertainty, ACCURACY",
+    "acc, ACCURACY",
+    "error_radius, ACCURACY",
+    "HPE, ACCURACY"
   })
   void aNameThatOnlySuggestsAFieldIsDoubtedUnlessTheFieldIsSettled(String name, ReportField field) {
     assertThat(new ReportLayout(List.of(name), Choices.NONE).doubts())

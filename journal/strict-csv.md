@@ -1,0 +1,25 @@
+# Strict CSV
+
+`feed` tried to read on past any damage. `QuoteFilter` mended quotes by its own grammar, and `UnknownHeaders` judged a line of words by the whole degrees of the 100 rows around it.
+Together they had 307 lines, and testers, models, broke them again and again. [feed-8](bug-feed-8-units-misread.md) and [feed-24](bug-feed-24-quoted-note-refused.md) stayed open, since each has two readings of the same bytes.
+
+Where there are two readings, the user knows which is meant. So `feed` stops and names the line. It closes no epoch, and the mended file can be fed again.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| Quotes | FastCSV alone | Two stray quotes silently make one field of the rows between them. It also takes a quote that is open at the end of the input for closed. |
+| | No line breaks in fields | Exports with addresses or notes are ordinary files. |
+| | **FastCSV, and stop if a field's lines read as rows** | One check, on rows that have a line break. |
+| A line of words | Always a bad row | Rows under a header of unknown names are read by the wrong columns. |
+| | Always stop | One log line would end a stream, though it can't be the header of the rows below. |
+| | **Stop unless the next row fits the header and not the line** | No sample, no threshold, and no row waits. |
+
+A wrong guess: a row with semicolons and decimal commas, cut at its commas, has no number in it and passed for a second line of words. Such a line is now also tried with the other separators.
+
+**Cost.** A stray quote, a row over 65,536 characters, or a log line with as many fields as the rows now stops the run, where it cost one row. On a live stream that is an outage.
+Spaces around quotes need FastCSV's relaxed parser. That was not timed.
+
+## An accuracy column with a longer name
+
+`locationHorizontalAccuracy(m)` was unused, so fixes 2.5 km off were counted. The hint for accuracy was anchored to the start of the name, unlike those for speed and heading.
+Now any name that suggests an error stops `feed` with the `--column` to give, unless it names another quantity, as `vertical_accuracy` does. Reading it outright was rejected: `gps_precision` may be a dilution, and `radius` a cell's.
