@@ -18,12 +18,14 @@ of the time. [The manual](../README.md#docs) has today's.
 
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
 - [Keeping each phone's last report](phone-tables.md)
+- [Strict CSV](strict-csv.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knows what it lacks](coverage.md)
 - [What a proxy spends its time on](proxy-cost.md)
 - [Why 100 million phones lost half an epoch](large-epochs.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)
 - [Time that does not follow a jump of the clocks](clock-jumps.md)
+- [One clock that leaves out stalls](running-clock.md)
 - [A Raft log whose members may forget](ledger.md)
 - [Who a feed believes](stolen-proxy-key.md)
 - [Moving the feed clock with a recording](replaying-recordings.md)
@@ -78,7 +80,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 ## Bugs
 
-Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The README lists [those that are open](../docs/known-issues.md).
+Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The manual lists [those that are open](../docs/known-issues.md).
 
 ### The core
 

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -171,9 +172,9 @@ final class Feeder {
     target.losses.noteReplayed(replay.crowdedTimes());
     if (target.unreached > 0 && options.to == null) {
       notes.accept(
-          ("time did not follow %s rows: they are of too few phones, or too far ahead. If their"
-                  + " times are true, feed them again with --from and --to, the times at which they start and end")
-              .formatted(target.unreached));
+          ("time did not follow %s rows, from %s on: they are of too few phones, or too far ahead, so their"
+                  + " clocks may be fast. If their times are true, feed them again with --from and --to, the times at which they start and end")
+              .formatted(target.unreached, Instant.ofEpochMilli(target.firstUnreachedMillis)));
     }
     return target.losses;
   }
@@ -327,6 +328,8 @@ final class Feeder {
     /** How many rows were refused because time did not get to them. */
     long unreached;
 
+    long firstUnreachedMillis = Long.MAX_VALUE;
+
     private final Feed feed;
     private final Thread thread = Thread.currentThread();
     private @Nullable Row offered;
@@ -376,7 +379,10 @@ final class Feeder {
       if (row.placed()) {
         feed.noteInvalid(row.latitude(), row.longitude());
       }
-      unreached += verdict == Verdict.FUTURE || verdict == Verdict.SPARSE ? 1 : 0;
+      if (verdict == Verdict.FUTURE || verdict == Verdict.SPARSE) {
+        unreached++;
+        firstUnreachedMillis = Math.min(firstUnreachedMillis, row.timeMillis());
+      }
       Feeder.this.refuse(row.number(), feed.parameters().epochs().at(row.timeMillis()), verdict);
     }
   }
