@@ -1,11 +1,22 @@
 package throng.model;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Manifest} says of its epoch as a whole, beside the blocks, in either version. */
 public sealed interface EpochTotals {
+  /** The estimator that this release names in its manifests. */
+  int CURRENT_ESTIMATOR = 1;
+
   Rules rules(Parameters parameters);
+
+  ManifestParts parts();
+
+  /** The version of the estimator that answers for the epoch; 0 for those of 0.4.0 and before. */
+  default int estimator() {
+    return parts().get(ManifestPart.ESTIMATOR).orElse(0);
+  }
 
   /** The rest object's weight, or 0 if there is none. */
   int restWeight();
@@ -20,8 +31,18 @@ public sealed interface EpochTotals {
         : (this instanceof V1 && other instanceof V1);
   }
 
-  /** The coverage of the whole service area; NaN if it is unknown. */
-  double overallCoverage();
+  /** Where its count is whole; nothing for a gap, and before version 5. */
+  default Optional<Completeness> completeness() {
+    return parts().get(ManifestPart.COMPLETENESS);
+  }
+
+  /** The coverage of the whole service area. */
+  Coverage overall();
+
+  /** Its share; NaN if that is unknown. */
+  default double overallCoverage() {
+    return overall().share();
+  }
 
   /**
    * An epoch of release 0.3.0 or before, whose rules are those that the cluster was created with.
@@ -41,6 +62,11 @@ public sealed interface EpochTotals {
     }
 
     @Override
+    public ManifestParts parts() {
+      return ManifestParts.NONE;
+    }
+
+    @Override
     public int restWeight() {
       return rest == null ? 0 : rest.weight();
     }
@@ -51,8 +77,8 @@ public sealed interface EpochTotals {
     }
 
     @Override
-    public double overallCoverage() {
-      return (double) wholeShards / shards;
+    public Coverage overall() {
+      return Coverage.unstated((double) wholeShards / shards);
     }
   }
 
@@ -64,8 +90,35 @@ public sealed interface EpochTotals {
    * @param releasingTiles how many tiles have an object in the epoch's blocks
    */
   record V2(
-      Rules rules, int secretVersion, int restWeight, int releasingTiles, EpochCoverage coverage)
+      Rules rules,
+      int secretVersion,
+      int restWeight,
+      int releasingTiles,
+      EpochCoverage coverage,
+      ManifestParts parts)
       implements EpochTotals {
+    /** With no parts, as before version 5. */
+    public V2(
+        Rules rules,
+        int secretVersion,
+        int restWeight,
+        int releasingTiles,
+        EpochCoverage coverage) {
+      this(rules, secretVersion, restWeight, releasingTiles, coverage, ManifestParts.NONE);
+    }
+
+    /** The totals of a new epoch that is no gap. */
+    public static V2 of(Rules rules, int secretVersion, int restWeight, int releasingTiles, Completeness completeness) {
+      EpochCoverage admitted = new EpochCoverage(completeness.admitted(), EpochCoverage.WHOLE, List.of());
+      return new V2(rules, secretVersion, restWeight, releasingTiles, admitted)
+          .with(ManifestPart.COMPLETENESS, completeness);
+    }
+
+    public <T> V2 with(ManifestPart<T> part, T value) {
+      return new V2(
+          rules, secretVersion, restWeight, releasingTiles, coverage, parts.with(part, value));
+    }
+
     /** The totals of an epoch that no report reached. */
     public static V2 ofGap(Rules rules) {
       return new V2(rules, 0, 0, 0, new EpochCoverage(EpochCoverage.WHOLE, 0, List.of()));
@@ -82,8 +135,10 @@ public sealed interface EpochTotals {
     }
 
     @Override
-    public double overallCoverage() {
-      return coverage.of(rules.holdback(), district -> 1, patch -> 1);
+    public Coverage overall() {
+      return completeness()
+          .map(Completeness::overall)
+          .orElseGet(() -> Coverage.unstated(coverage.of(rules.holdback(), district -> 1, patch -> 1)));
     }
   }
 }

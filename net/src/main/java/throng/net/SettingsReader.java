@@ -57,12 +57,15 @@ final class SettingsReader {
       // And they lack these.
       fixed.putIfAbsent("carryMillis", fixed.numberNode(Parameters.DEFAULT_CARRY_MILLIS));
       fixed.putIfAbsent("holdback", fixed.numberNode(Parameters.DEFAULT_HOLDBACK));
+      // Those of 0.4.0 lack this too.
+      fixed.putIfAbsent("country", fixed.textNode(""));
     }
     Optional<Parameters> parameters = required("parameters", new TypeReference<Parameters>() {});
     if (unread.get("catalog") instanceof ObjectNode fields) {
       // These are left out while they are empty.
       fields.putIfAbsent("changes", fields.arrayNode());
       fields.putIfAbsent("gaps", fields.arrayNode());
+      fields.putIfAbsent("parts", fields.objectNode());
       for (JsonNode place : fields.path("places")) {
         if (place instanceof ObjectNode named) {
           named.putIfAbsent("minStayMillis", named.numberNode(0));
