@@ -18,7 +18,11 @@ import throng.model.Source;
 @Command(
     name = "source",
     description = "Show which sources of reports are complete, set their limits, and retire them.",
-    subcommands = {SourceCommands.Show.class, SourceCommands.Set.class, SourceCommands.Retire.class})
+    subcommands = {
+      SourceCommands.Show.class,
+      SourceCommands.Set.class,
+      SourceCommands.Retire.class
+    })
 final class SourceCommands {
   @Command(name = "list", description = "List the sources, and why any is not complete.")
   static final class Show extends ClusterCommand {
@@ -77,7 +81,8 @@ final class SourceCommands {
         }
         default ->
             throw new IllegalArgumentException(
-                "'%s' can't be set: only max-delay, min-phones and area can".formatted(setting.name()));
+                "'%s' can't be set: only max-delay, min-phones and area can"
+                    .formatted(setting.name()));
       };
     }
 

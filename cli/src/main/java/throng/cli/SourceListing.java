@@ -17,6 +17,10 @@ record SourceListing(List<SourceStatus> sources, Catalog catalog) {
     return source.area() == null ? "none" : "set";
   }
 
+  boolean anyIncomplete() {
+    return sources.stream().anyMatch(source -> Boolean.FALSE.equals(source.complete()));
+  }
+
   /** A line for each rule that a source breaks. */
   List<String> problems() {
     return sources.stream().flatMap(source -> SourceAdvice.lines(source).stream()).toList();
@@ -66,6 +70,6 @@ record SourceListing(List<SourceStatus> sources, Catalog catalog) {
   }
 
   private Source settings(SourceStatus status) {
-    return catalog.source(status.name()).orElseGet(() -> Source.named(status.name()));
+    return catalog.source(status.name()).orElseGet(() -> Source.named(status.name(), null));
   }
 }

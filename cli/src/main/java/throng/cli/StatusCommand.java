@@ -14,12 +14,15 @@ import throng.cluster.NodeProcess;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus;
 import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.admin.SourceAdmin;
 import throng.cluster.folder.Addresses;
 import throng.cluster.folder.ClusterFolder;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Parameters;
+import throng.model.Role;
+import throng.model.SourceStatus;
 
 /** {@code throng status}. */
 @Command(name = "status", description = "Show how every node is doing, and what is wrong.")
@@ -34,16 +37,11 @@ final class StatusCommand extends ClusterCommand {
     View view;
     if (ClusterFolder.exists(dir())) {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
-        view =
-            new View(
-                cluster.status(),
-                cluster.nodes(),
-                cluster.parameters(),
-                cluster.admin().knownCatalog());
+        view = view(cluster.admin(), cluster.status(), cluster.nodes());
       }
     } else {
       try (AdminClient admin = AdminClient.open(dir())) {
-        view = new View(admin.status(), List.of(), admin.parameters(), admin.knownCatalog());
+        view = view(admin, admin.status(), List.of());
       }
     }
     output.print(view.json(), view.text());
@@ -52,9 +50,26 @@ final class StatusCommand extends ClusterCommand {
     }
   }
 
+  private static View view(AdminClient admin, ClusterStatus status, List<NodeProcess> processes) {
+    List<SourceStatus> sources;
+    try {
+      sources = new SourceAdmin(admin).list(status.nodes(Role.PROXY));
+    } catch (IOException noProxyCanSay) {
+      // The nodes' own lines say why.
+      sources = List.of();
+    }
+    Catalog catalog = admin.knownCatalog();
+    return new View(
+        status, processes, admin.parameters(), catalog, new SourceListing(sources, catalog));
+  }
+
   /** A status, with the processes of those nodes whose folders are at hand. */
   record View(
-      ClusterStatus status, List<NodeProcess> processes, Parameters parameters, Catalog catalog) {
+      ClusterStatus status,
+      List<NodeProcess> processes,
+      Parameters parameters,
+      Catalog catalog,
+      SourceListing sources) {
     ObjectNode json() {
       ObjectNode json =
           Json.MAPPER
@@ -64,6 +79,7 @@ final class StatusCommand extends ClusterCommand {
               .put("newest", time(status.newest()).orElse(null))
               .put("url", status.url().toString());
       json.set("notes", Json.MAPPER.valueToTree(notes()));
+      json.set("sources", sources.json());
       ArrayNode nodes = json.putArray("nodes");
       for (Member member : status.nodes()) {
         nodes
@@ -101,6 +117,7 @@ final class StatusCommand extends ClusterCommand {
       }
       List<String> verdict = new ArrayList<>(List.of(headline()));
       verdict.addAll(status.troubles());
+      verdict.addAll(sources.problems());
       for (Member member : status.nodes()) {
         notes(member).forEach(note -> verdict.add(member.name() + " " + note));
       }
@@ -137,7 +154,7 @@ final class StatusCommand extends ClusterCommand {
           .formatted(
               status.url(),
               time(status.newest()).map(time -> "counts up to " + time).orElse("no epoch yet"),
-              status.healthy() ? ". All is well." : ", but:");
+              status.healthy() && !sources.anyIncomplete() ? ". All is well." : ", but:");
     }
 
     private Optional<NodeProcess> process(Member member) {

@@ -15,7 +15,7 @@ import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Rules;
-import throng.model.SourceStatus;
+import throng.model.Source;
 
 /**
  * Keeps the {@link Account}s of one part of a source. Its caller holds a lock, and says when each
@@ -38,7 +38,7 @@ final class PartAccounts {
   private long lastFrom = Long.MAX_VALUE;
   private long lastUntil = NEVER;
   private long newestTime = NEVER;
-  private long maxDelayMillis = SourceStatus.DEFAULT_MAX_DELAY_MILLIS;
+  private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
   private Rules rules;
   private @Nullable Grid grid;
 

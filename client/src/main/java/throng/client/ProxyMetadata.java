@@ -26,6 +26,7 @@ import throng.model.Node;
 import throng.model.Role;
 import throng.model.RuleChange;
 import throng.model.Rules;
+import throng.model.Source;
 import throng.model.SourceStatus;
 import throng.net.CallException;
 import throng.net.Settings;
@@ -127,7 +128,7 @@ final class ProxyMetadata {
       Network network,
       Runnable onPublished,
       Consumer<String> onRestart) {
-    source = SourceStatus.unjudged(sourceName, SourceStatus.DEFAULT_MAX_DELAY_MILLIS);
+    source = SourceStatus.unjudged(Source.named(sourceName, null));
     this.loop = loop;
     this.network = network;
     this.onPublished = onPublished;

@@ -108,8 +108,14 @@ public sealed interface EpochTotals {
     }
 
     /** The totals of a new epoch that is no gap. */
-    public static V2 of(Rules rules, int secretVersion, int restWeight, int releasingTiles, Completeness completeness) {
-      EpochCoverage admitted = new EpochCoverage(completeness.admitted(), EpochCoverage.WHOLE, List.of());
+    public static V2 of(
+        Rules rules,
+        int secretVersion,
+        int restWeight,
+        int releasingTiles,
+        Completeness completeness) {
+      EpochCoverage admitted =
+          new EpochCoverage(completeness.admitted(), EpochCoverage.WHOLE, List.of());
       return new V2(rules, secretVersion, restWeight, releasingTiles, admitted)
           .with(ManifestPart.COMPLETENESS, completeness);
     }
@@ -138,7 +144,8 @@ public sealed interface EpochTotals {
     public Coverage overall() {
       return completeness()
           .map(Completeness::overall)
-          .orElseGet(() -> Coverage.unstated(coverage.of(rules.holdback(), district -> 1, patch -> 1)));
+          .orElseGet(
+              () -> Coverage.unstated(coverage.of(rules.holdback(), district -> 1, patch -> 1)));
     }
   }
 }

@@ -22,7 +22,8 @@ public record ManifestPart<T>(
 
   /** Where the epoch's count is whole. A gap has none. */
   public static final ManifestPart<Completeness> COMPLETENESS =
-      new ManifestPart<>(3, "completeness", Completeness.class, Completeness::write, Completeness::read);
+      new ManifestPart<>(
+          3, "completeness", Completeness.class, Completeness::write, Completeness::read);
 
   private static final List<ManifestPart<?>> ALL = List.of(CATALOG, ESTIMATOR, COMPLETENESS);
 

@@ -25,4 +25,16 @@ public record Source(
   public static Source named(String name, @Nullable String certificate) {
     return new Source(name, certificate, DEFAULT_MAX_DELAY_MILLIS, 0, null);
   }
+
+  public Source withMaxDelay(long millis) {
+    return new Source(name, certificate, millis, minPhones, area);
+  }
+
+  public Source withMinPhones(long phones) {
+    return new Source(name, certificate, maxDelayMillis, phones, area);
+  }
+
+  public Source withArea(@Nullable String other) {
+    return new Source(name, certificate, maxDelayMillis, minPhones, other);
+  }
 }

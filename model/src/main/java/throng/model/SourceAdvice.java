@@ -26,7 +26,8 @@ public final class SourceAdvice {
             source.complete() == null ? "is not known to be complete" : "is not complete",
             rule.word(),
             parts(source, failures),
-            finding(source, rule, Double.isNaN(worst) ? "too many" : percent(worst)), remedy(source.name(), rule));
+            finding(source, rule, Double.isNaN(worst) ? "too many" : percent(worst)),
+            remedy(source.name(), rule));
   }
 
   private static String parts(SourceStatus source, List<Failure> failures) {
@@ -51,7 +52,9 @@ public final class SourceAdvice {
       case HOLE -> "its rows have a hole in time";
       case NOT_STANDING -> share + " of its reports are from phones that were not being counted";
       case CARRY_TOO_SHORT ->
-          "its phones report less often than carry allows for, so " + share + " of them are missing";
+          "its phones report less often than carry allows for, so "
+              + share
+              + " of them are missing";
       case MIN_PHONES -> "it has about " + source.phones() + " phones, which is too few";
       case SHED -> "the proxies are overloaded, and have shed some of its phones";
       case TABLE_LOST -> "the proxies have lost some phones' last reports";
@@ -64,12 +67,17 @@ public final class SourceAdvice {
   public static String remedy(String source, SourceRule rule) {
     String set = "'throng source set " + source;
     return switch (rule) {
-      case REFUSED -> "Mend the rows whose verdict is invalid, late or future, or that have no fix.";
+      case REFUSED ->
+          "Mend the rows whose verdict is invalid, late or future, or that have no fix.";
       case DELAYED ->
-          "Let the feed catch up, check its clocks, or raise carry and run " + set + " max-delay=TIME'.";
+          "Let the feed catch up, check its clocks, or raise carry and run "
+              + set
+              + " max-delay=TIME'.";
       case LOST -> "Check the feed's links to the proxies.";
       case SILENT ->
-          "Start its feed again, or run 'throng source retire " + source + "' if it is gone for good.";
+          "Start its feed again, or run 'throng source retire "
+              + source
+              + "' if it is gone for good.";
       case HOLE ->
           "Wait a carry. If it sends in batches, raise carry and run " + set + " max-delay=TIME'.";
       case NOT_STANDING ->

@@ -20,7 +20,6 @@ public record SourceStatus(
     int parts,
     long maxDelayMillis,
     List<Failure> failures) {
-  public static final long DEFAULT_MAX_DELAY_MILLIS = 25_000;
 
   /**
    * A broken rule.
@@ -47,7 +46,8 @@ public record SourceStatus(
   }
 
   /** Of a source that no epoch has judged. */
-  public static SourceStatus unjudged(String name, long maxDelayMillis) {
-    return new SourceStatus(name, Epochs.NONE, null, 0, 0, maxDelayMillis, List.of());
+  public static SourceStatus unjudged(Source source) {
+    return new SourceStatus(
+        source.name(), Epochs.NONE, null, 0, 0, source.maxDelayMillis(), List.of());
   }
 }

@@ -1,9 +1,9 @@
 package throng.protocol;
 
-import throng.model.SourceStatus;
 import java.util.List;
 import throng.model.Catalog;
 import throng.model.Role;
+import throng.model.SourceStatus;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
 

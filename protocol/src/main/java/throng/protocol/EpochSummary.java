@@ -45,7 +45,7 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
   public int districts() {
     return totals instanceof EpochTotals.V2 second
         ? second.coverage().districts().stream().mapToInt(each -> 1 + each.patches().size()).sum()
- + totals.completeness().map(Completeness::listed).orElse(0)
+            + totals.completeness().map(Completeness::listed).orElse(0)
         : 0;
   }
 

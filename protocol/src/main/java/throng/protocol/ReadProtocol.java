@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Completeness;
 import throng.model.EpochCoverage;
-import throng.model.Grid;
 import throng.model.Epochs;
+import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Role;
@@ -215,7 +215,9 @@ public final class ReadProtocol {
   /** How many fit one answer. With short epochs in a large area, that is less than a span. */
   public static long summariesACall(ReferenceFrame frame) {
     Grid grid = frame.grid();
-    int entries = grid.districts() + Math.max(EpochCoverage.maxPatches(grid), Completeness.maxUnderDistricts(grid));
+    int entries =
+        grid.districts()
+            + Math.max(EpochCoverage.maxPatches(grid), Completeness.maxUnderDistricts(grid));
     return Math.min(MAX_SUMMARIES, MAX_DISTRICTS / entries);
   }
 }

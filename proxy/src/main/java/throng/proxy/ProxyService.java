@@ -30,6 +30,7 @@ import throng.net.tls.Credentials;
 import throng.protocol.AdminProtocol;
 import throng.proxy.catalog.CatalogHandler;
 import throng.proxy.catalog.GeographyCache;
+import throng.proxy.catalog.SourceDirectory;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.DiskProbe;
@@ -43,6 +44,7 @@ import throng.proxy.holding.SourceTracker;
 import throng.proxy.intake.JsonIntake;
 import throng.proxy.intake.ReportIntake;
 import throng.proxy.metrics.ProxyMetrics;
+import throng.proxy.metrics.SourceMetrics;
 import throng.proxy.peers.CallAdmission;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.publishing.LedgerReconciler;
@@ -160,7 +162,12 @@ public final class ProxyService implements Service {
         new Sealer(
             context, clock, peers, ledgerClient, reconciler, leaderCheck, geographies, secret);
     publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
-    new VerdictHandler(context, clock, peers, ledgerClient, rulings, shedder)
+    SourceDirectory directory = new SourceDirectory(ledgerClient, context.settings().parameters());
+    context
+        .router()
+        .answer(AdminProtocol.SOURCES, empty -> new AdminProtocol.Sources(directory.all()));
+    SourceMetrics.register(context.metrics(), directory::all);
+    new VerdictHandler(context, clock, peers, ledgerClient, rulings, shedder, directory)
         .serve(context.router());
     new CatalogHandler(context, clock, ledgerClient, reconciler, publisher.catalogs())
         .serve(context.router());

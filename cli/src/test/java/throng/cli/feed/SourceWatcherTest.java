@@ -44,7 +44,10 @@ class SourceWatcherTest {
   void phonesThatNeverComeBackAreToldOnceTheStartIsOver() {
     hear(START_EPOCHS + 2, failure(SourceRule.NOT_STANDING, 1));
 
-    assertThat(notes).singleElement().asString().contains("not-standing", "100% of its reports", "set carry=");
+    assertThat(notes)
+        .singleElement()
+        .asString()
+        .contains("not-standing", "100% of its reports", "set carry=");
   }
 
   @Test

@@ -14,8 +14,10 @@ import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.PartnerKey;
 import throng.model.Role;
+import throng.model.Source;
 import throng.net.DurableFiles;
 import throng.net.Settings;
 import throng.net.tls.CertificateAuthority;
@@ -38,9 +40,10 @@ public final class CertificateAdmin {
    * What went with a certificate.
    *
    * @param keys the names of the partner keys that its holder had
+   * @param sources the names of those that ended with it
    * @param unreached the nodes that did not answer
    */
-  public record Revoked(List<String> keys, List<String> unreached) {}
+  public record Revoked(List<String> keys, List<String> sources, List<String> unreached) {}
 
   private final ClusterFolder folder;
 
@@ -118,6 +121,7 @@ public final class CertificateAdmin {
       if (admin.name().equals(name)) {
         throw new IllegalArgumentException(name + " can't revoke itself; add another operator");
       }
+      List<String> ended = new ArrayList<>();
       Catalog catalog =
           admin.change(
               current -> {
@@ -136,6 +140,14 @@ public final class CertificateAdmin {
                   draft.revoked().add(name);
                 }
                 draft.revokeKeys(held);
+                List<Source> sources = new ArrayList<>(current.catalog().sources());
+                ended.clear();
+                sources.stream()
+                    .filter(each -> uses(each, name))
+                    .map(Source::name)
+                    .forEach(ended::add);
+                sources.removeIf(each -> uses(each, name));
+                draft.set(CatalogPart.SOURCES, List.copyOf(sources));
                 return draft;
               });
       List<String> unreached = admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
@@ -143,8 +155,13 @@ public final class CertificateAdmin {
         Uninterruptibles.sleepUninterruptibly(UNTIL_CLOSED);
       }
       return new Revoked(
-          catalog.keys().stream().filter(held).map(PartnerKey::name).toList(), unreached);
+          catalog.keys().stream().filter(held).map(PartnerKey::name).toList(), ended, unreached);
     }
+  }
+
+  /** A source that has yet to report would use the certificate that it is named after. */
+  private static boolean uses(Source source, String certificate) {
+    return certificate.equals(source.certificate() == null ? source.name() : source.certificate());
   }
 
   /** The key named after an operator, and the one in its folder, which may be another. */

@@ -3,7 +3,6 @@ package throng.cluster.admin;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
@@ -43,11 +42,9 @@ public final class SourceAdmin {
     Catalog catalog =
         admin.change(
             current -> {
-              Optional<Source> old = current.catalog().source(name);
-              CatalogDraft draft = CatalogDraft.after(current.catalog());
-              old.ifPresent(draft.sources()::remove);
-              draft.sources().add(edit.apply(old.orElseGet(() -> Source.named(name))));
-              return draft;
+              Catalog now = current.catalog();
+              Source old = now.source(name).orElseGet(() -> Source.named(name, null));
+              return CatalogDraft.after(now.withSource(edit.apply(old)));
             });
     admin.awaitSpread(catalog, List.of(Role.PROXY));
     return catalog.source(name).orElseThrow();
@@ -59,14 +56,13 @@ public final class SourceAdmin {
     Catalog catalog =
         admin.change(
             current -> {
-              CatalogDraft draft = CatalogDraft.after(current.catalog());
-              if (!draft.sources().removeIf(source -> source.name().equals(name))) {
+              if (current.catalog().source(name).isEmpty()) {
                 throw new IllegalArgumentException(
                     ("no source named '%s' is remembered; see 'throng source list'. One that has"
                             + " never been complete is forgotten a carry after its last row")
                         .formatted(name));
               }
-              return draft;
+              return CatalogDraft.after(current.catalog().withoutSource(name));
             });
     admin.awaitSpread(catalog, List.of(Role.PROXY));
   }

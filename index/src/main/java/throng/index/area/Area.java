@@ -288,7 +288,12 @@ public final class Area {
     Completeness stated = totals.completeness().orElse(null);
     if (stated == null) {
       return Coverage.unstated(
-          second.coverage().of(holdback, district -> cover().shareOfDistrict(district), patch -> cover().shareOfPatch(patch)));
+          second
+              .coverage()
+              .of(
+                  holdback,
+                  district -> cover().shareOfDistrict(district),
+                  patch -> cover().shareOfPatch(patch)));
     }
     // Most epochs list nothing, and then the area need not be measured.
     return stated.listed() == 0 ? stated.overall() : cover().patches().coverage(stated, holdback);

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import throng.model.Box;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
-import throng.model.Completeness.State;
 import throng.model.Coverage;
 import throng.model.Grid;
 
@@ -45,7 +44,11 @@ public final class PatchCover {
       return epoch.overall();
     }
     LossSum sum = new LossSum(holdback);
-    add(serviceArea, epoch.whole(), List.of(epoch.districts(), epoch.squares(), epoch.tiles()), sum);
+    add(
+        serviceArea,
+        epoch.whole(),
+        List.of(epoch.districts(), epoch.squares(), epoch.tiles()),
+        sum);
     Coverage coverage = epoch.of(sum.worst(), sum.loss());
     return coverage.isIncomplete() && sum.isInDoubt() ? Coverage.incomplete(Double.NaN) : coverage;
   }

@@ -91,6 +91,7 @@ public final class CatalogValidator {
   /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
   static void checkChange(Parameters parameters, Catalog current, Catalog next, long slot) {
     check(parameters, next, Maps.uniqueIndex(current.places(), Place::id).keySet());
+    SourceValidator.checkChange(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     List<Place> before = current.places();
     int newest = before.stream().mapToInt(Place::id).max().orElse(0);

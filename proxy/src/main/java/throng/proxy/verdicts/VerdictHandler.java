@@ -16,11 +16,11 @@ import throng.client.wire.Shards;
 import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Parameters;
-import throng.model.SourceStatus;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Router;
 import throng.proxy.catalog.GrowingCarry;
+import throng.proxy.catalog.SourceDirectory;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
@@ -46,6 +46,7 @@ public final class VerdictHandler {
   private final LedgerClient ledgerClient;
   private final RulingStore rulings;
   private final LoadShedder shedder;
+  private final SourceDirectory sources;
 
   public VerdictHandler(
       NodeContext context,
@@ -53,7 +54,9 @@ public final class VerdictHandler {
       PeerClient peers,
       LedgerClient ledgerClient,
       RulingStore rulings,
-      LoadShedder shedder) {
+      LoadShedder shedder,
+      SourceDirectory sources) {
+    this.sources = sources;
     this.context = context;
     this.clock = clock;
     this.peers = peers;
@@ -96,7 +99,7 @@ public final class VerdictHandler {
             .filter(change -> change.from() > epoch)
             .toList(),
         shedder.sharesForFeeds(),
-        SourceStatus.unjudged(source, SourceStatus.DEFAULT_MAX_DELAY_MILLIS));
+        sources.of(source));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

@@ -1,0 +1,51 @@
+package throng.proxy.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import throng.model.Catalog;
+import throng.model.Parameters;
+import throng.model.Source;
+import throng.model.SourceStatus;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerState;
+
+/** How the sources stand, for their feeds, the operator and metrics. */
+public final class SourceDirectory {
+  private final LedgerClient ledger;
+  private final Parameters parameters;
+  private volatile Listing listing = new Listing(LedgerState.NOTHING, -1, Map.of());
+
+  /** Every feed asks every proxy each second, so this is made once for each state of the ledger. */
+  private record Listing(LedgerState state, long catalog, Map<String, SourceStatus> byName) {}
+
+  public SourceDirectory(LedgerClient ledger, Parameters parameters) {
+    this.ledger = ledger;
+    this.parameters = parameters;
+  }
+
+  /** In the order of their names. */
+  public List<SourceStatus> all() {
+    return List.copyOf(byName().values());
+  }
+
+  /** A source that nobody knows has the default limits. */
+  public SourceStatus of(String name) {
+    SourceStatus status = byName().get(name);
+    return status == null ? SourceStatus.unjudged(Source.named(name, null)) : status;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A state is large, and never changes.
+  private Map<String, SourceStatus> byName() {
+    LedgerState state = ledger.now();
+    Catalog catalog = ledger.catalog();
+    Listing known = listing;
+    if (known.state != state || known.catalog != catalog.version()) {
+      Map<String, SourceStatus> byName = new TreeMap<>();
+      catalog.sources().forEach(source -> byName.put(source.name(), SourceStatus.unjudged(source)));
+      known = new Listing(state, catalog.version(), byName);
+      listing = known;
+    }
+    return known.byName;
+  }
+}
