@@ -37,7 +37,7 @@ public record Completeness(
   private static final int SQUARES_OF_DISTRICT = 16;
 
   /** An area that lacks more of its phones is not complete, whatever its sources are. */
-  private static final double MOST_MISSING = 0.02;
+  public static final double MOST_MISSING = 0.02;
 
   /** What the sources that serve some ground are, from the best to the worst. */
   public enum State {

@@ -1,0 +1,99 @@
+package throng.proxy.sources;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Account;
+import throng.client.wire.Account.Span;
+import throng.proxy.sources.Declarations.Entry;
+import throng.proxy.sources.Rhythm.Sample;
+import throng.proxy.wire.SourceCount;
+
+/**
+ * The rows that came for a part or a source since the last decision, over all its runs.
+ *
+ * @param first the first of them
+ * @param rhythm with these rows as its last sample
+ */
+record Arrivals(Part.First first, Rhythm rhythm) {
+  /**
+   * Puts some accounts together; nothing if none had a row.
+   *
+   * @param onePart they are of one part. Among several, a gap within one account is no gap of all.
+   */
+  static Optional<Arrivals> of(
+      List<Entry> entries,
+      @Nullable Rhythm before,
+      boolean onePart,
+      SourceCount count,
+      EpochFacts facts) {
+    List<Stretch> arrivals = stretches(entries, Account::arrivals, Account::silenceMillis, onePart);
+    if (arrivals.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Stretch> times = stretches(entries, Account::times, Account::holeMillis, onePart);
+    long firstArrival = arrivals.get(0).span.first();
+    long firstTime = times.isEmpty() ? firstArrival : times.get(0).span.first();
+    Rhythm start = before == null ? new Rhythm(firstArrival, firstTime, List.of()) : before;
+    Reach arrived = reach(start.arrivalMillis(), arrivals);
+    Reach made = reach(start.newestMillis(), times);
+    Sample sample =
+        new Sample(
+            Entry.sum(entries, Account::received),
+            made.gapMillis,
+            arrived.gapMillis,
+            Math.max(0, arrived.untilMillis - made.untilMillis));
+    long newest = Math.max(made.untilMillis, undeclaredNewest(entries, count, facts));
+    return Optional.of(
+        new Arrivals(
+            new Part.First(firstArrival, firstTime),
+            start.with(arrived.untilMillis, newest, sample)));
+  }
+
+  /** A span of time, and the longest gap that ended within it. */
+  private record Stretch(Span span, long gapMillis) {}
+
+  /** How far some stretches reach, and the longest gap on the way. */
+  private record Reach(long untilMillis, long gapMillis) {}
+
+  private static List<Stretch> stretches(
+      List<Entry> entries,
+      Function<Account, @Nullable Span> span,
+      ToLongFunction<Account> gap,
+      boolean withGaps) {
+    return entries.stream()
+        .map(Entry::account)
+        .flatMap(
+            account ->
+                Stream.ofNullable(span.apply(account))
+                    .map(found -> new Stretch(found, withGaps ? gap.applyAsLong(account) : 0)))
+        .sorted(Comparator.comparingLong(each -> each.span.first()))
+        .toList();
+  }
+
+  private static Reach reach(long fromMillis, List<Stretch> stretches) {
+    long until = fromMillis;
+    long longest = 0;
+    for (Stretch each : stretches) {
+      // Another run may have covered the start of this one's gap.
+      long within = Math.min(each.gapMillis, each.span.last() - until);
+      longest = Math.max(longest, Math.max(within, each.span.first() - until));
+      until = Math.max(until, each.span.last());
+    }
+    return new Reach(until, longest);
+  }
+
+  /** A run's word on the epoch's end may be slower than its rows, which then speak for it. */
+  private static long undeclaredNewest(List<Entry> entries, SourceCount count, EpochFacts facts) {
+    return entries.stream()
+        .filter(each -> !each.run().passed(facts.epoch()))
+        .flatMap(each -> Stream.ofNullable(count.runs().get(each.run().feed())))
+        .mapToLong(run -> Math.min(run.newestMillis(), facts.endMillis()))
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+}

@@ -1,0 +1,150 @@
+package throng.proxy.sources;
+
+import com.google.common.math.LongMath;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
+import throng.client.wire.Account;
+import throng.client.wire.FeedProtocol.Due;
+import throng.client.wire.FeedProtocol.Progress;
+import throng.model.SourceNames;
+import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SourceNews;
+import throng.proxy.wire.SourceNews.PartId;
+import throng.proxy.wire.SourceNews.Refusals;
+
+/** What one source's runs have declared since the last decision, to whichever proxy. */
+final class Declarations {
+  private final EpochFacts facts;
+  private final int source;
+  private final List<Progress> runs;
+  private final Map<PartId, List<Entry>> entries = new LinkedHashMap<>();
+  private final Map<PartId, Boolean> over = new HashMap<>();
+
+  /** An account, and the run that gave it. */
+  record Entry(Progress run, Account account) {
+    static long sum(List<Entry> entries, ToLongFunction<Account> number) {
+      return entries.stream().map(Entry::account).mapToLong(number).reduce(0, LongMath::saturatedAdd);
+    }
+
+    PartId part() {
+      return PartId.of(run, account);
+    }
+  }
+
+  Declarations(EpochFacts facts, String name, List<Progress> runs) {
+    this.facts = facts;
+    this.runs = runs;
+    source = SourceNames.number(name);
+    for (Progress run : runs) {
+      boolean done = over(run);
+      for (Account account : run.accounts()) {
+        over.merge(PartId.of(run, account), done, Boolean::logicalAnd);
+        if (undecided(account.epoch())) {
+          entries
+              .computeIfAbsent(PartId.of(run, account), unused -> new ArrayList<>())
+              .add(new Entry(run, account));
+        }
+      }
+    }
+  }
+
+  /** The newest word of each run whose certificate holds, by its source's name. */
+  static SortedMap<String, List<Progress>> runsBySource(EpochFacts facts) {
+    Map<Long, Progress> newest = new TreeMap<>();
+    BinaryOperator<Progress> later =
+        BinaryOperator.maxBy(Comparator.comparingLong(Progress::revision));
+    facts.news().forEach(news -> news.runs().forEach(run -> newest.merge(run.feed(), run, later)));
+    SortedMap<String, List<Progress>> bySource = new TreeMap<>();
+    for (Progress run : newest.values()) {
+      if (!facts.catalog().revoked().contains(run.origin().certificate())) {
+        bySource.computeIfAbsent(run.origin().source(), unused -> new ArrayList<>()).add(run);
+      }
+    }
+    return bySource;
+  }
+
+  List<Entry> of(PartId part) {
+    return entries.getOrDefault(part, List.of());
+  }
+
+  List<Entry> all() {
+    return entries.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** The entries in which a row came. */
+  List<Entry> withRows() {
+    return all().stream().filter(each -> each.account.arrivals() != null).toList();
+  }
+
+  /** Whether every run of a part has said that it is done, and has no later rows. */
+  boolean closed(PartId part) {
+    return over.getOrDefault(part, false);
+  }
+
+  /** The rows that runs packed for the undecided epochs. */
+  long due() {
+    return runs.stream().mapToLong(this::due).reduce(0, LongMath::saturatedAdd);
+  }
+
+  /** Those of them that were not tallied. */
+  long lost(SourceCount count) {
+    SourceCount.Run none = new SourceCount.Run(0, 0);
+    return runs.stream()
+        .mapToLong(run -> Math.max(0, due(run) - count.runs().getOrDefault(run.feed(), none).rows()))
+        .reduce(0, LongMath::saturatedAdd);
+  }
+
+  boolean turnedAway() {
+    return facts.news().stream().anyMatch(news -> news.turnedAway().contains(source));
+  }
+
+  /** Each part's rows of the last carry. A proxy that has restarted knows of fewer than others. */
+  Collection<Refusals> refusals() {
+    Map<PartId, Refusals> byPart = new HashMap<>();
+    BinaryOperator<Refusals> fuller =
+        BinaryOperator.maxBy(Comparator.comparingLong(Refusals::received));
+    for (SourceNews news : facts.news()) {
+      news.refusals().stream()
+          .filter(each -> each.part().source() == source)
+          .forEach(each -> byPart.merge(each.part(), each, fuller));
+    }
+    for (Entry entry : all()) {
+      Refusals now = Refusals.of(entry.run, entry.account);
+      byPart.merge(now.part(), now, Refusals::plus);
+    }
+    return byPart.values();
+  }
+
+  /** The share of all its rows of the last carry that was refused or skipped. */
+  double refusedShare() {
+    Collection<Refusals> all = refusals();
+    return all.stream().mapToDouble(Refusals::refused).sum()
+        / Math.max(1, all.stream().mapToDouble(Refusals::received).sum());
+  }
+
+  private boolean over(Progress run) {
+    return run.done()
+        && run.accounts().stream()
+            .noneMatch(each -> each.epoch() > facts.epoch() && each.arrivals() != null);
+  }
+
+  private long due(Progress run) {
+    return run.due().stream()
+        .filter(each -> undecided(each.epoch()))
+        .mapToLong(Due::rows)
+        .reduce(0, LongMath::saturatedAdd);
+  }
+
+  private boolean undecided(long epoch) {
+    return epoch > facts.previous() && epoch <= facts.epoch();
+  }
+}

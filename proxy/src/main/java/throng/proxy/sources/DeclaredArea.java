@@ -1,0 +1,67 @@
+package throng.proxy.sources;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.Set;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.prep.PreparedGeometry;
+import org.locationtech.jts.geom.prep.PreparedGeometryFactory;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKTReader;
+import throng.model.Box;
+import throng.model.Grid;
+import throng.proxy.sources.Patches.Key;
+import throng.proxy.sources.Patches.Level;
+
+/** The ground that the operator has said a source serves. */
+final class DeclaredArea {
+  private DeclaredArea() {}
+
+  /** The largest patches that together are the tiles which an outline touches. */
+  static Set<Key> footprint(String wellKnownText, Patches patches) {
+    PreparedGeometry outline = PreparedGeometryFactory.prepare(parse(wellKnownText));
+    Grid grid = patches.grid();
+    Multimap<Key, Key> children = LinkedHashMultimap.create();
+    IntStream.range(0, grid.tiles())
+        .mapToObj(Patches::tile)
+        .flatMap(patches::upFrom)
+        .filter(key -> key.level() != Level.WHOLE)
+        .forEach(key -> children.put(patches.parent(key), key));
+    Set<Key> found = new HashSet<>();
+    Deque<Key> left = new ArrayDeque<>(List.of(Patches.WHOLE));
+    while (!left.isEmpty()) {
+      Key key = left.pop();
+      Box box = patches.box(key);
+      Envelope degrees =
+          new Envelope(
+              grid.longitude(box.west()),
+              grid.longitude(box.east()),
+              grid.latitude(box.south()),
+              grid.latitude(box.north()));
+      Geometry patch = outline.getGeometry().getFactory().toGeometry(degrees);
+      if (!outline.intersects(patch)) {
+        continue;
+      }
+      if (key.level() == Level.TILE || outline.covers(patch)) {
+        found.add(key);
+      } else {
+        left.addAll(children.get(key));
+      }
+    }
+    return found;
+  }
+
+  private static Geometry parse(String wellKnownText) {
+    try {
+      return new WKTReader().read(wellKnownText);
+    } catch (ParseException e) {
+      throw new IllegalStateException("the catalog holds a source's area that is no area", e);
+    }
+  }
+}

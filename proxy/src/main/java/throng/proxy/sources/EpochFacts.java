@@ -1,0 +1,95 @@
+package throng.proxy.sources;
+
+import java.math.RoundingMode;
+import com.google.common.math.LongMath;
+import java.util.Collection;
+import java.util.List;
+import throng.client.wire.Shedding;
+import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.model.Rules;
+import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SourceNews;
+
+/**
+ * All that the rule needs to know of one epoch.
+ *
+ * @param previous the epoch that was decided before it
+ * @param admitted the share of phones that it took, of {@link Shedding#ALL}
+ * @param leastAdmitted the least such share of the last carry
+ * @param news what each proxy that answered has heard from feeds
+ * @param counts what each tally found; none if the epoch is a gap
+ * @param census whether they counted each source's phones by tile
+ */
+public record EpochFacts(
+    long epoch,
+    long previous,
+    Parameters parameters,
+    Rules rules,
+    Catalog catalog,
+    int admitted,
+    int leastAdmitted,
+    Collection<SourceNews> news,
+    List<SourceCount> counts,
+    boolean census,
+    Tally tally) {
+
+  /** How much of the epoch the proxies could tally. */
+  public enum Tally {
+    WHOLE,
+    /** Proxies of two sites are in doubt, so requests that only they heard of may be missing. */
+    IN_DOUBT,
+    /** A shard was scanned without its phone table. */
+    TABLE_LOST,
+    /** Nothing was tallied. */
+    GAP
+  }
+
+  /** The carry in epochs, rounded up, and at least one. */
+  public static int carryEpochs(Rules rules, Epochs epochs) {
+    return (int)
+        Math.max(1, LongMath.divide(rules.carryMillis(), epochs.lengthMillis(), RoundingMode.UP));
+  }
+
+  int carryEpochs() {
+    return carryEpochs(rules, parameters.epochs());
+  }
+
+  /** The last epoch that a failure in this one keeps incomplete. */
+  long heldThrough() {
+    return epoch + carryEpochs() - 1;
+  }
+
+  long epochMillis() {
+    return parameters.epochMillis();
+  }
+
+  long endMillis() {
+    return parameters.epochs().endMillis(epoch);
+  }
+
+  /** How long before this epoch an earlier one was. */
+  long millisSince(long earlier) {
+    return (epoch - earlier) * epochMillis();
+  }
+
+  /** Whether a carry of whole epochs has passed since a moment. */
+  boolean carrySince(long millis) {
+    return millis < endMillis() - carryEpochs() * epochMillis();
+  }
+
+  boolean gap() {
+    return tally == Tally.GAP;
+  }
+
+  boolean replay() {
+    return parameters.clock() == ClockSource.FEED;
+  }
+
+  /** Whether the tables lack phones that were shed. */
+  boolean shed() {
+    return leastAdmitted < Shedding.ALL;
+  }
+}

@@ -1,0 +1,72 @@
+package throng.proxy.sources;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
+
+/** What has been found wrong with one source in one epoch, so far. */
+final class Findings {
+  /** A source of many parts can fail in all of them. An operator needs only some examples. */
+  private static final int MAX_PARTS_A_RULE = 8;
+
+  private final EpochFacts facts;
+  private final List<Failure> failures = new ArrayList<>();
+  private long settlingThrough;
+  private @Nullable Interruption interruption;
+
+  Findings(EpochFacts facts, SourceState before) {
+    this.facts = facts;
+    settlingThrough = before.marks().settlingThrough();
+  }
+
+  /** Notes a failure of this epoch alone. One of the whole source yields to one of its parts. */
+  void fail(Failure failure) {
+    List<Failure> alike = failures.stream().filter(each -> each.rule() == failure.rule()).toList();
+    boolean known =
+        alike.stream().anyMatch(each -> failure.part() == Failure.WHOLE || each.part() == failure.part());
+    if (!known && alike.size() < MAX_PARTS_A_RULE) {
+      failures.add(failure);
+    }
+  }
+
+  /** Notes a failure after which every phone must report again. */
+  void hold(Failure failure) {
+    fail(failure);
+    settle();
+  }
+
+  /** Keeps the source incomplete for a carry. */
+  void settle() {
+    settlingThrough = Math.max(settlingThrough, facts.heldThrough());
+  }
+
+  void interrupt(Interruption another) {
+    interruption = another.and(interruption);
+  }
+
+  List<Failure> failures() {
+    return List.copyOf(failures);
+  }
+
+  boolean fails(SourceRule rule) {
+    return failures.stream().anyMatch(each -> each.rule() == rule);
+  }
+
+  boolean settling() {
+    return settlingThrough >= facts.epoch();
+  }
+
+  boolean faulty() {
+    return settling() || failures.stream().anyMatch(SourceState::isFault);
+  }
+
+  long settlingThrough() {
+    return settlingThrough;
+  }
+
+  @Nullable Interruption interruption() {
+    return interruption;
+  }
+}

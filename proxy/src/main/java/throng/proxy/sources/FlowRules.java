@@ -1,0 +1,43 @@
+package throng.proxy.sources;
+
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
+
+/** Looks for holes and silences in the rows of a part, or of a whole source. */
+record FlowRules(Subject subject, Findings findings) {
+  /** Judges the longest hole that has just ended. */
+  void judgeHole(Rhythm before, long holeMillis, int part, boolean whole) {
+    EpochFacts facts = subject.facts();
+    Failure hole = new Failure(SourceRule.HOLE, part, Double.NaN);
+    if (holeMillis > subject.limits().maxDelayMillis() && (whole || judgedAlone(before))) {
+      findings.hold(hole);
+    } else if (before.unusualHole(holeMillis, facts.epochMillis())) {
+      findings.interrupt(new Interruption(hole, facts.heldThrough(), subject.phonesOf(before), 0));
+    }
+  }
+
+  /** Judges the silence at the epoch's end. It leaves no trace if a backlog then fills it. */
+  void judgeSilence(Rhythm rhythm, int part, boolean whole) {
+    EpochFacts facts = subject.facts();
+    Failure silent = new Failure(SourceRule.SILENT, part, Double.NaN);
+    if (pastMaxDelay(rhythm.arrivalMillis()) && (whole || judgedAlone(rhythm))) {
+      findings.fail(silent);
+    }
+    // A phone that was due after the middle, and reports once a carry, still stands.
+    long harmless = facts.rules().carryMillis() < facts.epochMillis() ? 0 : facts.epochMillis() / 2;
+    if (rhythm.overdue(facts.endMillis(), facts.epochMillis()) > harmless) {
+      boolean flowing = rhythm.arrivalMillis() > facts.endMillis() - harmless;
+      Failure cause = flowing ? new Failure(SourceRule.DELAYED, part, Double.NaN) : silent;
+      findings.interrupt(new Interruption(cause, facts.epoch(), subject.phonesOf(rhythm), 0));
+    }
+  }
+
+  boolean pastMaxDelay(long millis) {
+    return subject.facts().endMillis() - millis > subject.limits().maxDelayMillis();
+  }
+
+  /** A part with few rows is silent by chance now and then, so it is judged with the rest. */
+  private boolean judgedAlone(Rhythm rhythm) {
+    return rhythm.tells(subject.limits().maxDelayMillis(), subject.facts().epochMillis());
+  }
+}

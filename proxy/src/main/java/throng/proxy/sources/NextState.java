@@ -1,0 +1,140 @@
+package throng.proxy.sources;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.sources.EpochFacts.Tally;
+import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.sources.SourceState.Marks;
+import throng.proxy.wire.SourceCount;
+
+/** Works out what the ledger keeps of a source that has been judged, if anything. */
+final class NextState {
+  /** Shares say too little about where a source of fewer phones is. */
+  static final int MANY_PHONES = 200;
+
+  /** A source that has had many phones for so long is no stray, even if it was never complete. */
+  private static final long ESTABLISHED_MILLIS = 300_000;
+
+  private static final long MOST_AWAITED_MILLIS = 600_000;
+
+  private final Subject subject;
+  private final EpochFacts facts;
+  private final SourceState before;
+  private final SourceJudge judge;
+  private final List<Failure> failures;
+  private final long phones;
+
+  /** It would be complete if nothing were shed, and it said how many rows it received. */
+  private final boolean sound;
+
+  NextState(Subject subject, SourceJudge judge) {
+    this.subject = subject;
+    this.judge = judge;
+    facts = subject.facts();
+    before = subject.before();
+    failures = judge.findings().failures();
+    boolean stand = judge.rhythm != null && !facts.carrySince(judge.rhythm.arrivalMillis());
+    phones = !facts.gap() ? subject.heldPhones() : stand ? before.phones() : 0;
+    sound =
+        !facts.gap()
+            && !judge.findings().settling()
+            && failures.stream()
+                .allMatch(each -> each.rule() == SourceRule.SHED || each.rule() == SourceRule.UNDECLARED);
+  }
+
+  /**
+   * Nothing if the source is forgotten.
+   *
+   * @param listed whether the catalog has it
+   * @param room whether the catalog can take another
+   * @param shares takes them, if the epoch has a census
+   */
+  Optional<SourceState> state(boolean listed, boolean room, Supplier<Shares> shares) {
+    Marks marks = marks();
+    boolean lasting =
+        marks.largeSince() <= facts.epoch() && facts.millisSince(marks.largeSince()) >= ESTABLISHED_MILLIS;
+    Baseline baseline = baseline(shares);
+    boolean quiet = judge.rhythm != null && facts.carrySince(judge.rhythm.arrivalMillis());
+    boolean stray = !listed && before.baseline() == null && marks.awaitedThrough() < facts.epoch();
+    boolean over = facts.replay() && before.parts().stream().allMatch(Part::ended);
+    if (quiet && (stray || over)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new SourceState(
+            before.name(),
+            certificate(),
+            listed || (room && (sound || lasting)),
+            phones,
+            failures,
+            marks,
+            judge.parts.stream().map(part -> (sound || lasting) && settled(part) ? part.asKept() : part).toList(),
+            judge.rhythm,
+            judge.interruption,
+            judge.lost,
+            judge.absences,
+            baseline));
+  }
+
+  /** Whether a part has had rows over about a carry. A named one is never a stray. */
+  private boolean settled(Part part) {
+    if (part.first() == null || part.rhythm() == null) {
+      return part.id().named();
+    }
+    return facts.carrySince(part.first().arrivalMillis())
+        && part.rhythm().arrivalMillis() - part.first().arrivalMillis()
+            >= (facts.carryEpochs() - 1) * facts.epochMillis();
+  }
+
+  private Marks marks() {
+    Marks last = before.marks();
+    SourceCount count = subject.count();
+    long awaited = last.awaitedThrough();
+    if (count.newcomers() >= MANY_PHONES && count.absentEpochs() >= count.newcomers() / 2) {
+      long round = count.absentEpochs() / count.newcomers() + facts.carryEpochs() + 1;
+      awaited = facts.epoch() + Math.min(2 * round, MOST_AWAITED_MILLIS / facts.epochMillis());
+    }
+    return new Marks(
+        phones < MANY_PHONES ? Long.MAX_VALUE : Math.min(last.largeSince(), facts.epoch()),
+        judge.findings().settlingThrough(),
+        judge.undeclaredThrough,
+        awaited);
+  }
+
+  /** The one that it had, while a run still uses that. Else the catalog would change by turns. */
+  private @Nullable String certificate() {
+    List<String> used =
+        subject.declared().all().stream().map(each -> each.run().origin().certificate()).toList();
+    boolean same = before.certificate() != null && used.contains(before.certificate());
+    return used.isEmpty() || same ? before.certificate() : used.get(0);
+  }
+
+  private @Nullable Baseline baseline(Supplier<Shares> shares) {
+    Baseline last = before.baseline();
+    if (sound && (judge.interruption == null || last == null || last.shares() == null)) {
+      boolean counted = facts.census() && facts.leastAdmitted() == facts.admitted();
+      Shares kept = last == null ? null : last.shares();
+      return new Baseline(facts.epoch(), phones, 0, true, counted ? shares.get() : kept);
+    }
+    if (last == null) {
+      return null;
+    }
+    boolean traced =
+        last.traced()
+            && (before.failing() || last.epoch() == facts.previous())
+            && facts.tally() != Tally.TABLE_LOST
+            && !facts.shed()
+            && facts.millisSince(last.epoch()) < PhoneTable.MISSING_MILLIS;
+    long moved = last.moved();
+    if (traced && !facts.gap()) {
+      long accounted = subject.count().phones() + subject.count().absent().total();
+      moved = subject.noise().shown(Kind.MOVED, subject.number(), last.phones() - accounted);
+    }
+    return new Baseline(last.epoch(), last.phones(), moved, traced, last.shares());
+  }
+}

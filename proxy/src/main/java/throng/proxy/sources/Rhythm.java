@@ -1,0 +1,80 @@
+package throng.proxy.sources;
+
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * When the rows of a part or a source last came, and how they usually do. One feed streams, and
+ * another polls all its phones every 20 s, so no one length of hole means a loss in both.
+ *
+ * @param arrivalMillis when the last row came
+ * @param newestMillis the newest of the rows' own times
+ * @param samples of the last epochs that had rows, oldest first
+ */
+public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples) {
+  /** Chance leaves a gap in which so many rows were due once in 500 million times. */
+  private static final int TELLING_ROWS = 20;
+
+  private static final int SAMPLES = 5;
+
+  /** A dropped batch doubles the usual gap. */
+  private static final double STRETCH = 1.5;
+
+  private static final long JITTER_MILLIS = 600;
+
+  /**
+   * One epoch's rows.
+   *
+   * @param holeMillis the longest jump of their newest time
+   * @param silenceMillis the longest wait for one
+   * @param lagMillis how far the newest time was behind the last arrival
+   */
+  public record Sample(long rows, long holeMillis, long silenceMillis, long lagMillis) {}
+
+  Rhythm with(long arrival, long newest, Sample sample) {
+    List<Sample> kept =
+        Stream.concat(samples.stream().skip(samples.size() < SAMPLES ? 0 : 1), Stream.of(sample))
+            .toList();
+    return new Rhythm(Math.max(arrivalMillis, arrival), Math.max(newestMillis, newest), kept);
+  }
+
+  Sample last() {
+    return samples.get(samples.size() - 1);
+  }
+
+  /** Whether the medians can tell a stream from batches yet. */
+  boolean known() {
+    return samples.size() > SAMPLES / 2;
+  }
+
+  /** The rows that usually come in a length of time. */
+  double rowsIn(long millis, long epochMillis) {
+    return (double) usual(Sample::rows)
+        * millis
+        / Math.max(epochMillis, usual(Sample::silenceMillis));
+  }
+
+  /** Whether so many rows were due in a length of time that chance can't explain their absence. */
+  boolean tells(long millis, long epochMillis) {
+    return rowsIn(millis, epochMillis) >= TELLING_ROWS;
+  }
+
+  boolean unusualHole(long holeMillis, long epochMillis) {
+    return holeMillis > limit(Sample::holeMillis) && tells(holeMillis, epochMillis);
+  }
+
+  /** For how long before a moment reports have failed to come, if that is unusual; else 0. */
+  long overdue(long nowMillis, long epochMillis) {
+    long behind = nowMillis - newestMillis - usual(Sample::lagMillis);
+    return behind > limit(Sample::silenceMillis) && tells(behind, epochMillis) ? behind : 0;
+  }
+
+  private double limit(ToLongFunction<Sample> gap) {
+    return STRETCH * usual(gap) + JITTER_MILLIS;
+  }
+
+  private long usual(ToLongFunction<Sample> number) {
+    return samples.stream().mapToLong(number).sorted().skip(samples.size() / 2).findFirst().orElse(0);
+  }
+}

@@ -1,0 +1,196 @@
+package throng.proxy.sources;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Account;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
+import throng.proxy.sources.Declarations.Entry;
+import throng.proxy.sources.EpochFacts.Tally;
+import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SourceNews.Refusals;
+
+/** Holds one source to each rule of {@code docs/feeds.md}, for one epoch. */
+final class SourceJudge {
+  /** The share of phones that may be new, or out between two of their reports. */
+  private static final double MOST_NOT_STANDING = 0.05;
+
+  /** The share of an epoch's phones that may be counted only in a later one, for being late. */
+  private static final double MOST_LATE = 0.02;
+
+  private final Subject subject;
+  private final EpochFacts facts;
+  private final SourceState before;
+  private final SourceCount count;
+  private final Findings findings;
+
+  final List<Part> parts;
+  final @Nullable Rhythm rhythm;
+  final @Nullable Interruption interruption;
+  final Absences absences;
+  final LostRows lost;
+  final long undeclaredThrough;
+
+  SourceJudge(Subject subject) {
+    this.subject = subject;
+    facts = subject.facts();
+    before = subject.before();
+    count = subject.count();
+    findings = new Findings(facts, before);
+    judgeProxies();
+    lost = judgeLostRows();
+    parts = new PartsJudge(subject, findings).judge();
+    rhythm = judgeFlow();
+    judgeRows();
+    interruption = judgeInterruption();
+    judgePhones();
+    absences = judgeAbsences();
+    undeclaredThrough = judgeDeclaring();
+    if (findings.settling() && findings.failures().stream().noneMatch(SourceState::isFault)) {
+      findings.fail(whole(SourceRule.SETTLING, Double.NaN));
+    }
+  }
+
+  Findings findings() {
+    return findings;
+  }
+
+  private void judgeProxies() {
+    if (facts.shed()) {
+      findings.fail(whole(SourceRule.SHED, Double.NaN));
+    }
+    if (facts.tally() == Tally.TABLE_LOST && before.rhythm() != null) {
+      findings.hold(whole(SourceRule.TABLE_LOST, Double.NaN));
+    }
+  }
+
+  private LostRows judgeLostRows() {
+    Declarations declared = subject.declared();
+    long missed = declared.lost(count);
+    LostRows lately = before.lost().plus(facts, declared.due(), missed);
+    double share = subject.beyondSlack(Kind.LOST, missed, declared.due());
+    // A request that never reached this side declares nothing here either.
+    boolean requestsInDoubt =
+        facts.tally() == Tally.IN_DOUBT && before.parts().stream().anyMatch(Part::requests);
+    if ((share > 0 && lately.share() > Subject.SLACK) || declared.turnedAway() || requestsInDoubt) {
+      Failure cause = whole(SourceRule.LOST, share > 0 ? share : Double.NaN);
+      long phones = Math.max(before.phones(), count.phones());
+      findings.interrupt(new Interruption(cause, facts.heldThrough(), phones, 0));
+    }
+    return lately;
+  }
+
+  private @Nullable Rhythm judgeFlow() {
+    FlowRules flow = new FlowRules(subject, findings);
+    Rhythm last = before.rhythm();
+    Optional<Rhythm> came =
+        Arrivals.of(subject.declared().all(), last, false, count, facts).map(Arrivals::rhythm);
+    Rhythm now = came.orElse(last);
+    if (now == null) {
+      findings.fail(whole(SourceRule.SILENT, Double.NaN));
+      return null;
+    }
+    if (last == null) {
+      findings.settle();
+    } else if (came.isPresent()) {
+      flow.judgeHole(last, now.last().holeMillis(), Failure.WHOLE, true);
+    }
+    if (parts.isEmpty() || !parts.stream().allMatch(Part::ended)) {
+      flow.judgeSilence(now, Failure.WHOLE, true);
+    }
+    return now;
+  }
+
+  private void judgeRows() {
+    Collection<Refusals> refusals = subject.declared().refusals();
+    for (Refusals each : refusals) {
+      int part = each.part().named() ? (int) each.part().id() : Failure.WHOLE;
+      failBeyondSlack(SourceRule.REFUSED, part, Kind.REFUSED, each.refused(), each.received());
+    }
+    failBeyondSlack(
+        SourceRule.REFUSED,
+        Failure.WHOLE,
+        Kind.REFUSED,
+        refusals.stream().mapToDouble(Refusals::refused).sum(),
+        refusals.stream().mapToDouble(Refusals::received).sum());
+    List<Entry> entries = subject.declared().all();
+    failBeyondSlack(
+        SourceRule.DELAYED,
+        Failure.WHOLE,
+        Kind.DELAYED,
+        Entry.sum(entries, Account::delayed),
+        Entry.sum(entries, Account::received));
+  }
+
+  private void failBeyondSlack(SourceRule rule, int part, Kind kind, double some, double all) {
+    double share = subject.beyondSlack(kind, some, all);
+    if (share > 0) {
+      findings.fail(new Failure(rule, part, share));
+    }
+  }
+
+  private @Nullable Interruption judgeInterruption() {
+    Interruption earlier = before.interruption();
+    Interruption now = findings.interruption();
+    if (now == null && earlier != null && earlier.through() >= facts.epoch()) {
+      now = earlier;
+    } else if (now != null) {
+      now = now.and(earlier);
+    }
+    if (now == null) {
+      return null;
+    }
+    now = now.plus(count.ranOut());
+    if (subject.over(Kind.RAN_OUT, now.ranOut(), Subject.SLACK, now.phones())) {
+      findings.fail(now.cause());
+    }
+    return now;
+  }
+
+  private void judgePhones() {
+    if (!facts.gap() && subject.heldPhones() < subject.limits().minPhones()) {
+      findings.hold(whole(SourceRule.MIN_PHONES, Double.NaN));
+    }
+    // While tables fill for a known reason, new phones say nothing more.
+    if (findings.settling() || facts.leastAdmitted() < facts.admitted()) {
+      return;
+    }
+    if (count.reporting() == 0) {
+      before.failures().stream()
+          .filter(each -> each.rule() == SourceRule.NOT_STANDING)
+          .forEach(findings::fail);
+    } else if (subject.over(Kind.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())) {
+      findings.fail(whole(SourceRule.NOT_STANDING, (double) count.newcomers() / count.reporting()));
+    } else if (subject.over(Kind.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
+      findings.fail(whole(SourceRule.DELAYED, Double.NaN));
+    }
+  }
+
+  /** Phones that come back from a fault say nothing of how often they report. */
+  private Absences judgeAbsences() {
+    Absences all = before.absences().at(facts);
+    if (!facts.gap() && !findings.faulty() && interruption == null && !before.failing()) {
+      all = all.plus(facts, count.phones(), count.absentEpochs());
+    }
+    if (subject.over(Kind.OUT, all.out(), MOST_NOT_STANDING, all.phones())) {
+      findings.fail(whole(SourceRule.CARRY_TOO_SHORT, all.out() / all.phones()));
+    }
+    return all;
+  }
+
+  private long judgeDeclaring() {
+    boolean mute = subject.declared().withRows().stream().anyMatch(each -> !each.run().origin().declared());
+    long through = mute ? facts.heldThrough() : before.marks().undeclaredThrough();
+    if (through >= facts.epoch()) {
+      findings.fail(whole(SourceRule.UNDECLARED, Double.NaN));
+    }
+    return through;
+  }
+
+  private static Failure whole(SourceRule rule, double share) {
+    return new Failure(rule, Failure.WHOLE, share);
+  }
+}

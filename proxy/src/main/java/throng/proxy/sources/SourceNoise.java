@@ -1,0 +1,87 @@
+package throng.proxy.sources;
+
+import throng.cloak.Holdback;
+import throng.cloak.SmoothNoise;
+import throng.model.HoldbackSpec;
+
+/**
+ * The holdbacks of what one epoch says about its sources. A flag that turned on an exact count
+ * would show one phone as well as the count would, so limits are held to noisy counts too.
+ */
+@SuppressWarnings("EnumOrdinal") // An ordinal only keeps two counts' draws apart.
+public final class SourceNoise {
+  /** A phone is in a tile, a square and a district, which together show as much as one cell. */
+  private static final HoldbackSpec OF_PATCH =
+      new HoldbackSpec(HoldbackSpec.STILL.mean(), HoldbackSpec.STILL.sd() * Math.sqrt(3));
+
+  /** An odd number, so that no two sources' keys for one patch are the same. */
+  private static final long STRIDE = 0x9e3779b97f4a7c15L;
+
+  private final int k;
+  private final SmoothNoise counts;
+  private final SmoothNoise patches;
+
+  /** What is counted. Each has draws of its own. */
+  enum Kind {
+    PHONES,
+    OTHERS,
+    PRESENT,
+    ABSENT,
+    UNPLACED,
+    REFUSED,
+    DELAYED,
+    LOST,
+    RAN_OUT,
+    NEWCOMERS,
+    LATE,
+    OUT,
+    MOVED,
+    FEWER
+  }
+
+  public SourceNoise(Holdback holdback, int k, long epoch) {
+    this.k = k;
+    counts = holdback.noise(Holdback.Stream.SOURCE_COUNTS, HoldbackSpec.STILL, epoch);
+    patches = holdback.noise(Holdback.Stream.SOURCE_PATCHES, OF_PATCH, epoch);
+  }
+
+  /** A source's phones, with noise; 0 if they are fewer than k. */
+  long phones(int source, double phones) {
+    long noise = Math.round(counts.spec().mean()) - counts.draw(source, Kind.PHONES.ordinal());
+    return phones < k ? 0 : Math.max(k, Math.round(phones) + noise);
+  }
+
+  /** A count less its holdback, with the holdback's mean put back; 0 if too few are left. */
+  long shown(Kind kind, int source, double count) {
+    return shown(count, counts, source, kind.ordinal());
+  }
+
+  /** Whether a count is over a share of a total. The holdback never hides over half. */
+  boolean over(Kind kind, int source, double count, double share, double total) {
+    return (double) shown(kind, source, count) > share * total || count > total / 2;
+  }
+
+  /** As {@link #shown}, for a patch. {@code ground} names it in any service area. */
+  long shownIn(Kind kind, int source, Patches.Level level, long ground, double count) {
+    int part = kind.ordinal() * Patches.Level.values().length + level.ordinal();
+    return shown(count, patches, ground + STRIDE * source, part);
+  }
+
+  /** The deviation of a patch's count. */
+  double patchSd() {
+    return patches.spec().sd();
+  }
+
+  /** About the least count that is shown. */
+  double floor() {
+    return k + patches.spec().mean();
+  }
+
+  private long shown(double count, SmoothNoise noise, long key, int part) {
+    if (count < k) {
+      return 0;
+    }
+    long left = Math.round(count) - noise.draw(key, part);
+    return left < k ? 0 : left + Math.round(noise.spec().mean());
+  }
+}

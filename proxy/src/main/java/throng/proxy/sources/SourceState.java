@@ -1,0 +1,90 @@
+package throng.proxy.sources;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
+
+/**
+ * A source, as of one epoch.
+ *
+ * @param certificate that of its feeds; null until one has been heard
+ * @param listed whether the catalog has it. If the catalog then lacks it, it has been retired.
+ * @param phones as held back
+ * @param failures the rules that it fails
+ * @param rhythm of all its parts together; null until its first row
+ * @param interruption the one that may still keep its phones out
+ * @param baseline null until it has been complete
+ */
+public record SourceState(
+    String name,
+    @Nullable String certificate,
+    boolean listed,
+    long phones,
+    List<Failure> failures,
+    Marks marks,
+    List<Part> parts,
+    @Nullable Rhythm rhythm,
+    @Nullable Interruption interruption,
+    LostRows lost,
+    Absences absences,
+    @Nullable Baseline baseline) {
+
+  /**
+   * The epochs from which, or through which, something holds.
+   *
+   * @param largeSince it has had many phones in every epoch since this one
+   * @param settlingThrough an earlier failure keeps it incomplete through this one
+   * @param undeclaredThrough rows that nobody accounted for may stand through this one
+   * @param awaitedThrough its phones report in rounds, and the next may come as late as this one
+   */
+  public record Marks(long largeSince, long settlingThrough, long undeclaredThrough, long awaitedThrough) {
+    static final Marks NONE = new Marks(Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+  }
+
+  static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
+    return new SourceState(
+        name, certificate, listed, 0, List.of(), Marks.NONE, List.of(), null, null, LostRows.NONE, Absences.NONE, null);
+  }
+
+  /** Null if all that it fails is to say how many rows it received. */
+  public @Nullable Boolean complete() {
+    if (failures.stream().anyMatch(each -> each.rule() != SourceRule.UNDECLARED)) {
+      return false;
+    }
+    return failures.isEmpty() ? true : null;
+  }
+
+  boolean fails(SourceRule rule) {
+    return failures.stream().anyMatch(each -> each.rule() == rule);
+  }
+
+  /** Whether it has a fault, or an interruption that may yet prove to be one. */
+  boolean failing() {
+    return interruption != null || failures.stream().anyMatch(SourceState::isFault);
+  }
+
+  /** Whether a failure loses reports, and is not about how often phones send them. */
+  static boolean isFault(Failure failure) {
+    return switch (failure.rule()) {
+      case NOT_STANDING, CARRY_TOO_SHORT, UNDECLARED -> false;
+      default -> true;
+    };
+  }
+
+  SourceState ended() {
+    List<Part> all = parts.stream().map(part -> part.withEnded(true)).toList();
+    return new SourceState(
+        name, certificate, listed, phones, failures, marks, all, rhythm, interruption, lost, absences, baseline);
+  }
+
+  boolean wantsCensus(long epoch, long epochMillis) {
+    if (baseline != null && baseline.shares() != null) {
+      return baseline.epoch() == epoch - 1 && baseline.shares().stale(epoch, epochMillis);
+    }
+    return rhythm != null
+        && marks.settlingThrough() < epoch
+        && !fails(SourceRule.CARRY_TOO_SHORT)
+        && !fails(SourceRule.SILENT);
+  }
+}

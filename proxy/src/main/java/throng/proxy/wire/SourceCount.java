@@ -1,0 +1,65 @@
+package throng.proxy.wire;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * What a scan found of one source. A phone is of the source that brought its newest report.
+ *
+ * @param runs by feed, the rows that were scanned
+ * @param phones those that the epoch counts
+ * @param neverShed those of them that no epoch of the last carry shed
+ * @param reporting those of them that have a new report
+ * @param newcomers those of the reporting that had no standing report
+ * @param lateEpochs the earlier epochs that newcomers would have counted in, had they been on time
+ * @param ranOut the phones that the table before counted, and whose reports no longer stand
+ * @param absentEpochs for how many epochs the phones that have come back were out, by a sample
+ * @param census where the counted phones are, if the sealer asked for that
+ * @param absent where phones were that have run out, just now or while the source had a fault
+ * @param unplaced roughly where the counted phones are that have no position
+ */
+public record SourceCount(
+    int source,
+    Map<Long, Run> runs,
+    long phones,
+    long neverShed,
+    long reporting,
+    long newcomers,
+    long lateEpochs,
+    long ranOut,
+    long absentEpochs,
+    TileCounts census,
+    TileCounts absent,
+    TileCounts unplaced) {
+
+  /** One run's rows, and the time of about the newest, in Unix milliseconds. */
+  public record Run(long rows, long newestMillis) {
+    public Run plus(Run other) {
+      return new Run(rows + other.rows, Math.max(newestMillis, other.newestMillis));
+    }
+  }
+
+  public static SourceCount sum(int source, List<SourceCount> some) {
+    Map<Long, Run> runs = new HashMap<>();
+    some.forEach(each -> each.runs.forEach((feed, run) -> runs.merge(feed, run, Run::plus)));
+    return new SourceCount(
+        source,
+        runs,
+        sum(some, SourceCount::phones),
+        sum(some, SourceCount::neverShed),
+        sum(some, SourceCount::reporting),
+        sum(some, SourceCount::newcomers),
+        sum(some, SourceCount::lateEpochs),
+        sum(some, SourceCount::ranOut),
+        sum(some, SourceCount::absentEpochs),
+        TileCounts.sum(some.stream().map(SourceCount::census).toList()),
+        TileCounts.sum(some.stream().map(SourceCount::absent).toList()),
+        TileCounts.sum(some.stream().map(SourceCount::unplaced).toList()));
+  }
+
+  private static long sum(List<SourceCount> some, ToLongFunction<SourceCount> number) {
+    return some.stream().mapToLong(number).sum();
+  }
+}
