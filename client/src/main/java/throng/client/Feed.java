@@ -3,17 +3,13 @@ package throng.client;
 import com.google.common.base.Preconditions;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.client.FeedSession.Run;
@@ -43,8 +39,6 @@ public final class Feed implements AutoCloseable {
   /** The {@link #phone} of a text that names none. A report with it is invalid. */
   public static final long NO_PHONE = Long.MIN_VALUE + 1;
 
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
-
   /** By default, a position may be off by this many sides of the minimum area. */
   private static final int MAX_ERROR_CELLS = 2;
 
@@ -52,11 +46,10 @@ public final class Feed implements AutoCloseable {
   private final Epochs epochs;
   private final Loop loop;
   private final HashFunction phoneHash;
-  private final VerdictListener listener;
+  private final GuardedListener listener;
   private final FeedSession session;
   private @Nullable ClientEndpoint endpoint;
   private volatile double maxError;
-  private volatile @Nullable Throwable listenerFailure;
 
   /**
    * A feed on a loop and network that the caller runs. On that loop, use {@link #offer} and {@link
@@ -73,7 +66,7 @@ public final class Feed implements AutoCloseable {
       Network network,
       VerdictListener verdicts) {
     this(
-        run(source.origin(settings.name()), run, source.index()),
+        Run.of(source.origin(settings.name()), run, source.index()),
         settings,
         phoneKey,
         loop,
@@ -81,7 +74,6 @@ public final class Feed implements AutoCloseable {
         verdicts);
   }
 
-  @SuppressWarnings("NullAway.Init") // The listener first runs once the session exists.
   private Feed(
       Run run,
       Settings settings,
@@ -95,18 +87,7 @@ public final class Feed implements AutoCloseable {
     maxError = (double) MAX_ERROR_CELLS * parameters.minCell();
     ByteBuffer key = ByteBuffer.wrap(phoneKey);
     phoneHash = Hashing.sipHash24(key.getLong(), key.getLong());
-    listener =
-        (tag, epoch, verdict, sentMillis, answeredMillis) -> {
-          if (verdict == Verdict.LATE) {
-            noteLate();
-          }
-          try {
-            verdicts.onVerdict(tag, epoch, verdict, sentMillis, answeredMillis);
-          } catch (Throwable e) {
-            // Whatever it is, it must not break off the accounts of a parcel's verdicts.
-            listenerFailure = listenerFailure == null ? e : listenerFailure;
-          }
-        };
+    listener = new GuardedListener(verdicts);
     session = new FeedSession(run, settings, loop, network, listener);
   }
 
@@ -125,12 +106,7 @@ public final class Feed implements AutoCloseable {
       Loop loop,
       Network network,
       VerdictListener verdicts) {
-    return new Feed(run(origin, run, part), settings, phoneKey, loop, network, verdicts);
-  }
-
-  private static Run run(Origin origin, int number, int part) {
-    int kind = origin.request() ? Integer.MIN_VALUE : 0;
-    return new Run(origin.feed(kind | (number & Integer.MAX_VALUE)), origin, part);
+    return new Feed(Run.of(origin, run, part), settings, phoneKey, loop, network, verdicts);
   }
 
   /** As the form below, for the source that is named after the feed's certificate. */
@@ -156,7 +132,7 @@ public final class Feed implements AutoCloseable {
               endpoint.loop(),
               endpoint.network(),
               listener);
-      feed.awaitProxies();
+      feed.session.awaitConnected();
       feed.endpoint = endpoint;
       return feed;
     } catch (IOException | RuntimeException e) {
@@ -292,7 +268,7 @@ public final class Feed implements AutoCloseable {
   /** As the form above, with a {@link Rows#rough} position, which tells whose counts lack it. */
   public void sendWithoutPosition(long tag, long phone, long timeMillis, int rough) {
     awaitRoom();
-    checkListener();
+    listener.check();
     long epoch = epochs.at(timeMillis);
     if (phone == NO_PHONE || !Epochs.isTime(epoch)) {
       noteInvalid();
@@ -372,7 +348,7 @@ public final class Feed implements AutoCloseable {
   @Override
   public void close() {
     try {
-      if (listenerFailure != null) {
+      if (listener.failed()) {
         abandon();
       }
       finish().join();
@@ -381,15 +357,7 @@ public final class Feed implements AutoCloseable {
         endpoint.close();
       }
     }
-    checkListener();
-  }
-
-  private void awaitProxies() throws IOException {
-    try {
-      Uninterruptibles.getUninterruptibly(session.connected(), CONNECT_TIMEOUT);
-    } catch (ExecutionException | TimeoutException e) {
-      throw new IOException("the proxies don't answer (" + session.proxies.lastFailure() + ")", e);
-    }
+    listener.check();
   }
 
   private void awaitRoom() {
@@ -410,7 +378,7 @@ public final class Feed implements AutoCloseable {
       double speed,
       double heading,
       double accuracy) {
-    checkListener();
+    listener.check();
     long epoch = epochs.at(timeMillis);
     if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
       noteInvalid();
@@ -465,20 +433,6 @@ public final class Feed implements AutoCloseable {
   }
 
   private void refuse(long tag, long epoch, Verdict verdict) {
-    long now = loop.wallMillis();
-    synchronized (listener) {
-      listener.onVerdict(tag, epoch, verdict, now, now);
-    }
-  }
-
-  private void noteLate() {
-    session.lateness.noteRefused();
-  }
-
-  private void checkListener() {
-    Throwable failure = listenerFailure;
-    if (failure != null) {
-      throw new IllegalStateException("the verdict listener failed: " + failure, failure);
-    }
+    listener.refuse(tag, epoch, verdict, loop.wallMillis());
   }
 }

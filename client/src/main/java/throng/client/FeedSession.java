@@ -1,7 +1,12 @@
 package throng.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Due;
@@ -19,6 +24,7 @@ import throng.net.rpc.Network;
  */
 final class FeedSession {
   private static final long TICK_MILLIS = 100;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
 
   /**
    * How long a row may wait for others to share its parcel, while its epoch lasts. A call costs the
@@ -40,7 +46,7 @@ final class FeedSession {
 
   final ReportAccumulator accumulator;
   final ProxyMetadata proxies;
-  final LatenessReporter lateness;
+  private final LatenessReporter lateness;
 
   private final Loop loop;
   private final Parameters parameters;
@@ -61,7 +67,13 @@ final class FeedSession {
   private volatile long closedThrough = Epochs.NONE;
 
   /** One run of a feed. */
-  record Run(long id, Origin origin, int part) {}
+  record Run(long id, Origin origin, int part) {
+    /** Requests have the high bit of the run's number set, and no other run has. */
+    static Run of(Origin origin, int number, int part) {
+      int kind = origin.request() ? Integer.MIN_VALUE : 0;
+      return new Run(origin.feed(kind | (number & Integer.MAX_VALUE)), origin, part);
+    }
+  }
 
   private final class Unpublished implements ProgressReporter.Declarations {
     @Override
@@ -76,7 +88,7 @@ final class FeedSession {
   }
 
   @SuppressWarnings("NullAway.Init") // The callbacks first run on the loop, after start().
-  FeedSession(Run run, Settings settings, Loop loop, Network network, VerdictListener listener) {
+  FeedSession(Run run, Settings settings, Loop loop, Network network, GuardedListener listener) {
     this.loop = loop;
     long feed = run.id();
     parameters = settings.parameters();
@@ -91,13 +103,22 @@ final class FeedSession {
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
     progressReporter = new ProgressReporter(feed, run.origin(), new Unpublished(), loop, proxies);
-    lateness = new LatenessReporter(feed, loop, proxies, this::review);
+    lateness = new LatenessReporter(feed, listener.late(), loop, proxies, this::review);
     loop.execute(this::start);
   }
 
   /** Completes once reports can be sent. */
   CompletableFuture<Void> connected() {
     return connected;
+  }
+
+  /** Blocks, so it is not for the feed's loop. */
+  void awaitConnected() throws IOException {
+    try {
+      Uninterruptibles.getUninterruptibly(connected, CONNECT_TIMEOUT);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("the proxies don't answer (" + proxies.lastFailure() + ")", e);
+    }
   }
 
   /** Completes once the feed has ended and every report has its verdict. */

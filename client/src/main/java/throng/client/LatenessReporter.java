@@ -17,22 +17,19 @@ final class LatenessReporter {
   private final Loop loop;
   private final ProxyMetadata proxies;
   private final Runnable onTold;
-  private final AtomicLong refused = new AtomicLong();
+  private final AtomicLong refused;
   private long moved;
   private long toldAt;
   private boolean telling;
 
-  LatenessReporter(long feed, Loop loop, ProxyMetadata proxies, Runnable onTold) {
+  LatenessReporter(
+      long feed, AtomicLong refused, Loop loop, ProxyMetadata proxies, Runnable onTold) {
     this.feed = feed;
+    this.refused = refused;
     this.loop = loop;
     this.proxies = proxies;
     this.onTold = onTold;
     toldAt = loop.elapsedMillis();
-  }
-
-  /** Any thread may call this. */
-  void noteRefused() {
-    refused.incrementAndGet();
   }
 
   void noteMoved(long reports) {

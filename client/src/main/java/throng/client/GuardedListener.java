@@ -1,0 +1,50 @@
+package throng.client;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps what a caller's listener throws, so that it can't break off a parcel's verdicts. */
+final class GuardedListener implements VerdictListener {
+  private final VerdictListener listener;
+  private final AtomicLong late = new AtomicLong();
+  private volatile @Nullable Throwable failure;
+
+  GuardedListener(VerdictListener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public void onVerdict(
+      long tag, long epoch, Verdict verdict, long sentMillis, long answeredMillis) {
+    if (verdict == Verdict.LATE) {
+      late.incrementAndGet();
+    }
+    try {
+      listener.onVerdict(tag, epoch, verdict, sentMillis, answeredMillis);
+    } catch (Throwable e) {
+      failure = failure == null ? e : failure;
+    }
+  }
+
+  /** Gives a verdict on the caller's thread. The feed's loop holds the same lock for its own. */
+  synchronized void refuse(long tag, long epoch, Verdict verdict, long nowMillis) {
+    onVerdict(tag, epoch, verdict, nowMillis, nowMillis);
+  }
+
+  /** Counts the verdicts {@code late}, for the {@link LatenessReporter} to take. */
+  AtomicLong late() {
+    return late;
+  }
+
+  boolean failed() {
+    return failure != null;
+  }
+
+  /** Throws if the listener has. */
+  void check() {
+    Throwable first = failure;
+    if (first != null) {
+      throw new IllegalStateException("the verdict listener failed: " + first, first);
+    }
+  }
+}
