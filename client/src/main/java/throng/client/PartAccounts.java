@@ -229,8 +229,7 @@ final class PartAccounts {
       grid = parameters.grid(rules);
     }
     int tile =
-        grid.nearestTile(
-            grid.x(longitude / Grid.UNITS_PER_DEGREE), grid.y(latitude / Grid.UNITS_PER_DEGREE));
+        grid.nearestTileTo(longitude, latitude);
     TileRows rows = entry.tiles.get(grid.globalTile(tile));
     if (rows == null) {
       if (entry.tiles.size() == Account.MAX_TILES) {

@@ -17,10 +17,13 @@ public final class Holdback {
     PLACE_PRESENT,
     PLACE_VISITS,
     PLACE_LADDER,
-    COVERAGE_PRESENT,
-    COVERAGE_MISSING,
+    SOURCE_PATCHES,
+    SOURCE_COUNTS,
     COVERAGE_INNER
   }
+
+  /** Holds nobody back. */
+  public static final Holdback NONE = new Holdback(new byte[0], 0);
 
   private final SecretKeySpec key;
   private final double scale;

@@ -308,6 +308,11 @@ public final class Grid {
     return tileInRow(tileRowAt(y), x);
   }
 
+  /** The tile that holds a position in units from 0,0, or else the nearest. */
+  public int nearestTileTo(int longitudeE7, int latitudeE7) {
+    return nearestTile(x(longitudeE7 / UNITS_PER_DEGREE), y(latitudeE7 / UNITS_PER_DEGREE));
+  }
+
   /** How many tiles a box in the service area overlaps. */
   public int tilesIn(Box box) {
     int end = tileRowAt(box.north() - 1) + 1;

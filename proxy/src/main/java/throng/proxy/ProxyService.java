@@ -162,7 +162,7 @@ public final class ProxyService implements Service {
         new Sealer(
             context, clock, peers, ledgerClient, reconciler, leaderCheck, geographies, secret);
     publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
-    SourceDirectory directory = new SourceDirectory(ledgerClient, context.settings().parameters());
+    SourceDirectory directory = new SourceDirectory(ledgerClient);
     context
         .router()
         .answer(AdminProtocol.SOURCES, empty -> new AdminProtocol.Sources(directory.all()));

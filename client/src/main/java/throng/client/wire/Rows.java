@@ -4,7 +4,6 @@ import static throng.client.wire.LittleEndian.CHAR;
 import static throng.client.wire.LittleEndian.INT;
 import static throng.client.wire.LittleEndian.LONG;
 
-import throng.model.Epochs;
 import throng.model.Grid;
 
 /**
@@ -39,20 +38,10 @@ public final class Rows {
 
   private static final int LONGITUDE_STEPS = 180;
 
-  /** No report is nearly as old, so a proxy that knows no notices refuses one as late. */
-  public static final int NOTICE = Integer.MIN_VALUE;
-
-  /** A report that is older than its carry by more says little of who is on, and gets no notice. */
-  public static final int NOTICE_MILLIS = 300_000;
-
   private final byte[] bytes;
 
   public Rows(byte[] bytes) {
     this.bytes = bytes;
-  }
-
-  public static boolean isNotice(int time) {
-    return time < NOTICE + Epochs.SLOT_MILLIS;
   }
 
   /** Rounds down, so that a position stays in its cell, but not past a decimal's own error. */

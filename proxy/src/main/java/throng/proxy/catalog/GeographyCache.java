@@ -42,7 +42,8 @@ public final class GeographyCache {
         terms.admitted(),
         terms.failing(),
         terms.forgetsVisitors(),
-        terms.keepsGone());
+        terms.leastAdmitted(),
+        terms.census());
   }
 
   /** Fails unless this proxy knows the places of that version of the catalog. */

@@ -4,24 +4,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import throng.model.Catalog;
-import throng.model.Parameters;
 import throng.model.Source;
 import throng.model.SourceStatus;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerState;
+import throng.proxy.sources.SourceStatuses;
 
 /** How the sources stand, for their feeds, the operator and metrics. */
 public final class SourceDirectory {
   private final LedgerClient ledger;
-  private final Parameters parameters;
   private volatile Listing listing = new Listing(LedgerState.NOTHING, -1, Map.of());
 
   /** Every feed asks every proxy each second, so this is made once for each state of the ledger. */
   private record Listing(LedgerState state, long catalog, Map<String, SourceStatus> byName) {}
 
-  public SourceDirectory(LedgerClient ledger, Parameters parameters) {
+  public SourceDirectory(LedgerClient ledger) {
     this.ledger = ledger;
-    this.parameters = parameters;
   }
 
   /** In the order of their names. */
@@ -43,6 +41,8 @@ public final class SourceDirectory {
     if (known.state != state || known.catalog != catalog.version()) {
       Map<String, SourceStatus> byName = new TreeMap<>();
       catalog.sources().forEach(source -> byName.put(source.name(), SourceStatus.unjudged(source)));
+      SourceStatuses.of(state.sources(), state.lastEpoch(), catalog)
+          .forEach(each -> byName.put(each.name(), each));
       known = new Listing(state, catalog.version(), byName);
       listing = known;
     }

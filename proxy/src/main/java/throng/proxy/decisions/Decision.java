@@ -1,16 +1,15 @@
 package throng.proxy.decisions;
 
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
+import throng.proxy.sources.SourceMemory;
 
 /**
  * The ledger's word on one epoch: what storage is told, and what a holder needs to come to the same
@@ -18,11 +17,10 @@ import throng.model.Manifest;
  *
  * @param catalog the version whose rules and places were used
  * @param failedBefore the {@code failing} of the decision before
- * @param failing the sources whose silent phones were missing, rising
+ * @param failing the sources that had a fault, rising
  * @param denseTiles the tiles with k or more phones, rising
  * @param forgotVisitors whether named places count their visitors afresh from this epoch
- * @param keptGone whether the tables kept the last times of phones that had switched off
- * @param memory null if an earlier release made the decision
+ * @param memory null but in the newest decision, and if an earlier release made that
  */
 public record Decision(
     Manifest manifest,
@@ -32,8 +30,7 @@ public record Decision(
     ImmutableIntArray failing,
     ImmutableIntArray denseTiles,
     boolean forgotVisitors,
-    boolean keptGone,
-    @Nullable CoverageMemory memory) {
+    @Nullable SourceMemory memory) {
   /** The digest of no parcels, and the name of no table. */
   public static final long NONE = 0;
 
@@ -51,43 +48,40 @@ public record Decision(
   }
 
   /** A gap, which leaves the tables as they are. */
-  public static Decision gap(Manifest manifest, LedgerState before, CoverageMemory memory) {
+  public static Decision gap(Manifest manifest, LedgerState before, SourceMemory memory) {
     List<Shard> shards =
         IntStream.range(0, Shards.COUNT)
             .mapToObj(before::shard)
             .map(last -> new Shard(NONE, last.table, last.table, 0, last.holders))
             .toList();
-    ImmutableIntArray failing = before.failing();
-    return new Decision(
-        manifest, shards, 0, failing, failing, ImmutableIntArray.of(), false, false, memory);
-  }
-
-  /** Without the bulk of its memory, which only the next epoch's sealer needs. */
-  public Decision withoutTiles() {
-    return withMemory(all -> all.withTiles(ImmutableSortedMap.of(), ImmutableSortedMap.of()));
-  }
-
-  Decision withClosed(Set<Integer> sources) {
-    return withMemory(all -> all.withClosed(sources::contains));
-  }
-
-  /** The sources that have sent reports, and are not known to have closed. */
-  public Set<Integer> openSources() {
-    return memory == null ? Set.of() : memory.openSources();
-  }
-
-  private Decision withMemory(UnaryOperator<CoverageMemory> change) {
-    CoverageMemory changed = memory == null ? null : change.apply(memory);
     return new Decision(
         manifest,
         shards,
-        catalog,
-        failedBefore,
-        failing,
-        denseTiles,
-        forgotVisitors,
-        keptGone,
-        changed);
+        0,
+        before.failing(),
+        memory.failing(),
+        ImmutableIntArray.of(),
+        false,
+        memory);
+  }
+
+  /** Without its memory, which only the next epoch's sealer needs. */
+  public Decision withoutMemory() {
+    return withMemory(null);
+  }
+
+  Decision withClosed(Set<Integer> sources) {
+    return memory == null ? this : withMemory(memory.ending(sources));
+  }
+
+  /** The sources that have sent reports, and whose recordings are not known to have ended. */
+  public Set<Integer> openSources() {
+    return memory == null ? Set.of() : memory.open();
+  }
+
+  private Decision withMemory(@Nullable SourceMemory other) {
+    return new Decision(
+        manifest, shards, catalog, failedBefore, failing, denseTiles, forgotVisitors, other);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */

@@ -46,12 +46,6 @@ final class LedgerCodec {
           .addModule(as(Catalog.class, byte[].class, Catalog::encode, Catalog::decode))
           .addModule(
               as(
-                  CoverageMemory.class,
-                  byte[].class,
-                  CoverageMemory::encode,
-                  CoverageMemory::decode))
-          .addModule(
-              as(
                   ImmutableIntArray.class,
                   int[].class,
                   ImmutableIntArray::toArray,

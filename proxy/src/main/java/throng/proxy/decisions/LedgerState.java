@@ -17,6 +17,7 @@ import throng.proxy.decisions.LedgerEntry.Resume;
 import throng.proxy.decisions.LedgerEntry.StartOver;
 import throng.proxy.decisions.LedgerEntry.TimelyChange;
 import throng.proxy.decisions.legacy.LegacyLedger;
+import throng.proxy.sources.SourceMemory;
 
 /**
  * All that the ledger's entries add up to, as an immutable value.
@@ -53,6 +54,11 @@ public record LedgerState(
     return lastDecision()
         .map(decision -> decision.shards().get(shard))
         .orElse(Decision.Shard.EMPTY);
+  }
+
+  /** What the newest decision remembers of the sources. */
+  public SourceMemory sources() {
+    return lastDecision().map(Decision::memory).orElse(SourceMemory.NONE);
   }
 
   /** The sources that were failing at the newest decision. */
@@ -94,10 +100,15 @@ public record LedgerState(
         List<Decision> kept =
             recent.stream()
                 .skip(recent.size() < RECENT ? 0 : 1)
-                .map(Decision::withoutTiles)
+                .map(Decision::withoutMemory)
                 .toList();
+        SourceMemory memory = release.decision().memory();
         return new LedgerState(
-            catalog, manifest, with(kept, release.decision()), with(unpublished, release), false);
+            catalog == null || memory == null ? catalog : memory.enterInto(catalog),
+            manifest,
+            with(kept, release.decision()),
+            with(unpublished, release),
+            false);
       }
     } else if (entry instanceof Published published) {
       List<Release> left =

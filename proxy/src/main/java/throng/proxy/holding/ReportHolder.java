@@ -28,11 +28,8 @@ import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
-import throng.proxy.phones.CellCensus;
-import throng.proxy.phones.EpochScanner;
 import throng.proxy.phones.RowOutcomes;
 import throng.proxy.shedding.LoadShedder;
-import throng.proxy.wire.CellProtocol;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Freeze;
 import throng.proxy.wire.ProxyProtocol.Inventory;
@@ -114,13 +111,6 @@ public final class ReportHolder {
         ProxyProtocol.UNITE,
         task -> frozen(task.terms().epoch()).reports().unite(task).thenApply(United::new));
     router.answer(ProxyProtocol.FETCH_TALLIES, request -> existing(request.epoch()).fetch(request));
-    router.on(
-        CellProtocol.FETCH_CELLS,
-        request -> {
-          List<EpochScanner.Output> scans =
-              request.names().stream().map(existing(request.epoch())::output).toList();
-          return loop.offload(() -> CellCensus.answer(request, scans));
-        });
   }
 
   /** To be called several times a second. */
@@ -327,11 +317,8 @@ public final class ReportHolder {
         now - startedAt,
         reports != null && reports.missed(),
         !shedder.hasRoomForVisitors(tables.visitorBytes()),
-        shedder.hasRoomForGonePhones(),
         shedder.shares(),
-        sources.progress(),
-        sources.turnedAway(),
-        sources.unnamed());
+        sources.news());
   }
 
   /** Only the scan tells this proxy's capacity. Fetching takes as long as the slowest link. */

@@ -40,7 +40,7 @@ final class ScanRunner {
             terms.catalog(),
             terms.admitted(),
             Arrays.hashCode(terms.failing()),
-            (terms.forgetsVisitors() ? 1 : 0) | (terms.keepsGone() ? 2 : 0)
+            terms.forgetsVisitors() ? 1 : 0
           }) {
         name = HashCommon.murmurHash3(name + part + 1);
       }

@@ -1,27 +1,30 @@
 package throng.proxy.holding;
 
-import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Sets;
-import com.google.common.collect.Table;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Parcel;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.clock.FeedLeases;
 import throng.proxy.decisions.Decision;
-import throng.proxy.wire.ProxyProtocol.UnnamedRows;
+import throng.proxy.sources.EpochFacts;
+import throng.proxy.wire.SourceNews;
+import throng.proxy.wire.SourceNews.PartId;
+import throng.proxy.wire.SourceNews.Refusals;
 
-/** What each feed last said that it had sent, and which reports were turned away or unusable. */
+/** Keeps what feeds declare to this proxy, for whichever proxy seals the epoch. */
 public final class SourceTracker {
-  /** A silent feed is remembered for longer than its phones. */
-  private static final long MEMORY_MILLIS = 3_900_000;
-
   private static final Comparator<Progress> AGE = Comparator.comparingLong(Progress::revision);
 
   private final Epochs epochs;
@@ -31,8 +34,11 @@ public final class SourceTracker {
   /** The last epoch in which each source was turned away. */
   private final Map<Integer, Long> turnedAway = new HashMap<>();
 
-  /** For each undecided epoch, the reports that each source refused without a notice. */
-  private final Table<Long, Integer, Integer> unnamed = HashBasedTable.create();
+  /**
+   * By decided epoch, for the last carry. They say where single rows were, so they can't be kept in
+   * the ledger.
+   */
+  private final NavigableMap<Long, Map<PartId, Refusals>> refusals = new TreeMap<>();
 
   public SourceTracker(Epochs epochs, ClusterClock clock) {
     this.epochs = epochs;
@@ -61,33 +67,50 @@ public final class SourceTracker {
     return Sets.filter(sources, source -> done.getOrDefault(source, false));
   }
 
-  List<UnnamedRows> unnamed() {
-    return unnamed.cellSet().stream()
-        .map(each -> new UnnamedRows(each.getColumnKey(), each.getRowKey(), each.getValue()))
-        .toList();
+  SourceNews news() {
+    Map<PartId, Refusals> sums = new LinkedHashMap<>();
+    refusals
+        .values()
+        .forEach(some -> some.forEach((part, rows) -> sums.merge(part, rows, Refusals::plus)));
+    return new SourceNews(
+        List.copyOf(feeds.values()), List.copyOf(sums.values()), List.copyOf(turnedAway.keySet()));
   }
 
-  List<Progress> progress() {
-    return List.copyOf(feeds.values());
-  }
-
-  /** The sources that were turned away after the last decided epoch. */
-  List<Integer> turnedAway() {
-    return List.copyOf(turnedAway.keySet());
-  }
-
-  /** A feed that has closed is forgotten once the ledger knows of that. */
+  /** Forgets each run that has nothing to say of a later epoch. One that lives will say more. */
   void onDecided(Decision decision) {
     long epoch = decision.epoch();
-    long forgotten = epochs.at(epochs.startMillis(epoch) - MEMORY_MILLIS);
-    feeds.values().removeIf(feed -> feed.epoch() < forgotten);
-    Set<Integer> open = decision.openSources();
-    feeds
-        .values()
-        .removeIf(
-            feed ->
-                feed.done() && feed.epoch() <= epoch && !open.contains(Parcel.source(feed.feed())));
-    unnamed.rowKeySet().removeIf(each -> each <= epoch);
+    keepRefusals(decision);
+    feeds.values().removeIf(run -> spent(run, decision));
     turnedAway.values().removeIf(last -> last <= epoch);
+  }
+
+  /** The end of a recording is kept until the ledger knows of it. */
+  private boolean spent(Progress run, Decision decision) {
+    long epoch = decision.epoch();
+    boolean awaited =
+        !clock.hasDeadlines()
+            && run.done()
+            && decision.openSources().contains(Parcel.source(run.feed()));
+    return !awaited
+        && run.accounts().stream().allMatch(each -> each.epoch() <= epoch)
+        && run.due().stream().allMatch(each -> each.epoch() <= epoch);
+  }
+
+  private void keepRefusals(Decision decision) {
+    for (Progress run : feeds.values()) {
+      for (Account account : run.accounts()) {
+        if (account.epoch() > decision.manifest().previous()
+            && account.epoch() <= decision.epoch()) {
+          Refusals rows = Refusals.of(run, account).withoutBacklog();
+          refusals
+              .computeIfAbsent(account.epoch(), unused -> new HashMap<>())
+              .merge(rows.part(), rows, Refusals::plus);
+        }
+      }
+    }
+    if (decision.manifest().totals() instanceof EpochTotals.V2 totals) {
+      int carry = EpochFacts.carryEpochs(totals.rules(), epochs);
+      refusals.headMap(decision.epoch() + 1 - carry, true).clear();
+    }
   }
 }

@@ -99,7 +99,8 @@ final class Tallier {
             decision.admitted(),
             decision.failedBefore().toArray(),
             decision.forgotVisitors(),
-            decision.keptGone());
+            decision.admitted(),
+            false);
     int largest =
         jobs.stream()
             .mapToInt(job -> decision.shards().get(job.shard()).phones())

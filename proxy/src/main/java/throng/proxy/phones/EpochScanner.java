@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 import throng.cloak.CellTally;
 import throng.proxy.places.PlaceTally;
-import throng.proxy.wire.ProxyProtocol.SourceCount;
+import throng.proxy.wire.SourceCount;
 
 /** Scans some shards of an epoch on the calling thread. Several threads may use it at once. */
 public final class EpochScanner {
@@ -38,10 +38,7 @@ public final class EpochScanner {
    * @param tallies by partition, of cells or of places; none unless they were asked for
    */
   public record Output(
-      List<Scanned> shards,
-      List<SourceCount> sources,
-      Map<Integer, byte[]> tallies,
-      CellCensus cells) {}
+      List<Scanned> shards, List<SourceCount> sources, Map<Integer, byte[]> tallies) {}
 
   public EpochScanner(BufferPool pool) {
     this.pool = pool;
@@ -54,8 +51,7 @@ public final class EpochScanner {
     }
     LongArrayList keys = scratch.keys;
     keys.clear();
-    CellCensus census = new CellCensus(context.geography().grid());
-    SourceCounts sources = new SourceCounts(census);
+    SourceCounts sources = new SourceCounts();
     List<Scanned> shards = new ArrayList<>();
     for (Input input : inputs) {
       List<HeldParcel> parcels = input.parcels.stream().sorted(ORDER).toList();
@@ -79,6 +75,6 @@ public final class EpochScanner {
       }
     }
     idle.push(scratch);
-    return new Output(shards, sources.toList(), tallies, census);
+    return new Output(shards, sources.toList(), tallies);
   }
 }

@@ -16,12 +16,15 @@ import throng.proxy.places.Visits;
  * 0  the phone's rank ({@link SortedReports#rank})
  * 1  latitude (high half), longitude (low half)
  * 2  source (high half), speed (16 bits), heading (16 bits)
- * 3  the time of that position (high half), and of its newest report with or without one (23 bits),
- *    in milliseconds from the epoch's middle; for how many epochs it is known to be on (9 bits)
+ * 3  the time of that position (high half), and of its newest report with or without one,
+ *    in milliseconds from the epoch's middle
  * </pre>
  */
 public final class PhoneTable {
-  /** A silent phone of a failing source is remembered for this long. */
+  /**
+   * A phone that has run out is remembered for this long, if it is in the sample or its source
+   * fails.
+   */
   public static final int MISSING_MILLIS = 3_600_000;
 
   static final int WORDS = 4;

@@ -1,7 +1,5 @@
 package throng.proxy.phones;
 
-import com.google.common.primitives.Longs;
-import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
@@ -12,8 +10,10 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  * @param oldest the earliest that still stands for its phone
  * @param end of the epoch, exclusive
  * @param admitted the share of phones that is not shed
+ * @param leastAdmitted the least such share of the last carry
  */
-record ScanWindow(long epoch, int start, int oldest, int end, int admitted, PastShares past) {
+record ScanWindow(
+    long epoch, int start, int oldest, int end, int admitted, int leastAdmitted, PastShares past) {
   static ScanWindow of(Terms terms, long epochMillis, PastShares past) {
     int half = (int) (epochMillis / 2);
     return new ScanWindow(
@@ -22,6 +22,7 @@ record ScanWindow(long epoch, int start, int oldest, int end, int admitted, Past
         (int) -Math.max(half, terms.rules().carryMillis()),
         half,
         terms.admitted(),
+        terms.leastAdmitted(),
         past);
   }
 
@@ -42,40 +43,19 @@ record ScanWindow(long epoch, int start, int oldest, int end, int admitted, Past
     return time < start && past.dropped(rank, epoch + Math.floorDiv(time - start, length()), epoch);
   }
 
-  /** In how many epochs, from this one on, a report would stand that came with a notice. */
-  int epochsOfNotice(int rowTime) {
-    return 1 + (int) (fromMiddle(rowTime - Rows.NOTICE) - oldest) / length();
+  /** Whether no epoch of the last carry has shed a phone. */
+  boolean neverShed(long rank) {
+    return leastAdmitted == admitted || Shedding.admitsMixed(rank, epoch, leastAdmitted);
   }
 
-  /** When the report was made that a notice stands for. It can't be one that still stands. */
-  int timeOfNoticed(int rowTime, int ageMillis) {
-    long time = fromMiddle(rowTime - Rows.NOTICE) - Integer.toUnsignedLong(ageMillis);
-    return (int) Longs.constrainToRange(time, oldestNoticed(), oldest - 1);
+  /** How many epochs before this one hold some time, or a later one. */
+  int epochsSince(int time) {
+    return Math.max(0, -Math.floorDiv(time - start, length()));
   }
 
-  /** The earliest report of which a feed gives notice. */
-  int oldestNoticed() {
-    return oldest + start - Rows.NOTICE_MILLIS;
-  }
-
-  /**
-   * In how many epochs, from this one on, a report shows its phone to be on. A late one may run out
-   * before the next comes: if it counts in this epoch alone, or the phone reports seldom.
-   *
-   * @param before the time of the phone's report before it
-   */
-  int epochsOfReport(int time, int before) {
-    long interval = (long) time - before;
-    if (time >= start) {
-      return 0;
-    }
-    if (time - length() < oldest) {
-      return epochsOfNotice(Rows.NOTICE);
-    }
-    // A phone that reports less often than once a carry comes and goes without any lag.
-    return interval > end - oldest
-        ? 0
-        : Math.min(epochsOfNotice(Rows.NOTICE), (int) (interval + length() - 1) / length());
+  /** In how many epochs before this one a report no longer stood. */
+  int epochsOut(int time) {
+    return Math.max(0, Math.floorDiv(oldest - time - 1, length()));
   }
 
   int length() {

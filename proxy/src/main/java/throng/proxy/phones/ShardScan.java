@@ -9,11 +9,9 @@ import static throng.proxy.phones.PhoneTable.WORDS;
 import static throng.proxy.phones.SortedReports.high;
 import static throng.proxy.phones.SortedReports.pack;
 
-import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 import throng.client.wire.Rows;
@@ -21,36 +19,33 @@ import throng.cloak.CellTally;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.proxy.places.Visits;
+import throng.proxy.wire.TileCounts;
 
 /**
  * One pass over a shard's last table and its new reports, both in the order of their phones. For
- * each phone the newest report wins. The phone is then in a cell, or nowhere, or has fallen silent,
- * or is on but kept out: its reports run out before the next come, or its feed has given
- * {@linkplain Rows notice} that they are too late. A copy of a report that was heard before keeps
- * nobody out.
+ * each phone the newest report wins. The phone is then in a cell, or counted with no position, or
+ * has run out.
  */
 final class ShardScan {
   /** The position of a phone that has left. No service area holds it, however it is widened. */
   private static final long LEFT = pack(Rows.NO_POSITION, 0);
 
-  /** The position of a phone that has had none for an hour. It is only in the total. */
+  /** The position of a phone that is in the service area, and not even roughly anywhere. */
   private static final long NOWHERE = pack(Rows.NO_POSITION, 1);
 
-  /** In place of a position's time: it has had no position for an hour. */
+  /** In place of a position's time: no position stands, and the entry's is only a rough one. */
   private static final int NO_FIX = Integer.MIN_VALUE;
 
-  /**
-   * In place of a position's time: it has switched off, and only its last time and source are kept.
-   */
+  /** In place of a position's time: it has run out, and is kept only as one of the sample. */
   private static final int GONE = Integer.MIN_VALUE + 1;
 
-  /** In place of a position's time: it was already silent in the epoch before. */
+  /** In place of a position's time: it has run out, and its source may be to blame. */
   private static final int SILENT = Integer.MIN_VALUE + 2;
 
-  private static final int NO_ROW = -1;
+  /** One phone in so many is remembered after it has run out, to see whether it comes back. */
+  private static final int SAMPLE = 16;
 
-  /** The low bits of an entry's times say in how many epochs a notice of it holds. */
-  private static final int NOTICE_BITS = 9;
+  private static final int NO_ROW = -1;
 
   private final ScanContext context;
   private final EpochScanner.Input input;
@@ -73,43 +68,41 @@ final class ShardScan {
     int fixTime;
     int heardTime;
 
-    /** Its last time in the table, even if it has gone; and then also that of a new notice. */
-    int newest;
+    /** Whether the table before had a standing report of it. */
+    boolean stood;
 
-    int noticed;
-    boolean known;
-    boolean reported;
-    boolean repeated;
-    int notice;
+    /** The time of its oldest new report, if it has any. */
+    int firstTime;
+
+    /** The rough position of its newest report that had no other. */
+    int rough;
+
     int winner;
 
     void clear() {
-      position = 0;
+      position = NOWHERE;
       velocity = 0;
       source = 0;
       fixTime = NO_FIX;
       heardTime = Integer.MIN_VALUE;
-      newest = Integer.MIN_VALUE;
-      noticed = 0;
-      known = false;
-      reported = false;
-      repeated = false;
-      notice = NO_ROW;
+      stood = false;
+      firstTime = Integer.MAX_VALUE;
+      rough = Rows.NOT_EVEN_ROUGHLY;
       winner = NO_ROW;
     }
 
-    void load(long[] table, int at, int ageMillis, int ageEpochs) {
+    void load(long[] table, int at, int ageMillis) {
       long times = table[at + TIMES];
-      newest = ((int) times >> NOTICE_BITS) - ageMillis;
-      known = high(times) != GONE;
+      position = table[at + POSITION];
       source = high(table[at + MOTION]);
-      if (known) {
-        position = table[at + POSITION];
-        velocity = (int) table[at + MOTION];
-        fixTime = high(times) - (high(times) > SILENT ? ageMillis : 0);
-        heardTime = newest;
-        noticed = Math.max(0, ((int) times & ((1 << NOTICE_BITS) - 1)) - ageEpochs);
-      }
+      velocity = (int) table[at + MOTION];
+      fixTime = high(times) - (high(times) > SILENT ? ageMillis : 0);
+      heardTime = (int) times - ageMillis;
+      stood = fixTime != GONE && fixTime != SILENT;
+    }
+
+    boolean reported() {
+      return firstTime != Integer.MAX_VALUE;
     }
   }
 
@@ -141,7 +134,8 @@ final class ShardScan {
 
   EpochScanner.Scanned run(List<HeldParcel> parcels, SortedReports reports) {
     PhoneTable base = input.base();
-    parcels.forEach(parcel -> sources.addRows(parcel, window.length()));
+    parcels.forEach(
+        parcel -> sources.addRows(parcel, context.epochs().startMillis(context.epoch())));
     reports.sort(input.shard(), parcels, window, outcomes);
     long age =
         base == null
@@ -157,9 +151,7 @@ final class ShardScan {
 
   private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
     long[] table = old.words;
-    int ageEpochs = ageMillis / window.length();
     Phone phone = new Phone();
-    Supplier<Copies> copies = Suppliers.memoize(() -> new Copies(reports));
     int at = 0;
     for (long rank;
         (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
@@ -170,40 +162,38 @@ final class ShardScan {
       }
       phone.clear();
       if (table[old.at + RANK] == rank) {
-        phone.load(table, old.at, ageMillis, ageEpochs);
+        phone.load(table, old.at, ageMillis);
         old.advance();
+      }
+      if (reports[at + RANK] == rank) {
+        noteReturn(rank, phone);
       }
       for (; reports[at + RANK] == rank; at += WORDS) {
         take(phone, reports, at);
       }
-      weighLateness(phone, reports, copies);
-      settle(rank, phone, reports);
+      settle(rank, phone);
+    }
+  }
+
+  /** An absence is put down to the source that the phone left, whichever it comes back through. */
+  private void noteReturn(long rank, Phone phone) {
+    if (!phone.stood && phone.heardTime != Integer.MIN_VALUE && sampled(rank)) {
+      sources.of(phone.source).absentEpochs += (long) SAMPLE * window.epochsOut(phone.heardTime);
     }
   }
 
   private void take(Phone phone, long[] reports, int at) {
     int time = high(reports[at + TIMES]);
     int row = (int) reports[at + TIMES];
-    int source = high(reports[at + MOTION]);
-    if (Rows.isNotice(time)) {
-      outcomes.refuse(row, Verdict.LATE);
-      sources.addNotice(source);
-      phone.notice = at;
-      return;
-    }
-    if (!phone.known) {
-      sources.addNewPhone(source);
-      phone.known = true;
-    }
-    phone.reported = true;
-    phone.repeated |= time == phone.newest;
-    phone.noticed = Math.max(phone.noticed, window.epochsOfReport(time, phone.heardTime));
-    if (time > phone.heardTime) {
+    boolean newest = time > phone.heardTime;
+    phone.firstTime = Math.min(phone.firstTime, time);
+    if (newest) {
       phone.heardTime = time;
-      phone.source = source;
+      phone.source = high(reports[at + MOTION]);
     }
     if (high(reports[at + POSITION]) == Rows.NO_POSITION) {
       outcomes.refuse(row, Verdict.INACCURATE);
+      phone.rough = newest ? (int) reports[at + POSITION] : phone.rough;
     } else if (time <= phone.fixTime) {
       outcomes.refuse(row, Verdict.DUPLICATE);
     } else {
@@ -217,60 +207,26 @@ final class ShardScan {
     }
   }
 
-  /** Works out for how long a phone's late reports show it to be on. */
-  private void weighLateness(Phone phone, long[] reports, Supplier<Copies> copies) {
-    boolean onlyRepeated = phone.repeated && phone.heardTime == phone.newest;
-    phone.newest = Math.max(phone.newest, phone.heardTime);
-    if (phone.heardTime >= window.start() || onlyRepeated) {
-      // It reports in time, or a copy has come as far as its last report. So it does not lag.
-      phone.noticed = 0;
-    } else if (phone.notice != NO_ROW) {
-      int rowTime = high(reports[phone.notice + TIMES]);
-      int time = window.timeOfNoticed(rowTime, (int) reports[phone.notice + MOTION]);
-      // An older report may be a copy's, but also the first of a phone that has fallen behind.
-      if (time > phone.newest
-          || phone.noticed > 0
-          || phone.heardTime >= window.oldest()
-          || !copies.get().isCopy(high(reports[phone.notice + MOTION]), phone.source)) {
-        phone.noticed = Math.max(phone.noticed, window.epochsOfNotice(rowTime));
-        phone.newest = Math.max(phone.newest, time);
-      }
-    }
-  }
-
-  private void settle(long rank, Phone phone, long[] reports) {
+  private void settle(long rank, Phone phone) {
     long motion = pack(phone.source, phone.velocity);
-    int fixTime = phone.fixTime;
-    long last = fixTime == NO_FIX ? NOWHERE : phone.position;
-    if (fixTime >= window.oldest()) {
-      sources.addPhone(phone.source);
-      boolean inside = locate(rank, phone.position, phone.velocity, fixTime, phone.winner);
-      long times = times(fixTime, phone.heardTime, phone.noticed);
-      next.add(rank, inside ? phone.position : LEFT, motion, times);
-    } else if (phone.heardTime >= window.oldest() && (fixTime != SILENT || phone.reported)) {
-      countNowhere(rank, phone.position, motion, fixTime, phone.heardTime, phone.noticed);
-    } else if (phone.noticed > 0
-        && phone.notice != NO_ROW
-        && high(reports[phone.notice + POSITION]) != Rows.NO_POSITION) {
-      // A late copy must not take a failing source's phones over. Whether it fails shows only
-      // after the scan in which they run out.
-      boolean stays = phone.known && (fixTime != SILENT || isFailing(phone.source));
-      int owner = stays ? phone.source : high(reports[phone.notice + MOTION]);
-      keepOut(rank, reports[phone.notice + POSITION], owner, phone.newest, phone.noticed);
-    } else if (phone.known && phone.noticed > 0) {
-      keepOut(rank, last, phone.source, phone.newest, phone.noticed);
-    } else if (phone.known && (fixTime != SILENT || isFailing(phone.source))) {
-      miss(rank, last, phone.source, phone.heardTime);
+    if (phone.fixTime >= window.oldest()) {
+      boolean inside = locate(rank, phone);
+      next.add(rank, inside ? phone.position : LEFT, motion, pack(phone.fixTime, phone.heardTime));
+    } else if (phone.heardTime >= window.oldest() && (phone.stood || phone.reported())) {
+      long rough = roughPosition(phone);
+      count(rank, phone).unplaced.addTo(nearestTile(rough), 1);
+      next.add(rank, rough, motion, pack(NO_FIX, phone.heardTime));
     } else {
-      keepTime(rank, phone.source, phone.newest);
+      runOut(rank, phone);
     }
   }
 
-  /**
-   * Counts a phone where its report puts it, and returns whether that is in the service area.
-   * {@code row} is that report's, if it is a new one.
-   */
-  private boolean locate(long rank, long reported, int velocity, int fixTime, int row) {
+  /** Counts a phone where its report puts it, and returns whether that is in the service area. */
+  private boolean locate(long rank, Phone phone) {
+    long reported = phone.position;
+    int velocity = phone.velocity;
+    int fixTime = phone.fixTime;
+    int row = phone.winner;
     long position = reported;
     long cell = grid.cellAt((int) position, high(position));
     if (cell < 0) {
@@ -291,7 +247,10 @@ final class ShardScan {
         cell = movedCell;
       }
     }
-    phones++;
+    SourceCounts.Counts counts = count(rank, phone);
+    if (context.terms().census()) {
+      counts.census.addTo(grid.tileOfCell(cell), 1);
+    }
     if (row != NO_ROW) {
       outcomes.place(row, grid.tileOfCell(cell));
     }
@@ -302,59 +261,63 @@ final class ShardScan {
     return true;
   }
 
-  /** Counts a phone whose only standing report has no position. */
-  private void countNowhere(
-      long rank, long position, long motion, int fixTime, int heardTime, int noticed) {
+  /** Adds a phone to the epoch's total, and to its source's. */
+  private SourceCounts.Counts count(long rank, Phone phone) {
     phones++;
-    sources.addPhone(high(motion));
-    // Its last position no longer counts, but says where it is missing if its source fails.
-    boolean placed = fixTime >= -MISSING_MILLIS;
-    next.add(
-        rank, placed ? position : 0, motion, times(placed ? fixTime : NO_FIX, heardTime, noticed));
+    SourceCounts.Counts counts = sources.of(phone.source);
+    counts.phones++;
+    counts.neverShed += window.neverShed(rank) ? 1 : 0;
+    if (phone.reported()) {
+      counts.reporting++;
+      if (!phone.stood) {
+        counts.newcomers++;
+        counts.lateEpochs += window.epochsSince(phone.firstTime);
+      }
+    }
+    return counts;
+  }
+
+  /** Where a phone with no standing position last said that it was. */
+  private static long roughPosition(Phone phone) {
+    if (phone.rough != Rows.NOT_EVEN_ROUGHLY) {
+      return pack(Rows.roughLatitude(phone.rough), Rows.roughLongitude(phone.rough));
+    }
+    return phone.position == LEFT ? NOWHERE : phone.position;
+  }
+
+  private int nearestTile(long position) {
+    return position == NOWHERE
+        ? TileCounts.NO_TILE
+        : grid.nearestTileTo((int) position, high(position));
+  }
+
+  /**
+   * Remembers a phone for one epoch, and then for as long as its source is failing, since only the
+   * sealer knows whether it is, and only after the scan. Its stay at a place is kept open
+   * meanwhile.
+   */
+  private void runOut(long rank, Phone phone) {
+    if (phone.position == LEFT || phone.heardTime < window.oldest() - MISSING_MILLIS) {
+      return;
+    }
+    long motion = pack(phone.source, 0);
+    if (phone.stood || (phone.fixTime == SILENT && isFailing(phone.source))) {
+      SourceCounts.Counts counts = sources.of(phone.source);
+      counts.ranOut += phone.stood ? 1 : 0;
+      counts.absent.addTo(nearestTile(phone.position), 1);
+      next.add(rank, phone.position, motion, pack(SILENT, phone.heardTime));
+      visits.await(rank);
+    } else if (sampled(rank)) {
+      next.add(rank, NOWHERE, motion, pack(GONE, phone.heardTime));
+    }
   }
 
   private boolean isFailing(int source) {
     return Arrays.binarySearch(failing, source) >= 0;
   }
 
-  private static long times(int fixTime, int heardTime, int noticed) {
-    return pack(fixTime, heardTime << NOTICE_BITS | noticed);
-  }
-
-  /** Misses a phone that is known to be on, however its source fares. */
-  private void keepOut(long rank, long position, int source, int heardTime, int noticed) {
-    long cell = grid.cellAt((int) position, high(position));
-    if (cell < 0 && position != NOWHERE) {
-      keepTime(rank, source, heardTime);
-    } else {
-      sources.addRefusedPhone(source, cell);
-      next.add(rank, position, pack(source, 0), times(SILENT, heardTime, noticed));
-    }
-  }
-
-  /**
-   * Remembers a silent phone for one epoch, and then for as long as its source is failing. Only the
-   * sealer knows whether it is, and only after the scan.
-   */
-  private void miss(long rank, long position, int source, int heardTime) {
-    long cell = grid.cellAt((int) position, high(position));
-    if (cell < 0 && position != NOWHERE) {
-      keepTime(rank, source, heardTime);
-      return;
-    }
-    sources.addAbsentPhone(source, cell);
-    if (heardTime < -MISSING_MILLIS) {
-      sources.addExpiredPhone(source);
-    } else {
-      next.add(rank, position, pack(source, 0), times(SILENT, heardTime, 0));
-      visits.await(rank);
-    }
-  }
-
-  /** Keeps of a phone only what tells a late copy of its reports from a new one. */
-  private void keepTime(long rank, int source, int heardTime) {
-    if (context.terms().keepsGone() && heardTime >= window.oldestNoticed()) {
-      next.add(rank, 0, pack(source, 0), times(GONE, heardTime, 0));
-    }
+  /** Shedding goes by a rank's high bits, so the two choices are independent. */
+  private static boolean sampled(long rank) {
+    return rank % SAMPLE == 0;
   }
 }

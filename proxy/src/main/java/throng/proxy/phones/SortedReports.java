@@ -10,14 +10,12 @@ import static throng.proxy.phones.PhoneTable.WORDS;
 import java.util.Arrays;
 import java.util.List;
 import throng.client.Verdict;
-import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 
 /**
  * One shard's new reports, in the order of a {@link PhoneTable} and nearly in its layout: the low
- * half of the last word is the report's number, and a {@linkplain Rows notice} keeps its row's
- * time. A phone's reports stay in the order given. One instance serves shard after shard, on one
- * thread.
+ * half of the last word is the report's number. A phone's reports stay in the order given. One
+ * instance serves shard after shard, on one thread.
  */
 final class SortedReports {
   private static final int RANK_BITS = Long.SIZE - Shards.BITS;
@@ -114,9 +112,8 @@ final class SortedReports {
       int shard, HeldParcel parcel, int first, int shift, ScanWindow window, RowOutcomes outcomes) {
     for (int row = 0, size = parcel.size(); row < size; row++) {
       long phone = parcel.phone(row);
-      boolean notice = Rows.isNotice(parcel.time(row));
-      long time = window.fromMiddle(parcel.time(row) - (notice ? Rows.NOTICE : 0));
-      if (Shards.of(phone) != shard || (notice ? time >= window.end() : window.tooNew(time))) {
+      long time = window.fromMiddle(parcel.time(row));
+      if (Shards.of(phone) != shard || window.tooNew(time)) {
         outcomes.refuse(first + row, Verdict.INVALID);
       } else if (window.sheds(rank(phone))) {
         outcomes.refuse(first + row, Verdict.OVERLOADED);
@@ -140,9 +137,7 @@ final class SortedReports {
         words[at + RANK] = rank;
         words[at + POSITION] = pack(parcel.latitude(row), parcel.longitude(row));
         words[at + MOTION] = source | (long) parcel.speed(row) << Short.SIZE | parcel.heading(row);
-        int time = parcel.time(row);
-        words[at + TIMES] =
-            pack(Rows.isNotice(time) ? time : (int) window.fromMiddle(time), first + row);
+        words[at + TIMES] = pack((int) window.fromMiddle(parcel.time(row)), first + row);
       }
     }
   }

@@ -3,76 +3,41 @@ package throng.proxy.phones;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
-import throng.client.wire.Rows;
-import throng.proxy.wire.ProxyProtocol.SourceCount;
+import java.util.Map;
+import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.TileCounts;
 
-/** What a scan finds of each source, from which the sealer tells whose phones are missing. */
+/** Adds up a {@link SourceCount} for each source that some shards' scans meet. */
 final class SourceCounts {
   private final Int2ObjectMap<Counts> bySource = new Int2ObjectOpenHashMap<>();
-  private final CellCensus cells;
 
-  private static final class Counts {
-    long rows;
-    int tenths;
-    long notices;
-    long phones;
-    long newPhones;
-    long expired;
-    long absentNowhere;
-    long refusedNowhere;
+  /** One source's, with the meanings that {@link SourceCount} gives them. */
+  static final class Counts {
+    final Map<Long, SourceCount.Run> runs = new HashMap<>();
+    final Int2IntOpenHashMap census = new Int2IntOpenHashMap(0);
     final Int2IntOpenHashMap absent = new Int2IntOpenHashMap(0);
-    final Int2IntOpenHashMap refused = new Int2IntOpenHashMap(0);
+    final Int2IntOpenHashMap unplaced = new Int2IntOpenHashMap(0);
+    long phones;
+    long neverShed;
+    long reporting;
+    long newcomers;
+    long lateEpochs;
+    long ranOut;
+    long absentEpochs;
   }
 
-  /** Also notes the silent phones' cells in {@code cells}. */
-  SourceCounts(CellCensus cells) {
-    this.cells = cells;
+  /** A parcel's last row is about its newest, and the newest of all parcels' more nearly so. */
+  void addRows(HeldParcel parcel, long epochStartMillis) {
+    long newest = epochStartMillis + parcel.time(parcel.size() - 1);
+    of(parcel.source())
+        .runs
+        .merge(parcel.feed(), new SourceCount.Run(parcel.size(), newest), SourceCount.Run::plus);
   }
 
-  void addRows(HeldParcel parcel, int epochMillis) {
-    Counts counts = of(parcel.source());
-    counts.rows += parcel.size();
-    for (int row = 0; row < parcel.size() && counts.tenths != SourceCount.ALL_TENTHS; row++) {
-      int time = parcel.time(row);
-      counts.tenths |=
-          Rows.isNotice(time) ? 0 : 1 << (Math.floorMod(time, epochMillis) * 10 / epochMillis);
-    }
-  }
-
-  /** Says that one of its rows was no report. */
-  void addNotice(int source) {
-    of(source).notices++;
-  }
-
-  /** The cell is negative for a phone with no position. */
-  void addRefusedPhone(int source, long cell) {
-    if (cell < 0) {
-      of(source).refusedNowhere++;
-    } else {
-      of(source).refused.addTo(cells.addRefused(cell), 1);
-    }
-  }
-
-  void addPhone(int source) {
-    of(source).phones++;
-  }
-
-  void addExpiredPhone(int source) {
-    of(source).expired++;
-  }
-
-  void addNewPhone(int source) {
-    of(source).newPhones++;
-  }
-
-  /** The cell is negative for a phone with no position. */
-  void addAbsentPhone(int source, long cell) {
-    if (cell < 0) {
-      of(source).absentNowhere++;
-    } else {
-      of(source).absent.addTo(cells.addAbsent(source, cell), 1);
-    }
+  Counts of(int source) {
+    return bySource.computeIfAbsent(source, (int unused) -> new Counts());
   }
 
   List<SourceCount> toList() {
@@ -82,21 +47,18 @@ final class SourceCounts {
               Counts counts = each.getValue();
               return new SourceCount(
                   each.getIntKey(),
-                  counts.rows - counts.notices,
-                  counts.tenths,
-                  counts.notices,
+                  counts.runs,
                   counts.phones,
-                  counts.newPhones,
-                  counts.expired,
-                  counts.absent,
-                  counts.refused,
-                  counts.absentNowhere,
-                  counts.refusedNowhere);
+                  counts.neverShed,
+                  counts.reporting,
+                  counts.newcomers,
+                  counts.lateEpochs,
+                  counts.ranOut,
+                  counts.absentEpochs,
+                  TileCounts.of(counts.census),
+                  TileCounts.of(counts.absent),
+                  TileCounts.of(counts.unplaced));
             })
         .toList();
-  }
-
-  private Counts of(int source) {
-    return bySource.computeIfAbsent(source, (int unused) -> new Counts());
   }
 }

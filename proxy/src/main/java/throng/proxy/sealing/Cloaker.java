@@ -109,9 +109,6 @@ public final class Cloaker {
               cloaked.denseTiles().toArray()));
       cells.forEach(tally -> tally.addTo(tiles, grid));
     }
-    if (!task.thinTiles()) {
-      tiles.values().removeIf(phones -> phones < rules.k());
-    }
     return new Cloaked(blocks, tiles);
   }
 }

@@ -1,11 +1,9 @@
 package throng.proxy.sealing;
 
-import com.google.common.collect.Lists;
-import com.google.common.math.LongMath;
-import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import throng.cloak.Holdback;
 import throng.model.Catalog;
 import throng.model.CatalogStamp;
 import throng.model.Digest;
@@ -18,31 +16,32 @@ import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.Rules;
-import throng.proxy.coverage.MissingPhones;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
-import throng.proxy.phones.PhoneTable;
+import throng.proxy.sources.EpochFacts;
+import throng.proxy.sources.EpochFacts.Tally;
+import throng.proxy.sources.Judgement;
+import throng.proxy.sources.Patches;
+import throng.proxy.sources.SourceMemory;
+import throng.proxy.sources.SourceNoise;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Terms;
+import throng.proxy.wire.SourceCount;
 
 /**
  * What is settled about an epoch before anything is tallied: its rules, its share of the phones and
  * its place in the chain.
  */
-public record EpochDraft(
+record EpochDraft(
     long epoch,
     int admitted,
     Parameters parameters,
     Catalog catalog,
     LedgerState before,
-    boolean forgetsVisitors,
-    boolean keepsGone) {
-  private static final double NEARLY_ALL = 0.99;
-
-  public EpochDraft(
-      long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
-    this(epoch, admitted, parameters, catalog, before, false, false);
+    boolean forgetsVisitors) {
+  EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
+    this(epoch, admitted, parameters, catalog, before, false);
   }
 
   /**
@@ -53,12 +52,11 @@ public record EpochDraft(
     boolean forgets =
         inventories.stream().anyMatch(Inventory::visitorsFull)
             && !before.lastDecision().map(Decision::forgotVisitors).orElse(false);
-    boolean roomy = inventories.stream().allMatch(Inventory::tablesRoomy);
-    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets, roomy);
+    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets);
   }
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
-  public Rules rules() {
+  Rules rules() {
     Manifest last = before.last();
     Placement hours = new Placement(catalog, parameters.epochs());
     return last != null
@@ -68,7 +66,7 @@ public record EpochDraft(
         : catalog.rulesAt(parameters, epoch);
   }
 
-  public Terms terms() {
+  Terms terms() {
     return new Terms(
         epoch,
         rules(),
@@ -76,17 +74,8 @@ public record EpochDraft(
         admitted,
         before.failing().toArray(),
         forgetsVisitors,
-        keepsGone);
-  }
-
-  Headcount lastHeadcount() {
-    Manifest last = before.last();
-    return last == null ? Headcount.NONE : last.headcount();
-  }
-
-  /** Whether an earlier epoch's phones may still be carried into this one. */
-  public boolean carriesFrom(long earlier) {
-    return earlier >= epoch - carryEpochs();
+        leastAdmitted(),
+        before.sources().wantsCensus(epoch, parameters.epochMillis()));
   }
 
   /** Whether all that was reported in the last epoch with reports still stands in some epoch. */
@@ -97,47 +86,45 @@ public record EpochDraft(
         .anyMatch(each -> epochs.startMillis(each.epoch()) >= oldest && each.hadReports());
   }
 
-  /**
-   * Whether an epoch without reports still counts nearly all the phones of the last that had any.
-   * If more have run out, nothing tells whether they are off or their reports are yet to come.
-   */
-  boolean carriesEnough(long phones) {
-    long had =
-        Lists.reverse(before.recent()).stream()
-            .filter(Decision::hadReports)
-            .limit(1)
-            .flatMap(decision -> decision.shards().stream())
-            .mapToLong(Decision.Shard::phones)
-            .sum();
-    return phones >= Math.max(rules().k(), NEARLY_ALL * had);
-  }
-
-  /** The carry, rounded up. */
-  public int carryEpochs() {
-    return (int) LongMath.divide(rules().carryMillis(), parameters.epochMillis(), RoundingMode.UP);
-  }
-
-  /** For how long the tables remember a missing phone. */
-  public long missingEpochs() {
-    return PhoneTable.MISSING_MILLIS / parameters.epochMillis();
-  }
-
-  /** The least share that was admitted by an epoch whose reports this one may carry. */
-  public int leastAdmitted() {
+  /** The least share that an epoch of the last carry admitted. */
+  private int leastAdmitted() {
+    long after = epoch - EpochFacts.carryEpochs(rules(), parameters.epochs());
     return before.recent().stream()
-        .filter(decision -> carriesFrom(decision.epoch()))
+        .filter(decision -> decision.epoch() > after)
         .mapToInt(Decision::admitted)
         .reduce(admitted, Math::min);
   }
 
-  public Release gap(Collection<Inventory> inventories) {
-    Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()), lastHeadcount());
-    return new Release(
-        Decision.gap(manifest, before, MissingPhones.afterGap(this, inventories)), List.of());
+  /** Holds the sources to their rule. */
+  Judgement judge(
+      Collection<Inventory> inventories, List<SourceCount> counts, Tally tally, Holdback holdback) {
+    Terms terms = terms();
+    Rules rules = terms.rules();
+    EpochFacts facts =
+        new EpochFacts(
+            epoch,
+            before.lastEpoch(),
+            parameters,
+            rules,
+            catalog,
+            admitted,
+            terms.leastAdmitted(),
+            inventories.stream().map(Inventory::sources).toList(),
+            counts,
+            terms.census(),
+            tally);
+    SourceNoise noise = new SourceNoise(holdback, rules.k(), epoch);
+    return new Judgement(before.sources(), facts, new Patches(parameters.grid(rules), noise));
   }
 
-  public Manifest manifest(
-      Map<Integer, Digest> blocks, EpochTotals.V2 totals, Headcount headcount) {
+  Release gap(Collection<Inventory> inventories) {
+    // A gap counts no phones, and tells storage nothing of its sources.
+    SourceMemory memory = judge(inventories, List.of(), Tally.GAP, Holdback.NONE).memory();
+    Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()));
+    return new Release(Decision.gap(manifest, before, memory), List.of());
+  }
+
+  Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
     return Manifest.of(
@@ -148,6 +135,6 @@ public record EpochDraft(
             .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
             .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
         new ExpiryMark(parameters, catalog).at(epoch, last),
-        headcount);
+        Headcount.NONE);
   }
 }

@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Joins the futures of calls that were made side by side. */
-public final class Futures {
+final class Futures {
   private Futures() {}
 
   /** All the results in order, or the first failure as soon as there is one. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
     CompletableFuture<Void> all =
         CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
     for (CompletableFuture<T> future : futures) {

@@ -15,20 +15,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.cloak.RestObject;
+import throng.model.Completeness;
 import throng.model.Digest;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
 import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.proxy.catalog.Geography;
-import throng.proxy.coverage.CoverageBuilder;
-import throng.proxy.coverage.DarkTiles;
-import throng.proxy.coverage.MissingPhones;
-import throng.proxy.coverage.TileNoise;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.peers.PeerClient;
+import throng.proxy.sources.Shortfall;
+import throng.proxy.sources.SourceMemory;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
@@ -39,13 +37,12 @@ import throng.proxy.wire.ProxyProtocol.CloakedBlock;
  * blocks.
  */
 final class ReleaseBuilder {
+  private final Loop loop;
   private final PeerClient peers;
   private final EpochDraft draft;
   private final Geography geography;
   private final TalliedEpoch tallied;
-  private final MissingPhones missing;
-  private final TileNoise noise;
-  private final CoverageBuilder coverage;
+  private final CompletableFuture<Shortfall> shortfall;
 
   ReleaseBuilder(
       Loop loop,
@@ -53,17 +50,13 @@ final class ReleaseBuilder {
       EpochDraft draft,
       Geography geography,
       TalliedEpoch tallied,
-      MissingPhones missing,
-      HoldbackSecret secret) {
+      CompletableFuture<Shortfall> shortfall) {
+    this.loop = loop;
     this.peers = peers;
     this.draft = draft;
     this.geography = geography;
     this.tallied = tallied;
-    this.missing = missing;
-    coverage = new CoverageBuilder(loop, peers, draft, geography.grid(), tallied, missing);
-    noise =
-        new TileNoise(
-            secret.holdback(draft.rules()), geography.grid(), draft.rules().k(), draft.epoch());
+    this.shortfall = shortfall;
   }
 
   /** Uses only as many of the proxies, in order, as the epoch's size calls for. */
@@ -87,8 +80,7 @@ final class ReleaseBuilder {
 
   private CompletableFuture<Cloaked> cloak(
       String proxy, List<Integer> partitions, boolean takeBack) {
-    CloakTask task =
-        new CloakTask(draft.terms(), partitions, tallied.tallies(), missing.anyMissing(), takeBack);
+    CloakTask task = new CloakTask(draft.terms(), partitions, tallied.tallies(), takeBack);
     return peers.call(proxy, ProxyProtocol.CLOAK, task);
   }
 
@@ -112,10 +104,19 @@ final class ReleaseBuilder {
           cloak(proxy, List.of(heaviest), true)
               .thenAccept(again -> blocks.put(heaviest, again.blocks().get(0)));
     }
-    DarkTiles dark = new DarkTiles(draft, geography.grid(), noise, missing, tiles);
     return takenBack
-        .thenCompose(done -> coverage.build(noise, tiles, dark, stored(blocks, rest.weight())))
-        .thenApply(covered -> release(blocks, rest.weight(), covered, dark));
+        .thenCompose(done -> shortfall)
+        .thenCompose(
+            found ->
+                state(found, tiles, stored(blocks, rest.weight()))
+                    .thenApply(stated -> release(blocks, rest.weight(), stated, found.memory())));
+  }
+
+  private CompletableFuture<Completeness> state(
+      Shortfall found, Map<Integer, Integer> tiles, long stored) {
+    return found.uniform()
+        ? completedFuture(found.state(tiles, stored))
+        : loop.offload(() -> found.state(tiles, stored));
   }
 
   /** Not the phones that were tallied, since fewer than k in all are not stored. */
@@ -126,17 +127,16 @@ final class ReleaseBuilder {
   private Release release(
       SortedMap<Integer, CloakedBlock> blocks,
       int restWeight,
-      EpochCoverage covered,
-      DarkTiles dark) {
+      Completeness completeness,
+      SourceMemory memory) {
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
     Manifest manifest =
         draft.manifest(
             digests,
-            new EpochTotals.V2(
-                draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, covered),
-            draft.lastHeadcount().next(draft.epoch(), stored(blocks, restWeight), covered));
+            EpochTotals.V2.of(
+                draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, completeness));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()
@@ -148,11 +148,10 @@ final class ReleaseBuilder {
             tallied.shards(),
             draft.catalog().version(),
             draft.before().failing(),
-            missing.failing(),
+            memory.failing(),
             dense,
             draft.forgetsVisitors(),
-            draft.keepsGone(),
-            dark.memory());
+            memory);
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }
 }

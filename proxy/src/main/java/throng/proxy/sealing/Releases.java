@@ -3,15 +3,14 @@ package throng.proxy.sealing;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import throng.cloak.Holdback;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
-import throng.proxy.coverage.LastMemory;
-import throng.proxy.coverage.MissingPhones;
-import throng.proxy.coverage.StoredCrowds;
-import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.peers.PeerClient;
+import throng.proxy.sources.EpochFacts.Tally;
+import throng.proxy.sources.Shortfall;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 
 /**
@@ -23,14 +22,12 @@ final class Releases {
   private final PeerClient peers;
   private final GeographyCache geographies;
   private final HoldbackSecret secret;
-  private final StoredCrowds crowds;
 
   Releases(
       NodeContext context, PeerClient peers, GeographyCache geographies, HoldbackSecret secret) {
     this.peers = peers;
     this.geographies = geographies;
     this.secret = secret;
-    crowds = new StoredCrowds(context);
     loop = context.loop();
   }
 
@@ -46,17 +43,20 @@ final class Releases {
       TalliedEpoch tallied,
       double reach,
       List<String> cloakers) {
-    if (tallied.onlyNotices()
-        || (!tallied.hasReports() && !draft.carriesEnough(tallied.phones()))) {
+    if (!tallied.hasReports() && tallied.phones() < draft.rules().k()) {
       return CompletableFuture.completedFuture(draft.gap(inventories));
     }
-    CoverageMemory memory = crowds.addTo(LastMemory.of(draft), draft);
-    MissingPhones missing = new MissingPhones(draft, memory, inventories, tallied, reach);
+    Tally tally =
+        tallied.lostTables() ? Tally.TABLE_LOST : reach < 1 ? Tally.IN_DOUBT : Tally.WHOLE;
+    Holdback holdback = secret.holdback(draft.rules());
+    CompletableFuture<Shortfall> shortfall =
+        loop.offload(
+            () -> new Shortfall(draft.judge(inventories, tallied.sources(), tally, holdback)));
     return geographies
         .get(draft.rules(), draft.catalog().version())
         .thenCompose(
             geography ->
-                new ReleaseBuilder(loop, peers, draft, geography, tallied, missing, secret)
+                new ReleaseBuilder(loop, peers, draft, geography, tallied, shortfall)
                     .build(cloakers));
   }
 }

@@ -124,7 +124,7 @@ public final class Sealer {
     }
     Attempts current = attempts;
     byte[] last =
-        ledgerState.lastDecision().map(Decision::withoutTiles).map(Decision::encode).orElse(null);
+        ledgerState.lastDecision().map(Decision::withoutMemory).map(Decision::encode).orElse(null);
     Freeze freeze = new Freeze(Math.max(ledgerState.lastEpoch(), expired(clock, 0)), through, last);
     busy = true;
     loop.when(

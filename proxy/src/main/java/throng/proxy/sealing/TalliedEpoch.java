@@ -10,17 +10,17 @@ import throng.proxy.decisions.Decision;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.ShardTally;
-import throng.proxy.wire.ProxyProtocol.SourceCount;
 import throng.proxy.wire.ProxyProtocol.Tallied;
+import throng.proxy.wire.SourceCount;
 
 /**
  * The holders' replies to one attempt, put together.
  *
  * @param tallies for each proxy, the names of the tallies that it keeps
  */
-public record TalliedEpoch(
+record TalliedEpoch(
     List<Decision.Shard> shards, Map<String, List<Long>> tallies, List<SourceCount> sources) {
-  public static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
+  static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
     Map<String, List<Long>> tallies = new TreeMap<>();
     List<SourceCount> sources = new ArrayList<>();
@@ -44,7 +44,7 @@ public record TalliedEpoch(
     return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, sources);
   }
 
-  public long phones() {
+  long phones() {
     return shards.stream().mapToLong(Decision.Shard::phones).sum();
   }
 
@@ -53,15 +53,8 @@ public record TalliedEpoch(
     return shards.stream().anyMatch(shard -> shard.parcels() != Decision.NONE);
   }
 
-  /** Whether it has only notices of refused reports, and counts nobody. */
-  boolean onlyNotices() {
-    return phones() == 0
-        && sources.stream().allMatch(each -> each.rows() == 0)
-        && sources.stream().anyMatch(each -> each.notices() > 0);
-  }
-
   /** Whether some shard was scanned without a table. */
-  public boolean lostTables() {
+  boolean lostTables() {
     return shards.stream().anyMatch(shard -> shard.base() == Decision.NONE);
   }
 }

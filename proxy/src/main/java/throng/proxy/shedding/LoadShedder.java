@@ -78,11 +78,6 @@ public final class LoadShedder {
     return capacity.fitsVisitors(shardBytes);
   }
 
-  /** Whether the tables can keep phones that have switched off, and still shed nobody for them. */
-  public boolean hasRoomForGonePhones() {
-    return enabled && tables.roomy();
-  }
-
   /** Notes how many phones this proxy's tables hold, as of an epoch that admitted some share. */
   public void tablesMade(long phones, int admitted) {
     tables.observe(phones, admitted);

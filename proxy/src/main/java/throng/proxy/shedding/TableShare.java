@@ -16,9 +16,6 @@ final class TableShare {
    */
   private static final double RISE_TO = 0.9;
 
-  /** Up to this, the tables have room for a lost proxy's shards, and for some epochs' growth. */
-  private static final double ROOMY = 1.0 / 3;
-
   private final long mostPhones;
   private int share = Shedding.ALL;
   private long lastPhones;
@@ -31,10 +28,6 @@ final class TableShare {
   /** Of {@link Shedding#ALL}. */
   int share() {
     return share;
-  }
-
-  boolean roomy() {
-    return lastAdmitted == Shedding.ALL && lastPhones <= ROOMY * mostPhones;
   }
 
   /** Learns how many phones the tables of an epoch hold, which admitted this share. */

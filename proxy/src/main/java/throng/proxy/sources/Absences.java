@@ -15,7 +15,9 @@ public record Absences(long carryMillis, List<Minute> minutes) {
   private static final long MINUTE_MILLIS = 60_000;
   private static final int MINUTES = 10;
 
-  /** Sums over the epochs of one minute: of phones that were counted, and of those that were out. */
+  /**
+   * Sums over the epochs of one minute: of phones that were counted, and of those that were out.
+   */
   public record Minute(long number, int epochs, long counted, long out) {}
 
   /** Without what is too old by the end of an epoch, or was measured under another carry. */

@@ -10,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  * @param traced whether the tables still have every phone of it that has run out since
  * @param shares null if none have been taken
  */
-public record Baseline(long epoch, long phones, long moved, boolean traced, @Nullable Shares shares) {}
+public record Baseline(
+    long epoch, long phones, long moved, boolean traced, @Nullable Shares shares) {}

@@ -33,7 +33,11 @@ final class CompletenessBuilder {
 
   /** {@code plain} is what holds everywhere. */
   CompletenessBuilder(
-      Shortfall shortfall, Patches patches, Completeness plain, Map<Integer, Integer> tiles, long stored) {
+      Shortfall shortfall,
+      Patches patches,
+      Completeness plain,
+      Map<Integer, Integer> tiles,
+      long stored) {
     this.shortfall = shortfall;
     this.patches = patches;
     this.plain = plain;
@@ -55,7 +59,9 @@ final class CompletenessBuilder {
     Set<Key> listed = new HashSet<>(parents);
     // Whoever weighs a loss against the phones beside it needs their numbers too.
     if (!missing.isEmpty()) {
-      present.keySet().stream().filter(key -> parents.contains(patches.parent(key))).forEach(listed::add);
+      present.keySet().stream()
+          .filter(key -> parents.contains(patches.parent(key)))
+          .forEach(listed::add);
     }
     listed.forEach(key -> states.put(key, stateOf(key)));
     limit(Level.SQUARE, Completeness.MAX_SQUARES);
@@ -77,10 +83,13 @@ final class CompletenessBuilder {
     Map<Key, Double> lost = new HashMap<>();
     Map<Key, Double> then = new HashMap<>();
     for (Loss loss : shortfall.losses) {
-      patches.spread(loss.missing(), present).forEach((key, phones) -> lost.merge(key, phones, Double::sum));
+      patches
+          .spread(loss.missing(), present)
+          .forEach((key, phones) -> lost.merge(key, phones, Double::sum));
       loss.everybody().forEach((key, phones) -> then.merge(key, phones, Math::max));
     }
-    double admitted = (double) plain.admitted() * plain.reached() / Completeness.WHOLE / Completeness.WHOLE;
+    double admitted =
+        (double) plain.admitted() * plain.reached() / Completeness.WHOLE / Completeness.WHOLE;
     lost.forEach(
         (key, phones) -> {
           add(key, admitted * phones);
@@ -97,20 +106,24 @@ final class CompletenessBuilder {
     Map<Key, Double> out = new HashMap<>(patches.spread(shortfall.unplaced, present));
     double placed = Math.max(1, present.getOrDefault(Patches.WHOLE, 0.0) - shortfall.nowhere);
     if (shortfall.nowhere > 0) {
-      present.forEach((key, phones) -> out.merge(key, phones * shortfall.nowhere / placed, Double::sum));
+      present.forEach(
+          (key, phones) -> out.merge(key, phones * shortfall.nowhere / placed, Double::sum));
       if (placed <= patches.noise().floor()) {
         shortfall.served.add(new Served(Set.of(Patches.WHOLE), State.UNKNOWN));
       }
     }
     // The service area's own count has the phones with no position.
     out.remove(Patches.WHOLE);
-    patches.spread(shortfall.refused, present).forEach((key, phones) -> out.merge(key, phones, Double::sum));
+    patches
+        .spread(shortfall.refused, present)
+        .forEach((key, phones) -> out.merge(key, phones, Double::sum));
     boolean matters =
         out.entrySet().stream()
             .anyMatch(
                 each ->
                     each.getValue()
-                        > Completeness.MOST_MISSING * (each.getValue() + present.getOrDefault(each.getKey(), 0.0)));
+                        > Completeness.MOST_MISSING
+                            * (each.getValue() + present.getOrDefault(each.getKey(), 0.0)));
     if (matters || !missing.isEmpty()) {
       out.forEach(this::add);
     }
@@ -135,8 +148,14 @@ final class CompletenessBuilder {
             .sorted(Comparator.comparingDouble(this::phones).reversed().thenComparingInt(Key::id))
             .skip(most)
             .collect(Collectors.toSet());
-    for (Key key : Set.copyOf(Sets.filter(states.keySet(), each -> patches.within(each, smallest)))) {
-      Key heir = patches.upFrom(key).filter(each -> each.level().compareTo(level) > 0).findFirst().orElseThrow();
+    for (Key key :
+        Set.copyOf(Sets.filter(states.keySet(), each -> patches.within(each, smallest)))) {
+      Key heir =
+          patches
+              .upFrom(key)
+              .filter(each -> each.level().compareTo(level) > 0)
+              .findFirst()
+              .orElseThrow();
       states.merge(heir, requireNonNull(states.remove(key)), State::worse);
     }
   }

@@ -32,7 +32,10 @@ final class Declarations {
   /** An account, and the run that gave it. */
   record Entry(Progress run, Account account) {
     static long sum(List<Entry> entries, ToLongFunction<Account> number) {
-      return entries.stream().map(Entry::account).mapToLong(number).reduce(0, LongMath::saturatedAdd);
+      return entries.stream()
+          .map(Entry::account)
+          .mapToLong(number)
+          .reduce(0, LongMath::saturatedAdd);
     }
 
     PartId part() {
@@ -99,7 +102,8 @@ final class Declarations {
   long lost(SourceCount count) {
     SourceCount.Run none = new SourceCount.Run(0, 0);
     return runs.stream()
-        .mapToLong(run -> Math.max(0, due(run) - count.runs().getOrDefault(run.feed(), none).rows()))
+        .mapToLong(
+            run -> Math.max(0, due(run) - count.runs().getOrDefault(run.feed(), none).rows()))
         .reduce(0, LongMath::saturatedAdd);
   }
 

@@ -1,7 +1,7 @@
 package throng.proxy.sources;
 
-import java.math.RoundingMode;
 import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.List;
 import throng.client.wire.Shedding;

@@ -25,7 +25,8 @@ final class Findings {
   void fail(Failure failure) {
     List<Failure> alike = failures.stream().filter(each -> each.rule() == failure.rule()).toList();
     boolean known =
-        alike.stream().anyMatch(each -> failure.part() == Failure.WHOLE || each.part() == failure.part());
+        alike.stream()
+            .anyMatch(each -> failure.part() == Failure.WHOLE || each.part() == failure.part());
     if (!known && alike.size() < MAX_PARTS_A_RULE) {
       failures.add(failure);
     }

@@ -39,10 +39,13 @@ public final class Judgement {
     Catalog catalog = facts.catalog();
     SortedMap<String, List<Progress>> runs = Declarations.runsBySource(facts);
     Map<String, SourceState> remembered = Maps.uniqueIndex(memory.sources(), SourceState::name);
-    ListMultimap<Integer, SourceCount> counts = Multimaps.index(facts.counts(), SourceCount::source);
+    ListMultimap<Integer, SourceCount> counts =
+        Multimaps.index(facts.counts(), SourceCount::source);
     Supplier<Map<Key, Double>> census =
         Suppliers.memoize(
-            () -> patches.sum(TileCounts.sum(facts.counts().stream().map(SourceCount::census).toList())));
+            () ->
+                patches.sum(
+                    TileCounts.sum(facts.counts().stream().map(SourceCount::census).toList())));
     SortedSet<String> names = new TreeSet<>(Sets.union(remembered.keySet(), runs.keySet()));
     catalog.sources().forEach(source -> names.add(source.name()));
     for (String name : names) {
@@ -53,7 +56,12 @@ public final class Judgement {
           .map(
               before ->
                   new Subject(
-                      facts, patches.noise(), before, limits, declared, SourceCount.sum(number, counts.get(number))))
+                      facts,
+                      patches.noise(),
+                      before,
+                      limits,
+                      declared,
+                      SourceCount.sum(number, counts.get(number))))
           .ifPresent(subject -> judge(subject, census));
     }
   }
@@ -76,10 +84,13 @@ public final class Judgement {
   }
 
   /** The state that a source is judged from; nothing if there is no such source. */
-  private Optional<SourceState> start(String name, @Nullable SourceState last, Declarations declared) {
+  private Optional<SourceState> start(
+      String name, @Nullable SourceState last, Declarations declared) {
     Optional<Source> listed = facts.catalog().source(name);
     boolean sends = !declared.withRows().isEmpty();
-    if (last != null && (listed.isPresent() || !last.listed()) && (sends || !revoked(last.certificate()))) {
+    if (last != null
+        && (listed.isPresent() || !last.listed())
+        && (sends || !revoked(last.certificate()))) {
       return Optional.of(last);
     }
     String certificate = listed.map(Source::certificate).orElse(null);
@@ -99,7 +110,9 @@ public final class Judgement {
             state -> {
               judged.add(new Judged(subject, state));
               boolean same =
-                  listed.filter(each -> Objects.equals(each.certificate(), state.certificate())).isPresent();
+                  listed
+                      .filter(each -> Objects.equals(each.certificate(), state.certificate()))
+                      .isPresent();
               if (state.listed() && !same) {
                 entering.add(state.name());
               }

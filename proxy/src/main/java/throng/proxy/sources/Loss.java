@@ -9,12 +9,12 @@ import throng.model.SourceStatus.Failure;
 import throng.proxy.sources.Patches.Key;
 import throng.proxy.sources.Patches.Level;
 import throng.proxy.sources.Shares.Share;
-import throng.proxy.sources.SourceNoise.Kind;
 
 /**
  * An estimate of the phones that an incomplete source lacks, by patch, as if none were shed.
  *
- * @param everybody the phones of all sources, when this one was complete
+ * @param everybody the phones of all sources, when this one was complete; none if the loss was
+ *     found where it is, and not spread by shares
  */
 record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
   /** By then, people's own coming and going outweighs what is left of a source. */
@@ -39,7 +39,8 @@ record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
       return Optional.empty();
     }
     Map<Key, Double> taken = then.shares().on(patches, subject.facts(), Share::own);
-    double growth = then.phones() / Math.max(1, taken.getOrDefault(Patches.WHOLE, (double) then.phones()));
+    double growth =
+        then.phones() / Math.max(1, taken.getOrDefault(Patches.WHOLE, (double) then.phones()));
     Map<Key, Double> own = new HashMap<>(Maps.transformValues(taken, phones -> phones * growth));
     own.put(Patches.WHOLE, (double) then.phones());
     Map<Key, Double> everybody = new HashMap<>(own);
@@ -54,9 +55,9 @@ record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
     }
     double share = lost / Math.max(1, then.phones());
     Map<Key, Double> even = Maps.transformValues(own, phones -> phones * share);
-    Map<Key, Double> missing =
-        then.traced() && lost > 0 ? locate(subject, patches, own, even, share) : even;
-    return Optional.of(new Loss(share > 0 ? Map.copyOf(missing) : Map.of(), everybody));
+    Loss spread = new Loss(lost > 0 ? Map.copyOf(even) : Map.of(), everybody);
+    return Optional.of(
+        then.traced() && lost > 0 ? spread.locate(subject, patches, own, share) : spread);
   }
 
   /** Whether the difference between the source's phones then and now is what it lacks. */
@@ -89,14 +90,12 @@ record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
   }
 
   /**
-   * The even spread, unless the phones that ran out were clearly elsewhere. An even loss is better
+   * This even spread, unless the phones that ran out were clearly elsewhere. An even loss is better
    * told by shares, which stay right as crowds move.
    */
-  private static Map<Key, Double> locate(
-      Subject subject, Patches patches, Map<Key, Double> own, Map<Key, Double> even, double share) {
-    Map<Key, Double> absent =
-        patches.shown(Kind.ABSENT, subject.number(), patches.sum(subject.count().absent()));
-    double lost = even.getOrDefault(Patches.WHOLE, 0.0);
+  private Loss locate(Subject subject, Patches patches, Map<Key, Double> own, double share) {
+    Map<Key, Double> absent = subject.absent(patches);
+    double lost = missing.getOrDefault(Patches.WHOLE, 0.0);
     // Those beyond the loss have switched off, as they do everywhere.
     double off =
         Math.max(0, absent.getOrDefault(Patches.WHOLE, 0.0) - lost)
@@ -110,8 +109,16 @@ record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
     double noise = DEVIATIONS * patches.noise().patchSd();
     found.forEach(
         (key, phones) ->
-            excess.merge(key.level(), Math.max(0, phones - even.getOrDefault(key, 0.0) - noise), Double::sum));
+            excess.merge(
+                key.level(),
+                Math.max(0, phones - missing.getOrDefault(key, 0.0) - noise),
+                Double::sum));
     boolean uneven = excess.values().stream().anyMatch(each -> each > UNEVEN * lost * (1 - share));
-    return uneven && share < 1 ? found : even;
+    if (uneven && share < 1) {
+      return new Loss(found, Map.of());
+    }
+    // Its shares lack the ground that its phones have come to since.
+    found.putAll(missing);
+    return new Loss(found, everybody);
   }
 }

@@ -44,7 +44,8 @@ final class NextState {
         !facts.gap()
             && !judge.findings().settling()
             && failures.stream()
-                .allMatch(each -> each.rule() == SourceRule.SHED || each.rule() == SourceRule.UNDECLARED);
+                .allMatch(
+                    each -> each.rule() == SourceRule.SHED || each.rule() == SourceRule.UNDECLARED);
   }
 
   /**
@@ -57,7 +58,8 @@ final class NextState {
   Optional<SourceState> state(boolean listed, boolean room, Supplier<Shares> shares) {
     Marks marks = marks();
     boolean lasting =
-        marks.largeSince() <= facts.epoch() && facts.millisSince(marks.largeSince()) >= ESTABLISHED_MILLIS;
+        marks.largeSince() <= facts.epoch()
+            && facts.millisSince(marks.largeSince()) >= ESTABLISHED_MILLIS;
     Baseline baseline = baseline(shares);
     boolean quiet = judge.rhythm != null && facts.carrySince(judge.rhythm.arrivalMillis());
     boolean stray = !listed && before.baseline() == null && marks.awaitedThrough() < facts.epoch();
@@ -73,7 +75,9 @@ final class NextState {
             phones,
             failures,
             marks,
-            judge.parts.stream().map(part -> (sound || lasting) && settled(part) ? part.asKept() : part).toList(),
+            judge.parts.stream()
+                .map(part -> (sound || lasting) && settled(part) ? part.asKept() : part)
+                .toList(),
             judge.rhythm,
             judge.interruption,
             judge.lost,

@@ -34,7 +34,8 @@ public record Part(
    * An unnamed run has stopped beside a newer one, which may be its successor or a neighbour.
    *
    * @param from the part as it was then
-   * @param phones if the source has fewer in some epoch {@code through} that one, it was a neighbour
+   * @param phones if the source has fewer in some epoch {@code through} that one, it was a
+   *     neighbour
    */
   public record Handover(Part from, long phones, long through) {}
 

@@ -48,7 +48,8 @@ final class PartsJudge {
 
   private void addDeclared() {
     Declarations declared = subject.declared();
-    int named = declared.all().stream().mapToInt(each -> each.run().origin().parts()).max().orElse(0);
+    int named =
+        declared.all().stream().mapToInt(each -> each.run().origin().parts()).max().orElse(0);
     if (named > 0) {
       parts.keySet().removeIf(id -> id.named() && id.id() >= named);
     }
@@ -66,7 +67,8 @@ final class PartsJudge {
     }
     long received = Entry.sum(entries, Account::received);
     boolean ended =
-        facts.replay() && (subject.declared().closed(part.id()) || (part.ended() && came.isEmpty()));
+        facts.replay()
+            && (subject.declared().closed(part.id()) || (part.ended() && came.isEmpty()));
     return new Part(
         part.id(),
         part.first() == null ? came.map(Arrivals::first).orElse(null) : part.first(),

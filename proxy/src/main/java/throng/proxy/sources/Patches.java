@@ -41,12 +41,6 @@ public record Patches(Grid grid, SourceNoise noise) {
     return new Key(Level.TILE, tile);
   }
 
-  /** The tile that is nearest to a position in 1e-7 degree. */
-  static int tileAt(Grid grid, int latitude, int longitude) {
-    return grid.nearestTile(
-        grid.x(longitude / Grid.UNITS_PER_DEGREE), grid.y(latitude / Grid.UNITS_PER_DEGREE));
-  }
-
   Key parent(Key key) {
     return switch (key.level) {
       case TILE -> new Key(Level.SQUARE, Grid.tileOfPatch(grid.quarterPatch(key.id)));
@@ -66,7 +60,8 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   ImmutableListMultimap<Key, Key> byParent(Collection<Key> keys) {
-    return Multimaps.index(keys.stream().filter(key -> !key.equals(WHOLE)).iterator(), this::parent);
+    return Multimaps.index(
+        keys.stream().filter(key -> !key.equals(WHOLE)).iterator(), this::parent);
   }
 
   Box box(Key key) {
@@ -141,9 +136,12 @@ public record Patches(Grid grid, SourceNoise noise) {
       for (Key key : all.keySet().stream().filter(each -> each.level == level).toList()) {
         double rest = all.get(key) - total(listed.get(key), shown);
         if (!shown.containsKey(key) || beyondNoise(rest, listed.get(key).size())) {
-          List<Key> blank = peopled.get(key).stream().filter(each -> !shown.containsKey(each)).toList();
+          List<Key> blank =
+              peopled.get(key).stream().filter(each -> !shown.containsKey(each)).toList();
           double people =
-              Math.max(total(blank, present), present.getOrDefault(key, 0.0) - total(listed.get(key), present));
+              Math.max(
+                  total(blank, present),
+                  present.getOrDefault(key, 0.0) - total(listed.get(key), present));
           blank.forEach(each -> all.put(each, Math.min(most, rest * present.get(each) / people)));
         }
       }
@@ -174,7 +172,8 @@ public record Patches(Grid grid, SourceNoise noise) {
   /** Whether a count less so many others stands for phones. */
   private boolean beyondNoise(double difference, int others) {
     return difference
-        > Math.max(FEW_OVER_FLOOR * noise.floor(), DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others));
+        > Math.max(
+            FEW_OVER_FLOOR * noise.floor(), DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others));
   }
 
   private static double total(Collection<Key> keys, Map<Key, Double> counts) {

@@ -75,6 +75,11 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
   }
 
   private long usual(ToLongFunction<Sample> number) {
-    return samples.stream().mapToLong(number).sorted().skip(samples.size() / 2).findFirst().orElse(0);
+    return samples.stream()
+        .mapToLong(number)
+        .sorted()
+        .skip(samples.size() / 2)
+        .findFirst()
+        .orElse(0);
   }
 }

@@ -18,9 +18,12 @@ import throng.proxy.sources.SourceNoise.Kind;
  * they enter the ledger, and are as if none had been shed.
  *
  * @param rules those of the grid that the patches are numbered in
+ * @param patches the largest first
  */
 public record Shares(long epoch, Rules rules, List<Share> patches) {
   private static final int MAX_PATCHES = Completeness.MAX_SQUARES + Completeness.MAX_TILES;
+
+  private static final double MOST_CHANGE = 0.05;
 
   /** A patch's phones: the source's own, and all other sources' together. */
   public record Share(Level level, int id, long own, long others) {}
@@ -31,7 +34,8 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
     Map<Key, Double> exact = patches.sum(subject.count().census());
     Map<Key, Double> own = patches.shown(Kind.PHONES, subject.number(), exact);
     Map<Key, Double> beside = new HashMap<>();
-    own.keySet().forEach(key -> beside.put(key, all.getOrDefault(key, 0.0) - exact.getOrDefault(key, 0.0)));
+    own.keySet()
+        .forEach(key -> beside.put(key, all.getOrDefault(key, 0.0) - exact.getOrDefault(key, 0.0)));
     Map<Key, Double> others = patches.shown(Kind.OTHERS, subject.number(), beside);
     double scale = (double) Shedding.ALL / Math.max(1, facts.admitted());
     // A patch that is cut off here is still in its parent's count.
@@ -54,9 +58,11 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
     return new Shares(facts.epoch(), facts.rules(), largest);
   }
 
-  /** Whether they are of an earlier slot of five minutes than some epoch. */
-  boolean stale(long later, long epochMillis) {
-    return later * epochMillis / Epochs.SLOT_MILLIS > epoch * epochMillis / Epochs.SLOT_MILLIS;
+  /** Whether they are of an earlier slot of five minutes, or of a source of another size. */
+  boolean stale(long later, long epochMillis, long phones) {
+    long then = patches.isEmpty() ? 0 : patches.get(0).own;
+    return later * epochMillis / Epochs.SLOT_MILLIS > epoch * epochMillis / Epochs.SLOT_MILLIS
+        || Math.abs(phones - then) > Math.max(NextState.MANY_PHONES, MOST_CHANGE * then);
   }
 
   /** One of each patch's numbers, on an epoch's grid. */
@@ -66,7 +72,8 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
     Map<Key, Double> counts = new HashMap<>();
     for (Share share : patches) {
       Key key = new Key(share.level, share.id);
-      counts.merge(same ? key : now.moved(key, then), (double) number.applyAsLong(share), Double::sum);
+      counts.merge(
+          same ? key : now.moved(key, then), (double) number.applyAsLong(share), Double::sum);
     }
     return counts;
   }

@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Shortfall {
 
   private final EpochFacts facts;
   private final Patches patches;
+  private final SourceMemory memory;
 
   /** The ground that each source serves which is not complete. */
   final List<Served> served = new ArrayList<>();
@@ -48,6 +50,7 @@ public final class Shortfall {
   public Shortfall(Judgement judgement) {
     facts = judgement.facts();
     patches = judgement.patches();
+    memory = judgement.memory();
     List<Judged> all = judgement.judged();
     double phones = all.stream().mapToLong(each -> each.state().phones()).sum();
     Map<Key, Double> refusing = new HashMap<>();
@@ -55,7 +58,8 @@ public final class Shortfall {
       if (Boolean.FALSE.equals(each.state().complete())) {
         addIncomplete(each, phones - each.state().phones());
       } else {
-        refusedPhones(each.subject(), key -> true).forEach((key, some) -> refusing.merge(key, some, Double::sum));
+        refusedPhones(each.subject(), key -> true)
+            .forEach((key, some) -> refusing.merge(key, some, Double::sum));
       }
     }
     if (all.stream().allMatch(each -> each.state().fails(SourceRule.UNDECLARED))) {
@@ -77,6 +81,11 @@ public final class Shortfall {
     nowhere = patches.noise().shown(Kind.UNPLACED, ALL_SOURCES, noTile);
   }
 
+  /** What the next epoch starts from. */
+  public SourceMemory memory() {
+    return memory;
+  }
+
   /** Whether it is the same everywhere, so that stating it takes no work. */
   public boolean uniform() {
     return everywhere() == State.UNKNOWN
@@ -95,7 +104,8 @@ public final class Shortfall {
    */
   public Completeness state(Map<Integer, Integer> tiles, long stored) {
     Completeness.Patch whole = new Completeness.Patch(0, 0, 0, everywhere());
-    Completeness plain = new Completeness(facts.admitted(), reached(), whole, List.of(), List.of(), List.of());
+    Completeness plain =
+        new Completeness(facts.admitted(), reached(), whole, List.of(), List.of(), List.of());
     return uniform() ? plain : new CompletenessBuilder(this, patches, plain, tiles, stored).build();
   }
 
@@ -127,7 +137,8 @@ public final class Shortfall {
     Set<Key> ground = footprint(source);
     served.add(new Served(ground, state));
     // Its loss is of the phones that it had. It may also refuse those of a town that is new to it.
-    Map<Key, Double> elsewhere = refusedPhones(source.subject(), key -> !patches.within(key, ground));
+    Map<Key, Double> elsewhere =
+        refusedPhones(source.subject(), key -> !patches.within(key, ground));
     served.add(
         new Served(
             patches.footprint(patches.shown(Kind.REFUSED, source.subject().number(), elsewhere)),
@@ -140,11 +151,27 @@ public final class Shortfall {
       return DeclaredArea.footprint(area, patches);
     }
     Baseline baseline = source.state().baseline();
-    if (baseline == null || baseline.shares() == null || baseline.phones() < NextState.MANY_PHONES) {
+    if (baseline == null
+        || baseline.shares() == null
+        || baseline.phones() < NextState.MANY_PHONES) {
       return EVERYWHERE;
     }
     Set<Key> ground = patches.footprint(baseline.shares().on(patches, facts, Share::own));
-    return ground.isEmpty() ? EVERYWHERE : ground;
+    if (ground.isEmpty()) {
+      return EVERYWHERE;
+    }
+    // Its phones may have gone elsewhere before they ran out.
+    TileCounts strayed =
+        source
+            .subject()
+            .count()
+            .absent()
+            .only(
+                tile -> tile != TileCounts.NO_TILE && !patches.within(Patches.tile(tile), ground));
+    return Sets.union(
+        ground,
+        patches.footprint(
+            patches.shown(Kind.STRAYED, source.subject().number(), patches.sum(strayed))));
   }
 
   /** Turns rows into phones by the source's own ratio of the two. The sums are exact. */
@@ -156,9 +183,12 @@ public final class Shortfall {
     Map<Key, Double> sums = new HashMap<>();
     for (Refusals part : parts) {
       for (Account.Tile rows : part.tiles()) {
-        int tile = Patches.tileAt(patches.grid(), rows.latitude(), rows.longitude());
+        int tile = patches.grid().nearestTileTo(rows.longitude(), rows.latitude());
         if (inTile.test(Patches.tile(tile))) {
-          patches.add(sums, tile, perRow * (rows.refused() + (double) rows.backlog() * facts.carryEpochs()));
+          patches.add(
+              sums,
+              tile,
+              perRow * (rows.refused() + (double) rows.backlog() * facts.carryEpochs()));
         }
       }
     }

@@ -162,7 +162,8 @@ final class SourceJudge {
       before.failures().stream()
           .filter(each -> each.rule() == SourceRule.NOT_STANDING)
           .forEach(findings::fail);
-    } else if (subject.over(Kind.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())) {
+    } else if (subject.over(
+        Kind.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())) {
       findings.fail(whole(SourceRule.NOT_STANDING, (double) count.newcomers() / count.reporting()));
     } else if (subject.over(Kind.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
       findings.fail(whole(SourceRule.DELAYED, Double.NaN));
@@ -182,7 +183,8 @@ final class SourceJudge {
   }
 
   private long judgeDeclaring() {
-    boolean mute = subject.declared().withRows().stream().anyMatch(each -> !each.run().origin().declared());
+    boolean mute =
+        subject.declared().withRows().stream().anyMatch(each -> !each.run().origin().declared());
     long through = mute ? facts.heldThrough() : before.marks().undeclaredThrough();
     if (through >= facts.epoch()) {
       findings.fail(whole(SourceRule.UNDECLARED, Double.NaN));

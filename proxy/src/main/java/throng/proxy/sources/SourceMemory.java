@@ -1,9 +1,12 @@
 package throng.proxy.sources;
 
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import throng.model.Catalog;
+import throng.model.Source;
 import throng.model.SourceNames;
 
 /**
@@ -22,9 +25,9 @@ public record SourceMemory(List<SourceState> sources, List<String> entering) {
     return numbers(source -> source.parts().stream().anyMatch(part -> !part.ended()));
   }
 
-  /** The numbers of those whose silent phones may be missing, and not switched off. */
-  public Set<Integer> failing() {
-    return numbers(SourceState::failing);
+  /** The numbers of those whose silent phones may be missing, and not switched off; rising. */
+  public ImmutableIntArray failing() {
+    return ImmutableIntArray.copyOf(numbers(SourceState::failing).stream().sorted().toList());
   }
 
   /** With the recordings of some sources at their end. */
@@ -34,6 +37,25 @@ public record SourceMemory(List<SourceState> sources, List<String> entering) {
             .map(each -> numbers.contains(SourceNames.number(each.name())) ? each.ended() : each)
             .toList(),
         entering);
+  }
+
+  /** The next version of a catalog, if some sources enter it; else the same. */
+  public Catalog enterInto(Catalog catalog) {
+    Catalog next = catalog;
+    for (SourceState state : sources) {
+      if (entering.contains(state.name())) {
+        Source known = catalog.source(state.name()).orElse(Source.named(state.name(), null));
+        next =
+            next.withSource(
+                new Source(
+                    known.name(),
+                    state.certificate(),
+                    known.maxDelayMillis(),
+                    known.minPhones(),
+                    known.area()));
+      }
+    }
+    return next.equals(catalog) ? catalog : next.withVersion(catalog.version() + 1);
   }
 
   /** Whether the next epoch should count each source's phones by tile. */

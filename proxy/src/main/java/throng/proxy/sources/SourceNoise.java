@@ -27,6 +27,7 @@ public final class SourceNoise {
     OTHERS,
     PRESENT,
     ABSENT,
+    STRAYED,
     UNPLACED,
     REFUSED,
     DELAYED,

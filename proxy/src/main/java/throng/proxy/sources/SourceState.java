@@ -38,13 +38,26 @@ public record SourceState(
    * @param undeclaredThrough rows that nobody accounted for may stand through this one
    * @param awaitedThrough its phones report in rounds, and the next may come as late as this one
    */
-  public record Marks(long largeSince, long settlingThrough, long undeclaredThrough, long awaitedThrough) {
-    static final Marks NONE = new Marks(Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+  public record Marks(
+      long largeSince, long settlingThrough, long undeclaredThrough, long awaitedThrough) {
+    static final Marks NONE =
+        new Marks(Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
   }
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
     return new SourceState(
-        name, certificate, listed, 0, List.of(), Marks.NONE, List.of(), null, null, LostRows.NONE, Absences.NONE, null);
+        name,
+        certificate,
+        listed,
+        0,
+        List.of(),
+        Marks.NONE,
+        List.of(),
+        null,
+        null,
+        LostRows.NONE,
+        Absences.NONE,
+        null);
   }
 
   /** Null if all that it fails is to say how many rows it received. */
@@ -75,12 +88,24 @@ public record SourceState(
   SourceState ended() {
     List<Part> all = parts.stream().map(part -> part.withEnded(true)).toList();
     return new SourceState(
-        name, certificate, listed, phones, failures, marks, all, rhythm, interruption, lost, absences, baseline);
+        name,
+        certificate,
+        listed,
+        phones,
+        failures,
+        marks,
+        all,
+        rhythm,
+        interruption,
+        lost,
+        absences,
+        baseline);
   }
 
   boolean wantsCensus(long epoch, long epochMillis) {
     if (baseline != null && baseline.shares() != null) {
-      return baseline.epoch() == epoch - 1 && baseline.shares().stale(epoch, epochMillis);
+      return baseline.epoch() == epoch - 1
+          && baseline.shares().stale(epoch, epochMillis, baseline.phones());
     }
     return rhythm != null
         && marks.settlingThrough() < epoch

@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import java.util.Map;
 import throng.client.wire.Shedding;
 import throng.model.Source;
 import throng.proxy.sources.SourceNoise.Kind;
@@ -28,6 +29,11 @@ record Subject(
   /** Those, as held back. */
   long heldPhones() {
     return noise.phones(number(), unshedPhones());
+  }
+
+  /** Where its phones were that have run out, as held back. */
+  Map<Patches.Key, Double> absent(Patches patches) {
+    return patches.shown(Kind.ABSENT, number(), patches.sum(count.absent()));
   }
 
   boolean over(Kind kind, double some, double share, double total) {

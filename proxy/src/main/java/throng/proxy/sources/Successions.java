@@ -37,7 +37,10 @@ final class Successions {
   /** Gives each run that is gone a successor, if there is one. That may be gone in its turn. */
   void takeOver() {
     List<Part> spare =
-        heard().filter(Part::spare).sorted(Comparator.comparingLong(Successions::firstArrival)).toList();
+        heard()
+            .filter(Part::spare)
+            .sorted(Comparator.comparingLong(Successions::firstArrival))
+            .toList();
     for (Part next : spare) {
       if (parts.containsKey(next.id())) {
         predecessor(next).ifPresent(old -> succeed(old, next));
@@ -71,7 +74,10 @@ final class Successions {
         .filter(old -> !old.id().named() && lastArrival(old) < lastArrival(next))
         .filter(old -> restarted(old, next) || redeployed(old, next))
         .filter(this::gone)
-        .min(Comparator.comparing(Part::kept).reversed().thenComparingLong(Successions::lastArrival));
+        .min(
+            Comparator.comparing(Part::kept)
+                .reversed()
+                .thenComparingLong(Successions::lastArrival));
   }
 
   private static boolean restarted(Part old, Part next) {

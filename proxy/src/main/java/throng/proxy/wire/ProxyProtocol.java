@@ -1,6 +1,5 @@
 package throng.proxy.wire;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,7 +7,6 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Ask;
-import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
@@ -80,11 +78,8 @@ public final class ProxyProtocol {
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
    * @param visitorsFull the named places' visitors take more of its memory than they may
-   * @param tablesRoomy its tables can spare memory for phones that have switched off
    * @param admitted as in its {@link Heartbeat}
-   * @param feeds what each feed last told it
-   * @param turnedAway the sources some of whose reports it refused unread
-   * @param unnamed what sources have told it of their own refusals
+   * @param sources what feeds have told it
    */
   public record Inventory(
       long epoch,
@@ -97,14 +92,8 @@ public final class ProxyProtocol {
       long uptimeMillis,
       boolean missed,
       boolean visitorsFull,
-      boolean tablesRoomy,
       Map<Long, Integer> admitted,
-      List<Progress> feeds,
-      List<Integer> turnedAway,
-      List<UnnamedRows> unnamed) {}
-
-  /** A source refused so many reports during an epoch, and gave no notice of their phones. */
-  public record UnnamedRows(int source, long epoch, int rows) {}
+      SourceNews sources) {}
 
   public static final RpcMethod<Freeze, Inventory> FREEZE =
       cbor(121, "freeze", Freeze.class, Inventory.class).asControl();
@@ -114,9 +103,10 @@ public final class ProxyProtocol {
    *
    * @param catalog the version whose places are counted
    * @param admitted the share of phones that is not shed
-   * @param failing the sources whose silent phones were missing in the epoch before, rising
+   * @param failing the sources that had a fault in the epoch before, rising
    * @param forgetsVisitors named places count their visitors afresh from this epoch, to free memory
-   * @param keepsGone the tables keep the last time of a phone that has switched off
+   * @param leastAdmitted the least share of the last carry. It changes no table.
+   * @param census count each source's phones by tile. It changes no table.
    */
   public record Terms(
       long epoch,
@@ -125,10 +115,11 @@ public final class ProxyProtocol {
       int admitted,
       int[] failing,
       boolean forgetsVisitors,
-      boolean keepsGone) {
+      int leastAdmitted,
+      boolean census) {
     /** Terms that forget nobody. */
     public Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing) {
-      this(epoch, rules, catalog, admitted, failing, false, true);
+      this(epoch, rules, catalog, admitted, failing, false, admitted, false);
     }
   }
 
@@ -155,63 +146,6 @@ public final class ProxyProtocol {
   /** A digest of the parcels that were scanned, the name of the new table, and its phones. */
   public record ShardTally(long parcels, long table, int phones) {}
 
-  /**
-   * One source's part in a scan.
-   *
-   * @param rows its reports, without the {@code notices}
-   * @param tenths a bit for each tenth of an epoch, of whichever one, in which a report was made
-   * @param phones those that last came through it, and whose reports still stand
-   * @param newPhones those that the table lacked
-   * @param expired the missing phones that the table gave up, after an hour
-   * @param absent by tile, the phones that last came through it and have fallen silent
-   * @param refused by tile, those that would be counted if their reports were not too late
-   * @param absentNowhere the silent phones that have no position; an older release does not say
-   * @param refusedNowhere the same, of those that are too late
-   */
-  public record SourceCount(
-      int source,
-      long rows,
-      int tenths,
-      long notices,
-      long phones,
-      long newPhones,
-      long expired,
-      Map<Integer, Integer> absent,
-      Map<Integer, Integer> refused,
-      long absentNowhere,
-      long refusedNowhere) {
-    public static final int ALL_TENTHS = (1 << 10) - 1;
-
-    public static SourceCount sum(int source, List<SourceCount> parts) {
-      Map<Integer, Integer> absent = new HashMap<>();
-      Map<Integer, Integer> refused = new HashMap<>();
-      for (SourceCount part : parts) {
-        part.absent.forEach((tile, phones) -> absent.merge(tile, phones, Integer::sum));
-        part.refused.forEach((tile, phones) -> refused.merge(tile, phones, Integer::sum));
-      }
-      return new SourceCount(
-          source,
-          parts.stream().mapToLong(SourceCount::rows).sum(),
-          parts.stream().mapToInt(SourceCount::tenths).reduce(0, (a, b) -> a | b),
-          parts.stream().mapToLong(SourceCount::notices).sum(),
-          parts.stream().mapToLong(SourceCount::phones).sum(),
-          parts.stream().mapToLong(SourceCount::newPhones).sum(),
-          parts.stream().mapToLong(SourceCount::expired).sum(),
-          absent,
-          refused,
-          parts.stream().mapToLong(SourceCount::absentNowhere).sum(),
-          parts.stream().mapToLong(SourceCount::refusedNowhere).sum());
-    }
-
-    public long refusedPhones() {
-      return refusedNowhere + refused.values().stream().mapToLong(Integer::longValue).sum();
-    }
-
-    public long absentPhones() {
-      return absentNowhere + absent.values().stream().mapToLong(Integer::longValue).sum();
-    }
-  }
-
   /** Fetch what you lack from the sources, then tally. */
   public static final RpcMethod<TallyTask, Tallied> TALLY =
       cbor(122, "tally", TallyTask.class, Tallied.class);
@@ -227,15 +161,10 @@ public final class ProxyProtocol {
    * Cloak some partitions.
    *
    * @param tallies for each proxy, the names of those that it keeps
-   * @param thinTiles give the phones of tiles with fewer than k too
    * @param takeBack leave one group to the rest object
    */
   public record CloakTask(
-      Terms terms,
-      List<Integer> partitions,
-      Map<String, List<Long>> tallies,
-      boolean thinTiles,
-      boolean takeBack) {}
+      Terms terms, List<Integer> partitions, Map<String, List<Long>> tallies, boolean takeBack) {}
 
   public record CloakedBlock(
       int partition, byte[] bytes, long weight, int releasingTiles, int[] denseTiles) {}

@@ -15,7 +15,8 @@ import throng.client.wire.Parcel;
  *
  * @param runs what each last declared
  * @param refusals what each part declared for the decided epochs of the last carry
- * @param turnedAway the sources some of whose requests it has refused unread since the last decision
+ * @param turnedAway the sources some of whose requests it has refused unread since the last
+ *     decision
  */
 public record SourceNews(List<Progress> runs, List<Refusals> refusals, List<Integer> turnedAway) {
   /**

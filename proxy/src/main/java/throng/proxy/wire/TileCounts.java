@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** Phones by tile, in order of the tiles. A country has too many tiles to send them as a map. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -31,6 +32,11 @@ public record TileCounts(int[] tiles, int[] counts) {
   public int in(int tile) {
     int at = Arrays.binarySearch(tiles, tile);
     return at < 0 ? 0 : counts[at];
+  }
+
+  public TileCounts only(IntPredicate tile) {
+    int[] some = Arrays.stream(tiles).filter(tile).toArray();
+    return new TileCounts(some, Arrays.stream(some).map(this::in).toArray());
   }
 
   public long total() {

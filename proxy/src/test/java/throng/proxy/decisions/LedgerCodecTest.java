@@ -1,5 +1,6 @@
 package throng.proxy.decisions;
 
+import throng.proxy.sources.SourceMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -32,7 +33,7 @@ class LedgerCodecTest {
           0);
   private static final Release RELEASE =
       new Release(
-          Decision.gap(MANIFEST, LedgerState.NOTHING, CoverageMemory.NONE),
+          Decision.gap(MANIFEST, LedgerState.NOTHING, SourceMemory.NONE),
           List.of(new byte[] {1, 2}));
 
   @Test

@@ -1,5 +1,6 @@
 package throng.proxy.decisions;
 
+import throng.proxy.sources.SourceMemory;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -372,7 +373,7 @@ class ReconcilingTest {
         VersionOne.manifest(EPOCH, ManifestId.NONE, List.of(Digest.NONE), TOTALS, 0);
     LedgerEntry release =
         new LedgerEntry.Release(
-            Decision.gap(manifest, LedgerState.NOTHING, CoverageMemory.NONE), List.of());
+            Decision.gap(manifest, LedgerState.NOTHING, SourceMemory.NONE), List.of());
 
     assertThat(LedgerState.NOTHING.apply(release).lastEpoch()).isEqualTo(EPOCH);
     assertThat(LedgerState.NOTHING.afterDisaster().apply(release).lastEpoch())

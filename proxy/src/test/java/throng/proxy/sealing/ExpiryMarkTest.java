@@ -89,7 +89,7 @@ class ExpiryMarkTest {
     for (long epoch = first; epoch < end; epoch++) {
       EpochDraft draft = new EpochDraft(epoch, Shedding.ALL, parameters, catalog, state);
       Manifest manifest =
-          draft.manifest(Map.of(), EpochTotals.V2.ofGap(draft.rules()), Headcount.NONE);
+          draft.manifest(Map.of(), EpochTotals.V2.ofGap(draft.rules()));
       state = new LedgerState(null, manifest, List.of(), List.of(), false);
     }
     return state.last().expiredBefore();

@@ -13,7 +13,6 @@ import throng.client.wire.Shards;
 import throng.model.Catalog;
 import throng.model.Input;
 import throng.model.Manifest;
-import throng.proxy.decisions.CoverageMemory;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.Decision.Shard;
 import throng.proxy.decisions.LedgerEntry;
@@ -34,6 +33,9 @@ public final class LegacyLedger {
   private static final int HAS_MEMORY = 1;
   private static final int FORGOT_VISITORS = 2;
   private static final int KEPT_GONE = 4;
+
+  private static final int NUMBERS_OF_SOURCE = 16;
+  private static final int NUMBERS_OF_GROUND = 4;
 
   private LegacyLedger() {}
 
@@ -125,17 +127,30 @@ public final class LegacyLedger {
     }
     int flags = version > 2 ? in.upTo(HAS_MEMORY | FORGOT_VISITORS | KEPT_GONE) : 0;
     boolean forgot = (flags & FORGOT_VISITORS) != 0;
-    CoverageMemory memory = (flags & HAS_MEMORY) != 0 ? CoverageMemory.read(in) : null;
+    if ((flags & HAS_MEMORY) != 0) {
+      skipCoverageMemory(in);
+    }
     return new Decision(
-        manifest,
-        List.copyOf(shards),
-        catalog,
-        failedBefore,
-        failing,
-        denseTiles,
-        forgot,
-        (flags & KEPT_GONE) != 0,
-        memory);
+        manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles, forgot, null);
+  }
+
+  /** Its sources were numbered by run, so nothing in it says anything of a named one. */
+  private static void skipCoverageMemory(Input in) {
+    skip(in, 2);
+    skip(in, NUMBERS_OF_SOURCE * in.length());
+    skip(in, 2);
+    int crowds = in.length();
+    skip(in, (NUMBERS_OF_GROUND + 1) * crowds);
+    for (int darkTiles = in.length(); darkTiles > 0; darkTiles--) {
+      skip(in, NUMBERS_OF_GROUND + 2);
+      skip(in, in.length());
+    }
+  }
+
+  private static void skip(Input in, int numbers) {
+    for (int left = numbers; left > 0; left--) {
+      in.signed();
+    }
   }
 
   /** Version 1 has the attempt's name, a bit for each tile, and each shard's digest. */
@@ -147,7 +162,7 @@ public final class LegacyLedger {
       shards.add(new Shard(in.signed(), NONE, NONE, 0, List.of()));
     }
     ImmutableIntArray none = ImmutableIntArray.of();
-    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null);
+    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, null);
   }
 
   private static ImmutableIntArray readRising(Input in) {

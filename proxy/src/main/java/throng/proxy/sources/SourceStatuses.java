@@ -1,0 +1,31 @@
+package throng.proxy.sources;
+
+import java.util.List;
+import throng.model.Catalog;
+import throng.model.Source;
+import throng.model.SourceStatus;
+
+/** Tells feeds and the operator how the sources stood in the newest decided epoch. */
+public final class SourceStatuses {
+  private SourceStatuses() {}
+
+  /** Leaves out those that have been retired since. */
+  public static List<SourceStatus> of(SourceMemory memory, long epoch, Catalog catalog) {
+    return memory.sources().stream()
+        .filter(state -> !state.listed() || catalog.source(state.name()).isPresent())
+        .map(
+            state ->
+                new SourceStatus(
+                    state.name(),
+                    epoch,
+                    state.complete(),
+                    state.phones(),
+                    state.parts().size(),
+                    catalog
+                        .source(state.name())
+                        .map(Source::maxDelayMillis)
+                        .orElse(Source.DEFAULT_MAX_DELAY_MILLIS),
+                    state.failures()))
+        .toList();
+  }
+}
