@@ -49,6 +49,8 @@ def count(url, key, question):
 
 def is_short(caveats):
     """Whether reports may have been lost, so that even the bounds can be too low."""
+    if caveats["complete"] is not None:
+        return not caveats["complete"]
     return caveats["coverage"] is None or caveats["coverage"] < 0.99
 
 
@@ -75,7 +77,8 @@ def numbers_of(point):
     if estimate is None:
         why = "withheld" if is_withheld(point, point) else "no estimate"
         return f"{why}, at most {point['max']:,.0f}"
-    return f"{estimate['value']:,} ({estimate['low']:,} to {estimate['high']:,})"
+    up_to = "or more" if estimate["high"] is None else f"to {estimate['high']:,}"
+    return f"{estimate['value']:,} ({estimate['low']:,} {up_to})"
 
 
 def verdict(answer, threshold):

@@ -34,16 +34,14 @@ final class AnswerText {
     if (gaps.size() > MAX_GAPS_SHOWN) {
       table.add("no data", "in " + (gaps.size() - MAX_GAPS_SHOWN) + " more gaps");
     }
-    if (unknownCoverage(answer, people)) {
-      table.add("coverage", "unknown: after a fault, any number of phones may be left out");
-    } else if (answer.path("coverage").asDouble(1) < 1) {
-      table.add("coverage", text(answer, "coverage") + ": a fault may have lost some reports");
+    if (isShort(answer, people)) {
+      table.add("complete", "no: phones may be missing (coverage " + coverage(answer) + ")");
     }
     if (answer.path("withheld_at_most").asLong() > 0) {
       table.add("withheld", "at most " + text(answer, "withheld_at_most") + ", where too few are");
     }
     if (people.path("estimate").isNull()
-        && !unknownCoverage(answer, people)
+        && !isShort(answer, people)
         && people.path("min").asLong() == 0
         && answer.path("withheld_at_most").asLong() > 0) {
       WHY_WITHHELD.forEach(line -> table.add("", line));
@@ -79,16 +77,23 @@ final class AnswerText {
       BigDecimal percent = share.movePointRight(2).round(new MathContext(2, RoundingMode.DOWN));
       remarks.add("data in " + percent.toPlainString() + "% of its epochs");
     }
-    if (unknownCoverage(point, point)) {
-      remarks.add("coverage unknown");
-    } else if (point.path("coverage").asDouble(1) < 1) {
-      remarks.add("coverage " + text(point, "coverage"));
+    if (isShort(point, point)) {
+      remarks.add("not complete, coverage " + coverage(point));
     }
     return String.join("; ", remarks);
   }
 
-  private static boolean unknownCoverage(JsonNode caveats, JsonNode figure) {
-    return caveats.path("coverage").isNull() && figure.path("count").isNumber();
+  /** Coverage is 1 only if no epoch is known to lack phones, whatever release stored it. */
+  private static boolean isShort(JsonNode caveats, JsonNode figure) {
+    JsonNode coverage = caveats.path("coverage");
+    return coverage.isNull() ? figure.path("count").isNumber() : coverage.asDouble(1) < 1;
+  }
+
+  private static String coverage(JsonNode caveats) {
+    JsonNode share = caveats.path("coverage");
+    return share.isNull()
+        ? "unknown"
+        : share.decimalValue().setScale(4, RoundingMode.DOWN).stripTrailingZeros().toPlainString();
   }
 
   private static String span(JsonNode window) {
@@ -109,11 +114,11 @@ final class AnswerText {
   }
 
   private static Optional<String> estimate(JsonNode estimate) {
-    return estimate.isObject()
-        ? Optional.of(
-            "%s (%s to %s)"
-                .formatted(text(estimate, "value"), text(estimate, "low"), text(estimate, "high")))
-        : Optional.empty();
+    if (!estimate.isObject()) {
+      return Optional.empty();
+    }
+    String upTo = estimate.hasNonNull("high") ? "to " + text(estimate, "high") : "or more";
+    return Optional.of("%s (%s %s)".formatted(text(estimate, "value"), text(estimate, "low"), upTo));
   }
 
   private static String number(JsonNode number) {

@@ -38,7 +38,7 @@ final class DumpCommand extends ClusterCommand {
   @Option(names = "--epochs", description = "Print each epoch's rules, rest and coverage instead.")
   private boolean summaries;
 
-  @Option(names = "--coverage", description = "Print the phones missing in each district instead.")
+  @Option(names = "--coverage", description = "Print where epochs are not complete instead.")
   private boolean coverage;
 
   @Override

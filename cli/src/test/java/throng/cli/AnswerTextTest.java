@@ -19,7 +19,7 @@ class AnswerTextTest {
     assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
         .containsPattern("people +no data")
         .contains("20 (13 to 27)")
-        .containsPattern("T +- +0 +0 +1 +20 +data in 0.55% of its epochs; coverage 0.5");
+        .containsPattern("T +- +0 +0 +1 +20 +data in 0.55% of its epochs; not complete, coverage 0.5");
   }
 
   @Test
@@ -31,9 +31,22 @@ class AnswerTextTest {
         """;
 
     assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
-        .containsPattern("coverage +unknown")
+        .containsPattern("complete +no: .*coverage unknown")
         .containsPattern("T .*coverage unknown")
         .doesNotContainPattern("U .*coverage");
+  }
+
+  @Test
+  void anIncompleteCountSaysSoAndMayHaveNoUpperLimit() throws Exception {
+    String answer =
+        """
+        {"people": {"count": 20, "estimate": {"value": 25, "low": 15, "high": null}},
+         "complete": false, "coverage": 0.99996}
+        """;
+
+    assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
+        .contains("about 25 (15 or more)")
+        .containsPattern("complete +no: .*coverage 0.9999\\)");
   }
 
   @Test

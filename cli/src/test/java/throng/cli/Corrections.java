@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
@@ -96,6 +97,11 @@ final class Corrections {
             .withObject(path.head())
             .set(path.last().getMatchingProperty(), Json.MAPPER.readTree(each.right));
       }
+    }
+    // No release before 0.5.0 stored whether an epoch was complete.
+    for (JsonNode caveats : answers.findParents("data_share")) {
+      caveats.path("series").forEach(point -> ((ObjectNode) point).putNull("complete"));
+      ((ObjectNode) caveats).putNull("complete");
     }
     return answers;
   }

@@ -190,13 +190,21 @@ abstract class MapPageChecks {
   void lostCoverageIsNoted() throws Exception {
     alterAnswers("Response.json({...await response.json(), coverage: 0.75})");
 
-    browser.awaitText("#map-note", "Coverage fell to 75%");
-    browser.awaitText("#moment", present(now - 1), "Coverage fell to 75%");
+    browser.awaitText("#map-note", "Not complete: about 75%");
+    browser.awaitText("#moment", present(now - 1), "Not complete: about 75%");
+  }
+
+  @Test
+  void aCountThatIsShortByAnUnknownNumberIsShownWithANote() throws Exception {
+    alterAnswers("Response.json({...await response.json(), complete: false, coverage: null})");
+
+    browser.awaitText("#map-note", "Not complete: nobody can tell");
+    browser.awaitText("#moment", present(now - 1), "Not complete: nobody can tell");
   }
 
   @Test
   void unknownCoverageIsMissingData() throws Exception {
-    alterAnswers("Response.json({...await response.json(), coverage: null})");
+    alterAnswers("Response.json({...await response.json(), complete: null, coverage: null})");
 
     browser.awaitText("#map-note", "No data", "nobody can tell");
     browser.awaitText("#moment", "No data", "nobody can tell");

@@ -148,9 +148,13 @@ class PartnerIT {
     void pythonCallsNothingCalmIfReportsWereLost() throws Exception {
       String verdict =
           "from crowd_alert import verdict; print(verdict({'coverage': 0.75, 'clipped': False,"
+ + " 'complete': None,"
               + " 'withheld_at_most': 0, 'peak': {'count': 30, 'estimate': {'value': 30}}}, 35))";
 
       assertThat(run(key, "python3", "-B", "-c", verdict).out())
+          .startsWith("UNKNOWN: some reports");
+      String nearlyAll = verdict.replace("0.75", "0.9999").replace("None", "False");
+      assertThat(run(key, "python3", "-B", "-c", nearlyAll).out())
           .startsWith("UNKNOWN: some reports");
       assertThat(run(key, "python3", "-B", "-c", verdict.replace("0.75", "None")).out())
           .startsWith("UNKNOWN: some reports");
@@ -160,7 +164,7 @@ class PartnerIT {
     void pythonTellsALostMinuteFromOneThatIsWithheld() throws Exception {
       String line =
           "from crowd_alert import describe; print(describe({'coverage': 0, 'count': 0, 'min': 0,"
-              + " 'max': 74, 'withheld_at_most': 74, 'estimate': None}))";
+              + " 'max': 74, 'withheld_at_most': 74, 'estimate': None, 'complete': None}))";
 
       assertThat(run(key, "python3", "-B", "-c", line).out())
           .contains("lost")

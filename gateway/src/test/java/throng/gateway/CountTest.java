@@ -106,9 +106,9 @@ class CountTest {
             'mean':{'count':null,'min':null,'max':null},\
             'series':[{'time':'2027-01-05T16:01:40Z','count':null,'min':null,'max':null,\
             'peak':null,'predicted':false,\
-            'coverage':null,'withheld_at_most':null,'data_share':0}],\
+            'complete':null,'coverage':null,'withheld_at_most':null,'data_share':0}],\
             'gaps':[{'from':'2027-01-05T16:01:40Z','to':'2027-01-05T16:02:00Z'}],\
-            'coverage':null,'withheld_at_most':null,'data_share':0,'clipped':false}""");
+            'complete':null,'coverage':null,'withheld_at_most':null,'data_share':0,'clipped':false}""");
   }
 
   @Test
@@ -172,13 +172,13 @@ class CountTest {
     assertThat(reply.response().headers()).containsEntry("Content-Type", "text/csv; charset=utf-8");
     assertThat(reply.text().lines())
         .containsExactly(
-            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high",
+            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high,complete",
             "2027-01-05T16:00:40Z,%s,%s,%s,%1$s,false,"
                     .formatted(point.get("count"), point.get("min"), point.get("max"))
                 + caveats
-                + ",1,%s,%s,%s"
+                + ",1,%s,%s,%s,"
                     .formatted(estimate.get("value"), estimate.get("low"), estimate.get("high")),
-            "2027-01-05T16:00:50Z,,,,,false,,,,0,,,");
+            "2027-01-05T16:00:50Z,,,,,false,,,,0,,,,");
   }
 
   @Test

@@ -14,6 +14,7 @@ import throng.model.BlockId;
 import throng.model.Box;
 import throng.model.Catalog;
 import throng.model.CloakedObjects;
+import throng.model.Completeness;
 import throng.model.Digest;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
@@ -71,6 +72,10 @@ public final class FakePublisher {
   int admitted = EpochCoverage.WHOLE;
   public List<EpochCoverage.District> districts = List.of();
   public boolean fine;
+
+  /** If it is null, epochs have the coverage of release 0.4.0, from the fields above. */
+  public Completeness completeness;
+
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
 
@@ -246,7 +251,7 @@ public final class FakePublisher {
         epoch,
         head(),
         blocks,
-        new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage),
+completeness == null || blocks.isEmpty() ? new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage) : EpochTotals.V2.of(rules, 0, weight, releasingTiles, completeness),
         expiredBefore);
   }
 

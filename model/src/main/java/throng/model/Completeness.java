@@ -34,6 +34,9 @@ public record Completeness(
   /** An epoch in which every source was complete. */
   public static final Completeness COMPLETE = everywhere(State.COMPLETE);
 
+  /** A state is stored as its place in this list. */
+  private static final List<State> STORED_STATES = List.of(State.COMPLETE, State.UNDECLARED, State.SHORT, State.UNKNOWN);
+
   private static final int SQUARES_OF_DISTRICT = 16;
 
   /** An area that lacks more of its phones is not complete, whatever its sources are. */
@@ -73,7 +76,7 @@ public record Completeness(
     }
 
     private void write(Output out, int lastId) {
-      out.unsigned(id - lastId).unsigned(present).unsigned(missing).unsigned(state.ordinal());
+      out.unsigned(id - lastId).unsigned(present).unsigned(missing).unsigned(STORED_STATES.indexOf(state));
     }
 
     private static Patch read(Input in, int lastId) {
@@ -81,7 +84,7 @@ public record Completeness(
           lastId + in.upTo(Integer.MAX_VALUE - lastId),
           in.count(),
           in.count(),
-          State.values()[in.upTo(State.values().length - 1)]);
+          STORED_STATES.get(in.upTo(STORED_STATES.size() - 1)));
     }
   }
 

@@ -11,7 +11,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import throng.model.Completeness;
 import java.util.Set;
 import java.util.stream.Collectors;
 import throng.index.geometry.ReferenceFrames;
@@ -77,7 +83,8 @@ public final class CsvDump {
         "releasing_tiles",
         "admitted",
         "reached",
-        "coverage");
+        "coverage",
+"complete");
     stored.summaries(first, last, this::writeEpoch);
     csv.flush();
   }
@@ -100,14 +107,15 @@ public final class CsvDump {
         number(summary.totals().restWeight()),
         stated.map(totals -> number(totals.releasingTiles())).orElse(""),
         stated.map(totals -> share(totals.coverage().admitted())).orElse(""),
-        stated.map(totals -> share(totals.coverage().reached())).orElse(""),
-        Double.isNaN(summary.coverage()) ? "" : number(summary.coverage()));
+        summary.totals().completeness().map(Completeness::reached).or(() -> stated.map(totals -> totals.coverage().reached())).map(CsvDump::share).orElse(""),
+        Double.isNaN(summary.coverage()) ? "" : number(summary.coverage()),
+Objects.toString(summary.totals().overall().complete(), ""));
   }
 
-  /** The districts of the epochs in which some show missing phones, each with its patches. */
+  /** The patches of the epochs that are not complete everywhere. */
   public void districts(StoredEpochs stored, long first, long last) throws IOException {
     csv.writeRecord(
-        "epoch", "west", "south", "east", "north", "present", "missing", "patch_phones");
+        "epoch", "west", "south", "east", "north", "present", "missing", "patch_phones", "patch", "state");
     stored.summaries(first, last, this::writeDistricts);
     csv.flush();
   }
@@ -115,6 +123,7 @@ public final class CsvDump {
   private void writeDistricts(EpochSummary summary) {
     if (summary.totals() instanceof EpochTotals.V2 totals) {
       Grid grid = frames.of(totals).grid();
+      totals.completeness().ifPresent(stated -> writePatches(summary, grid, stated));
       for (EpochCoverage.District district : totals.coverage().districts()) {
         writeCoverage(
             summary,
@@ -122,26 +131,40 @@ public final class CsvDump {
             grid.districtBox(district.district()),
             number(district.present()),
             number(district.missing()),
-            "");
+ "", "", "");
         for (EpochCoverage.Patch patch : district.patches()) {
           writeCoverage(
-              summary, grid, grid.patchBox(patch.patch()), "", "", number(patch.phones()));
+              summary, grid, grid.patchBox(patch.patch()), "", "", number(patch.phones()), "", "");
         }
       }
     }
   }
 
-  private void writeCoverage(
-      EpochSummary summary, Grid grid, Box box, String present, String missing, String phones) {
-    csv.writeRecord(
-        time(epochs.startMillis(summary.epoch())),
-        edge(grid.longitude(box.west())),
-        edge(grid.latitude(box.south())),
-        edge(grid.longitude(box.east())),
-        edge(grid.latitude(box.north())),
-        present,
-        missing,
-        phones);
+  private void writePatches(EpochSummary summary, Grid grid, Completeness stated) {
+    if (!stated.equals(Completeness.COMPLETE)) {
+      writePatches(summary, grid, "whole", List.of(stated.whole()), id -> grid.extent());
+      writePatches(summary, grid, "district", stated.districts(), grid::districtBox);
+      writePatches(summary, grid, "square", stated.squares(), id -> grid.patchBox(grid.quarterPatch(id)));
+      writePatches(summary, grid, "tile", stated.tiles(), grid::servedTileBox);
+    }
+  }
+
+  private void writePatches(EpochSummary summary, Grid grid, String kind, List<Completeness.Patch> patches, IntFunction<Box> boxOf) {
+    for (Completeness.Patch patch : patches) {
+      String state = patch.state().name().toLowerCase(Locale.ROOT);
+      writeCoverage(summary, grid, boxOf.apply(patch.id()), number((double) patch.present()), number((double) patch.missing()), "", kind, state);
+    }
+  }
+
+  private void writeCoverage(EpochSummary summary, Grid grid, Box box, String... cells) {
+    Stream<String> where =
+        Stream.of(
+            time(epochs.startMillis(summary.epoch())),
+            edge(grid.longitude(box.west())),
+            edge(grid.latitude(box.south())),
+            edge(grid.longitude(box.east())),
+            edge(grid.latitude(box.north())));
+    csv.writeRecord(Stream.concat(where, Stream.of(cells)).toList());
   }
 
   /**

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asOf the newest epoch, if the window is open
  * @param forecast there only if it was asked for and the window is open
+ * @param complete false if any epoch used is not; null if that is unknown, or there is a gap
  * @param coverage the lowest of any epoch used; null if there is none, or one is unknown
  * @param withheldAtMost k-1 for each blank tile that the area overlaps, in the worst epoch
  * @param dataShare the share of its epochs that are not gaps
@@ -31,6 +32,7 @@ public record Answer(
     @JsonInclude(Include.NON_NULL) @Nullable List<Point> series,
     @JsonInclude(Include.NON_NULL) @Nullable Outlook forecast,
     List<Gap> gaps,
+    @Nullable Boolean complete,
     @Nullable Double coverage,
     @JsonProperty("withheld_at_most") @Nullable Long withheldAtMost,
     @JsonProperty("data_share") BigDecimal dataShare,
@@ -53,6 +55,7 @@ public record Answer(
         points,
         outlook,
         gaps,
+ complete,
         coverage,
         withheldAtMost,
         dataShare,
@@ -122,6 +125,7 @@ public record Answer(
       @Nullable BigDecimal peak,
       boolean predicted,
       @Nullable BigDecimal forecast,
+      @Nullable Boolean complete,
       @Nullable Double coverage,
       @Nullable Long withheldAtMost,
       BigDecimal dataShare,
@@ -135,6 +139,7 @@ public record Answer(
           peak,
           predicted,
           mean,
+ complete,
           coverage,
           withheldAtMost,
           dataShare,

@@ -26,6 +26,7 @@ import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceSample;
 import throng.index.places.PresenceSum;
 import throng.index.prediction.Prediction;
+import throng.model.Coverage;
 import throng.model.Durations;
 import throng.model.EpochTotals;
 import throng.protocol.EpochSummary;
@@ -98,7 +99,7 @@ public final class AnswerBuilder {
             summary.epoch(),
             Total.atLeast(sample.entry().present(), own.most()),
             estimate,
-            area.coverage(summary.totals()),
+            area.coverageIn(summary.totals()),
             own.isBlank() ? own.most() : 0);
       }
     }
@@ -166,7 +167,8 @@ public final class AnswerBuilder {
             plan.step() == 0 ? null : series(),
             null,
             List.copyOf(gaps),
-            whole.coverage(),
+whole.complete(window.length()),
+whole.coverage(),
             whole.withheldAtMost(),
             whole.dataShare(window.length()),
             clipped);
@@ -177,12 +179,12 @@ public final class AnswerBuilder {
       long epoch, Counts counts, EpochEstimate estimate, Area area, EpochSummary source) {
     RestShare rest = area.rest(source.totals(), counts, epoch);
     Total total = counts.total(epoch).plus(rest.total());
-    addEpoch(epoch, total, estimate, area.coverage(source.totals()), rest.withheldAtMost());
+    addEpoch(epoch, total, estimate, area.coverageIn(source.totals()), rest.withheldAtMost());
     return total;
   }
 
   private void addEpoch(
-      long epoch, Total total, EpochEstimate estimate, double coverage, long withheld) {
+      long epoch, Total total, EpochEstimate estimate, Coverage coverage, long withheld) {
     skipTo(epoch);
     next = epoch + 1;
     people.see(estimate.present());
@@ -260,7 +262,8 @@ public final class AnswerBuilder {
               step.isEmpty() ? null : Decimals.of(step.peak()),
               end > window.newest() + 1,
               null,
-              step.coverage(),
+step.complete(end - first),
+step.coverage(),
               step.withheldAtMost(),
               step.dataShare(end - first),
               mean.estimate()));

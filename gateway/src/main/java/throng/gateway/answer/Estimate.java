@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The number to use. Nine times in ten the true one is from {@code low} to {@code high}. A count
@@ -18,6 +19,11 @@ public record Estimate(double exactValue, double exactLow, double exactHigh) {
 
   /** Too few were released to say. Partners get it as null too, but CAMARA tells the two apart. */
   public static final Estimate TOO_FEW = new Estimate(-2, -2, -2);
+
+  /** The same value and lower end, with no upper limit. */
+  Estimate unlimited() {
+    return known() ? new Estimate(exactValue, exactLow, Double.POSITIVE_INFINITY) : this;
+  }
 
   public boolean known() {
     return exactValue >= 0;
@@ -35,6 +41,11 @@ public record Estimate(double exactValue, double exactLow, double exactHigh) {
     return Math.round(exactHigh);
   }
 
+  /** Null if there is no upper limit, since any number of phones may be missing. */
+  public @Nullable Long statedHigh() {
+    return Double.isFinite(exactHigh) ? high() : null;
+  }
+
   static final class Writer extends JsonSerializer<Estimate> {
     @Override
     public void serialize(Estimate estimate, JsonGenerator json, SerializerProvider others)
@@ -43,7 +54,7 @@ public record Estimate(double exactValue, double exactLow, double exactHigh) {
         json.writeStartObject();
         json.writeNumberField("value", estimate.value());
         json.writeNumberField("low", estimate.low());
-        json.writeNumberField("high", estimate.high());
+        others.defaultSerializeField("high", estimate.statedHigh(), json);
         json.writeEndObject();
       } else {
         json.writeNull();

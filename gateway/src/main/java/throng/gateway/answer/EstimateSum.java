@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Grounds.Basis;
 import throng.index.counts.Approximation;
 import throng.index.places.PresenceSum;
+import throng.model.Coverage;
 
 /**
  * The mean and the highest of some epochs' estimates. The sums are of integers, so they are the
@@ -20,6 +21,9 @@ final class EstimateSum {
   private long below;
   private long above;
   private long reached;
+
+  /** The epochs that are not complete, and say nothing of how many they lack. */
+  private long unmeasured;
 
   /** The epochs whose numbers may lack anybody, so that only the others bound them. */
   private long unproved;
@@ -47,9 +51,12 @@ final class EstimateSum {
   private double peakOfAll;
 
   /** Takes the area's coverage in that epoch. */
-  void add(EpochEstimate estimate, double coverage) {
+  void add(EpochEstimate estimate, Coverage coverage) {
     Approximation present = estimate.present();
-    double share = Math.min(estimate.proved(), coverage / estimate.grounds().admitted());
+    boolean measured = !coverage.isIncomplete() || coverage.share() > 0;
+    double share =
+        measured ? Math.min(estimate.proved(), coverage.share() / estimate.grounds().admitted()) : 0;
+    unmeasured += measured ? 0 : 1;
     startsInterrupted |= epochs == 0 && estimate.interrupted();
     epochs++;
     if (estimate.own() != null) {
@@ -73,7 +80,7 @@ final class EstimateSum {
         present.value(),
         present.low(),
         present.high(),
-        estimate.proved() == 0 ? 0 : present.high() / share);
+        estimate.proved() == 0 || !measured ? 0 : present.high() / share);
   }
 
   void add(EstimateSum later) {
@@ -84,6 +91,7 @@ final class EstimateSum {
     below += later.below;
     above += later.above;
     reached += later.reached;
+    unmeasured += later.unmeasured;
     unproved += later.unproved;
     waiting += later.waiting;
     endsUnproved = later.epochs == 0 ? endsUnproved : later.endsUnproved;
@@ -103,9 +111,18 @@ final class EstimateSum {
     return startsInterrupted || endsUnproved ? grounds.or(Basis.UNKNOWN) : grounds;
   }
 
-  /** The mean share of the phones that no fault kept out. There must be an epoch. */
+  /**
+   * The mean share of the phones that no fault kept out. An unmeasured epoch is taken to lack as
+   * many as the others have; if there are no others, the range has no top. There must be an epoch.
+   */
   double reached() {
-    return reached / PARTS / epochs;
+    return unmeasured == epochs ? 1 : reached / PARTS / epochs;
+  }
+
+  /** As {@link Grounds#state}, of a number that rests on these epochs. */
+  @Nullable Estimate state(Grounds basis, Approximation number, double min, double max) {
+    Estimate estimate = basis.state(number, min, max);
+    return estimate != null && unmeasured == epochs ? estimate.unlimited() : estimate;
   }
 
   /**
@@ -133,15 +150,14 @@ final class EstimateSum {
 
   @Nullable Estimate statedPeak(double min, double max) {
     Approximation all =
-        peak().holding(Math.max(peakOfAll, (unproved == 0 ? peakHigh : peakHigh / reached())));
-    return epochs == 1 ? statedMean(min, max) : grounds().state(withUnproved(all), min, max);
+        peak().holding(Math.max(peakOfAll, (unproved + unmeasured == 0 ? peakHigh : peakHigh / reached())));
+    return epochs == 1 ? statedMean(min, max) : state(grounds(), withUnproved(all), min, max);
   }
 
   @Nullable Estimate statedMean(double min, double max) {
     Grounds all = grounds();
     boolean blank = own.epochs() == epochs && own.isBlank() && all.basis() == Basis.RELEASED;
     Approximation mean = mean();
-    return (blank ? all.with(Basis.BLANK) : all)
-        .state(mean.ofShare(reached()).holding(mean.high() + (double) waiting / epochs), min, max);
+    return state(blank ? all.with(Basis.BLANK) : all, mean.ofShare(reached()).holding(mean.high() + (double) waiting / epochs), min, max);
   }
 }

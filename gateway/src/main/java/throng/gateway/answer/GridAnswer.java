@@ -18,6 +18,7 @@ import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
+import throng.model.Coverage;
 
 /**
  * A heat map of one epoch, field for field as partners get it.
@@ -31,6 +32,7 @@ public record GridAnswer(
     boolean closed,
     @JsonProperty("as_of") @JsonInclude(Include.NON_NULL) @Nullable Instant asOf,
     boolean predicted,
+    @Nullable Boolean complete,
     @Nullable Double coverage,
     long cell,
     List<BigDecimal> longitudes,
@@ -48,17 +50,17 @@ public record GridAnswer(
 
   /** The answer for an epoch that is a gap. */
   public static GridAnswer ofGap(GridQuestion question, Window window) {
-    return of(question, window, null, null, question.regions() ? List.of() : null);
+    return of(question, window, Coverage.unstated(Double.NaN), null, question.regions() ? List.of() : null);
   }
 
   /** Takes sums that have all their partitions. */
   public static GridAnswer of(Window window, GridSums sums) {
     sums.addRest();
-    double coverage = coverage(sums.question().raster(), sums.source());
+    Coverage coverage = coverage(sums.question().raster(), sums.source());
     return of(
         sums.question(),
         window,
-        Double.isNaN(coverage) ? null : coverage,
+        coverage,
         cells(sums, coverage),
         sums.regions());
   }
@@ -66,7 +68,7 @@ public record GridAnswer(
   private static GridAnswer of(
       GridQuestion question,
       Window window,
-      @Nullable Double coverage,
+      Coverage coverage,
       @Nullable Cells cells,
       @Nullable List<RegionList.Region> regions) {
     ReferenceFrame frame = question.frame();
@@ -77,7 +79,8 @@ public record GridAnswer(
         window.closed(),
         window.closed() ? null : frame.epochs().start(window.newest()),
         !window.closed(),
-        coverage,
+ coverage.complete(),
+ coverage.knownShare(),
         question.cell(),
         edges(raster.columns(), raster::longitude),
         edges(raster.rows(), raster::latitude),
@@ -86,9 +89,9 @@ public record GridAnswer(
   }
 
   /** That of the whole view. */
-  private static double coverage(Raster raster, EpochSnapshot snapshot) {
+  private static Coverage coverage(Raster raster, EpochSnapshot snapshot) {
     if (snapshot.summary().districts() == 0) {
-      return snapshot.summary().coverage();
+      return snapshot.summary().totals().overall();
     }
     Envelope view =
         new Envelope(
@@ -96,14 +99,14 @@ public record GridAnswer(
             raster.longitude(raster.columns()),
             raster.latitude(0),
             raster.latitude(raster.rows()));
-    return Area.ofView(snapshot.frame(), view).coverage(snapshot.summary().totals());
+    return Area.ofView(snapshot.frame(), view).coverageIn(snapshot.summary().totals());
   }
 
   private static List<BigDecimal> edges(int cells, IntToDoubleFunction edge) {
     return IntStream.rangeClosed(0, cells).mapToDouble(edge).mapToObj(Decimals::degrees).toList();
   }
 
-  private static Cells cells(GridSums sums, double coverage) {
+  private static Cells cells(GridSums sums, Coverage coverage) {
     HeatMap map = sums.at(sums.epoch());
     Raster raster = map.raster();
 

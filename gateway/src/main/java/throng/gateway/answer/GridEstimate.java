@@ -14,6 +14,7 @@ import throng.index.prediction.Forecast;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
 import throng.index.prediction.StraightLines;
+import throng.model.Coverage;
 import throng.model.EpochTotals;
 
 /**
@@ -28,7 +29,7 @@ public record GridEstimate(
    *
    * @param coverage that of the whole view
    */
-  static @Nullable GridEstimate of(GridSums sums, double coverage) {
+  static @Nullable GridEstimate of(GridSums sums, Coverage coverage) {
     EpochSnapshot source = sums.source();
     if (!(source.summary().totals() instanceof EpochTotals.V2 totals)) {
       return null;
@@ -88,7 +89,10 @@ public record GridEstimate(
     List<List<@Nullable BigDecimal>> rows = new ArrayList<>();
     for (List<Estimate> row : Lists.partition(cells, raster.columns())) {
       List<@Nullable BigDecimal> numbers = new ArrayList<>(row.size());
-      row.forEach(cell -> numbers.add(cell.known() ? Decimals.of(part.applyAsDouble(cell)) : null));
+      for (Estimate cell : row) {
+        double number = part.applyAsDouble(cell);
+        numbers.add(cell.known() && Double.isFinite(number) ? Decimals.of(number) : null);
+      }
       rows.add(numbers);
     }
     return rows;

@@ -3,6 +3,7 @@ package throng.gateway.answer;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Total;
+import throng.model.Coverage;
 
 /**
  * The sums and extremes of some epochs, which are added in order of time. A step of a series and a
@@ -16,12 +17,12 @@ final class PartialSum {
   private long peakEpoch;
   private long peakMin;
   private long peakMax;
-  private double coverage = 1;
+  private Coverage coverage = Coverage.COMPLETE;
   private long withheld;
 
   /** Adds an epoch that is not a gap. */
   void add(
-      long epoch, Total numbers, EpochEstimate estimate, double itsCoverage, long itsWithheld) {
+      long epoch, Total numbers, EpochEstimate estimate, Coverage itsCoverage, long itsWithheld) {
     total = total.plus(numbers);
     present++;
     estimates.add(estimate, itsCoverage);
@@ -37,14 +38,14 @@ final class PartialSum {
   }
 
   private void addExtremes(
-      double count, long at, long min, long max, double covered, long mostWithheld) {
+      double count, long at, long min, long max, Coverage covered, long mostWithheld) {
     if (count > peak) {
       peak = count;
       peakEpoch = at;
     }
     peakMin = Math.max(peakMin, min);
     peakMax = Math.max(peakMax, max);
-    coverage = Math.min(coverage, covered);
+    coverage = coverage.and(covered);
     withheld = Math.max(withheld, mostWithheld);
   }
 
@@ -93,7 +94,12 @@ final class PartialSum {
 
   /** Null if that of any epoch is unknown. */
   @Nullable Double coverage() {
-    return isEmpty() || Double.isNaN(coverage) ? null : coverage;
+    return isEmpty() ? null : coverage.knownShare();
+  }
+
+  /** Of a window of so many epochs. Nobody knows who was there in a gap, so that is never true. */
+  @Nullable Boolean complete(long epochs) {
+    return present == epochs || coverage.isIncomplete() ? coverage.complete() : null;
   }
 
   @Nullable Long withheldAtMost() {

@@ -21,6 +21,7 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
   private static final SerializableString PEAK = new SerializedString("peak");
   private static final SerializableString PREDICTED = new SerializedString("predicted");
   private static final SerializableString FORECAST = new SerializedString("forecast");
+  private static final SerializableString COMPLETE = new SerializedString("complete");
   private static final SerializableString COVERAGE = new SerializedString("coverage");
   private static final SerializableString WITHHELD = new SerializedString("withheld_at_most");
   private static final SerializableString DATA_SHARE = new SerializedString("data_share");
@@ -41,6 +42,8 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
     if (point.forecast() != null) {
       write(json, FORECAST, point.forecast());
     }
+    json.writeFieldName(COMPLETE);
+    others.defaultSerializeValue(point.complete(), json);
     json.writeFieldName(COVERAGE);
     others.defaultSerializeValue(point.coverage(), json);
     json.writeFieldName(WITHHELD);

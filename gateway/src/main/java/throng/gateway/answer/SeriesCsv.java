@@ -17,7 +17,7 @@ public final class SeriesCsv {
     StringBuilder csv =
         new StringBuilder(
             "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,"
-                + "estimate,low,high\r\n");
+                + "estimate,low,high,complete\r\n");
     for (Answer.Point point : requireNonNull(answer.series())) {
       Estimate estimate = requireNonNullElse(point.estimate(), Estimate.UNKNOWN);
       ROW.appendTo(
@@ -32,7 +32,8 @@ public final class SeriesCsv {
               point.coverage(),
               point.withheldAtMost(),
               point.dataShare().toPlainString(),
-              estimate.known() ? ROW.join(estimate.value(), estimate.low(), estimate.high()) : ",,")
+              estimate.known() ? ROW.join(estimate.value(), estimate.low(), estimate.statedHigh()) : ",,",
+point.complete())
           .append("\r\n");
     }
     return csv.toString().getBytes(UTF_8);

@@ -1,4 +1,5 @@
 // People present over time, with their range. What is not known is shaded, and has no line.
+// What is not complete is shaded too.
 
 import {
   best,
@@ -6,6 +7,7 @@ import {
   clock,
   during,
   inPlaceOf,
+  isShort,
   range,
   shortClock,
   WITHHELD,
@@ -37,8 +39,8 @@ function describe(point, epochMillis) {
   return `${when}: ${whole(best(point))} (${range(point)})${caveat(point)}`;
 }
 
-function caveat({ data_share, coverage }) {
-  return (data_share < 1 ? ", partly a gap" : "") + (coverage < 1 ? ", may be short" : "");
+function caveat(point) {
+  return (point.data_share < 1 ? ", partly a gap" : "") + (isShort(point) ? ", not complete" : "");
 }
 
 function options(hooks) {
@@ -108,11 +110,12 @@ export class Chart {
     this.#gaps = [past, future]
       .flatMap((answer) => answer?.gaps ?? [])
       .map((gap) => ({ from: Date.parse(gap.from), to: Date.parse(gap.to) }))
-      .concat(this.#points.filter((point) => point.words && point.words !== WITHHELD));
+      .concat(this.#points.filter((point) => point.words && point.words !== WITHHELD))
+      .concat(this.#points.filter((point) => !point.words && isShort(point)));
     const column = (value) => this.#points.map((point) => (point.words ? null : value(point)));
     this.#plot.setData([
       this.#points.map((point) => point.from),
-      column((point) => point.estimate?.high ?? point.max),
+      column((point) => (point.estimate ? point.estimate.high : point.max)),
       column((point) => point.estimate?.low ?? point.min),
       column((point) => (point.predicted ? null : best(point))),
       column((point) => (point.predicted ? point.count : null)),

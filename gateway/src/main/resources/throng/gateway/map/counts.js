@@ -8,12 +8,13 @@ import {
   during,
   element,
   inPlaceOf,
+  isShort,
   isUnknown,
-  partialCoverage,
   range,
   UNKNOWN_COVERAGE,
   WITHHELD,
   whole,
+  whyShort,
 } from "./format.js";
 import { Refresher } from "./refresher.js";
 
@@ -58,9 +59,9 @@ function peakOf(answer, k) {
 }
 
 function details(answer, k) {
-  const { people, peak, forecast, series, withheld_at_most, gaps, coverage, clipped } = answer;
+  const { people, peak, forecast, series, withheld_at_most, gaps, clipped } = answer;
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
-  if (isUnknown(people.count, coverage)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
+  if (isUnknown(answer)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
   const words = inPlaceOf(people, answer, k);
   return [
     !words && certainty(people),
@@ -72,7 +73,7 @@ function details(answer, k) {
     withheld_at_most > 0 && `Up to ${whole(withheld_at_most)} may be withheld for privacy.`,
     words === WITHHELD && WHY_WITHHELD,
     gaps.length > 0 && "Part of this time has no data.",
-    coverage < 1 && partialCoverage(coverage),
+    isShort(answer) && whyShort(answer),
     clipped && "The part outside the service area is not counted.",
   ].filter(Boolean);
 }

@@ -30,10 +30,11 @@ const bounds = ({ min, max }) => `${whole(Math.floor(min))} to ${whole(Math.ceil
 export const best = ({ estimate, count }) => estimate?.value ?? count;
 
 /** The estimate's range, or else the count's bounds. */
-export const range = (figure) =>
-  figure.estimate
-    ? `${whole(figure.estimate.low)} to ${whole(figure.estimate.high)}`
-    : bounds(figure);
+export function range(figure) {
+  if (!figure.estimate) return bounds(figure);
+  const { low, high } = figure.estimate;
+  return high === null ? `${whole(low)} or more` : `${whole(low)} to ${whole(high)}`;
+}
 
 export const WITHHELD = "Withheld";
 
@@ -43,10 +44,10 @@ export const WITHHELD = "Withheld";
  * if nobody is surely there and more may be held back than shown.
  */
 export function inPlaceOf({ estimate, count, min }, about, k) {
-  if (count === null || about.coverage === null) return "No data";
+  if (count === null || isUnknown(about)) return "No data";
   if (estimate === null) {
     const few = min < k && count < k + about.withheld_at_most;
-    return few && about.coverage > 0 ? WITHHELD : "No estimate";
+    return few && about.coverage > 0 && about.complete !== false ? WITHHELD : "No estimate";
   }
   return !estimate && min === 0 && count < about.withheld_at_most ? WITHHELD : null;
 }
@@ -57,10 +58,15 @@ export function during({ from, to }) {
   return `${name(from)} to ${name(to)}`;
 }
 
-/** Whether there are counts, but nobody can tell how many phones they lack. */
-export const isUnknown = (count, coverage) => count !== null && coverage === null;
+/** Whether there is no coverage, and no word on whether the count is complete. */
+export const isUnknown = ({ complete, coverage }) => coverage === null && complete !== false;
+
+/** Whether phones may be missing. */
+export const isShort = ({ complete, coverage }) => complete === false || coverage < 1;
 
 export const UNKNOWN_COVERAGE = "After a fault, nobody can tell how many phones were left out.";
 
-export const partialCoverage = (coverage) =>
-  `Coverage fell to ${Math.floor(coverage * 100)}%: some reports may have been lost.`;
+export const whyShort = ({ coverage }) =>
+  coverage === null
+    ? "Not complete: nobody can tell how many phones are missing."
+    : `Not complete: about ${Math.floor(coverage * 100)}% of the phones were counted.`;

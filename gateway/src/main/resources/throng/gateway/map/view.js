@@ -1,6 +1,6 @@
 // The map, and the question to /v1/grid that fills what is in view.
 
-import { byId, clock, partialCoverage, UNKNOWN_COVERAGE } from "./format.js";
+import { byId, clock, isShort, isUnknown, UNKNOWN_COVERAGE, whyShort } from "./format.js";
 import { HeatLayer, ring, shapes } from "./heat.js";
 import * as L from "./lib/leaflet.js";
 import { Refresher } from "./refresher.js";
@@ -87,7 +87,7 @@ export class MapView extends Refresher {
 
   /** The service area is grey wherever there is no data, so that it can't be read as empty. */
   #show(grid, problem) {
-    const known = grid?.coverage === null ? null : grid;
+    const known = grid && isUnknown(grid) ? null : grid;
     this.#heat.show(known);
     this.#regions.show(known?.cells && known.regions);
     this.#ground.setLatLngs(known?.cells ? ring(this.#served(extent(known))) : []);
@@ -117,10 +117,10 @@ function extent({ longitudes, latitudes }) {
 
 function noteOn(grid) {
   if (!grid.cells) return `No data for ${clock(grid.time)}. This is a gap, not an empty city.`;
-  if (grid.coverage === null) return `No data for ${clock(grid.time)}. ${UNKNOWN_COVERAGE}`;
+  if (isUnknown(grid)) return `No data for ${clock(grid.time)}. ${UNKNOWN_COVERAGE}`;
   const notes = [
     grid.predicted && `Predicted from ${clock(grid.as_of)}, as if everyone goes straight on.`,
-    grid.coverage < 1 && partialCoverage(grid.coverage),
+    isShort(grid) && whyShort(grid),
   ];
   return notes.filter(Boolean).join(" ");
 }

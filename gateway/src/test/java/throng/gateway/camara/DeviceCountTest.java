@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster;
+import throng.model.Completeness;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
@@ -65,6 +66,17 @@ class DeviceCountTest extends OperationTest {
 
   private void assertNoCount(String body, String status) {
     assertThat(answer(body)).hasToString("{\"status\":\"" + status + "\"}");
+  }
+
+  @Test
+  void aCountThatIsNotCompleteIsNotGivenHoweverFewAreMissing() {
+    cluster.publisher.completeness = Completeness.COMPLETE;
+    cluster.publisher.publish(cluster.publisher.newest() + 1);
+    assertCounts(valid(""), "SUPPORTED_AREA", in(GatewayCluster.polygon(SQUARE)));
+
+    cluster.publisher.completeness = Completeness.everywhere(Completeness.State.SHORT);
+    cluster.publisher.publish(cluster.publisher.newest() + 1);
+    assertNoCount(valid(""), "TIME_INTERVAL_NO_DATA_FOUND");
   }
 
   @Test
