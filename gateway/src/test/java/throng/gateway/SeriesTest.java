@@ -56,7 +56,6 @@ class SeriesTest {
           "forecast",
           "/forecast/mean",
           "coverage",
-          "complete",
           "/coverage",
           "withheld_at_most",
           "/withheld_at_most",
@@ -155,6 +154,7 @@ class SeriesTest {
   private static JsonNode asPoint(JsonNode answer) {
     ObjectNode point = Json.MAPPER.createObjectNode();
     point.put("predicted", !answer.get("closed").booleanValue());
+    point.set("complete", answer.get("complete"));
     ALONE.forEach(
         (field, path) -> {
           if (!answer.at(path).isMissingNode()) {
