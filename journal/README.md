@@ -21,6 +21,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Strict CSV](strict-csv.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knows what it lacks](coverage.md)
+- [What a feed declares, and how](declarations.md)
 - [What a proxy spends its time on](proxy-cost.md)
 - [Why 100 million phones lost half an epoch](large-epochs.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)
