@@ -228,8 +228,7 @@ final class PartAccounts {
     if (grid == null) {
       grid = parameters.grid(rules);
     }
-    int tile =
-        grid.nearestTileTo(longitude, latitude);
+    int tile = grid.nearestTileTo(longitude, latitude);
     TileRows rows = entry.tiles.get(grid.globalTile(tile));
     if (rows == null) {
       if (entry.tiles.size() == Account.MAX_TILES) {

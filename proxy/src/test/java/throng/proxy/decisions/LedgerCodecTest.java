@@ -1,6 +1,5 @@
 package throng.proxy.decisions;
 
-import throng.proxy.sources.SourceMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -20,6 +19,7 @@ import throng.model.ManifestId;
 import throng.model.Rules;
 import throng.proxy.decisions.LedgerEntry.Change;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.sources.SourceMemory;
 
 class LedgerCodecTest {
   private static final Catalog CATALOG =

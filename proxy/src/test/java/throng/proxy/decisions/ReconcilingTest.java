@@ -1,6 +1,5 @@
 package throng.proxy.decisions;
 
-import throng.proxy.sources.SourceMemory;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +38,7 @@ import throng.proxy.ProxyCluster;
 import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.ProxyService;
 import throng.proxy.publishing.LedgerReconciler;
+import throng.proxy.sources.SourceMemory;
 import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.VersionOne;

@@ -18,8 +18,8 @@ import throng.model.Place;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
 import throng.proxy.places.PlaceIndex;
-import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.ProxyProtocol.Terms;
+import throng.proxy.wire.SourceCount;
 
 /** What a scan remembers of one phone, whose source is failing. */
 class SilentPhonesTest {
@@ -109,6 +109,7 @@ class SilentPhonesTest {
             .scan(context, List.of(new EpochScanner.Input(SHARD, table, parcels)), false);
     table = output.shards().get(0).table();
     return new Found(
-        output.shards().get(0).phones(), SourceCount.sum(SOURCE, output.sources()).absent().total());
+        output.shards().get(0).phones(),
+        SourceCount.sum(SOURCE, output.sources()).absent().total());
   }
 }

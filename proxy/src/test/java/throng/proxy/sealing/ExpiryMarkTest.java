@@ -10,7 +10,6 @@ import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
-import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Parameters;
@@ -88,8 +87,7 @@ class ExpiryMarkTest {
         new Catalog(1, List.of(), List.of(), List.of(), List.of(), List.of(), changes);
     for (long epoch = first; epoch < end; epoch++) {
       EpochDraft draft = new EpochDraft(epoch, Shedding.ALL, parameters, catalog, state);
-      Manifest manifest =
-          draft.manifest(Map.of(), EpochTotals.V2.ofGap(draft.rules()));
+      Manifest manifest = draft.manifest(Map.of(), EpochTotals.V2.ofGap(draft.rules()));
       state = new LedgerState(null, manifest, List.of(), List.of(), false);
     }
     return state.last().expiredBefore();

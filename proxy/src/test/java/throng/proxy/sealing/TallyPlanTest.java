@@ -1,6 +1,5 @@
 package throng.proxy.sealing;
 
-import throng.proxy.wire.SourceNews;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -22,6 +21,7 @@ import throng.proxy.decisions.LedgerState;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Inventory;
+import throng.proxy.wire.SourceNews;
 
 class TallyPlanTest {
   private static final long EPOCH = 7;
@@ -55,7 +55,18 @@ class TallyPlanTest {
     long[] none = new long[Shards.COUNT];
     Inventory held =
         new Inventory(
-            EPOCH, none, rows, none, 1, List.of(), 0, 0, false, false, Map.of(), new SourceNews(List.of(), List.of(), List.of()));
+            EPOCH,
+            none,
+            rows,
+            none,
+            1,
+            List.of(),
+            0,
+            0,
+            false,
+            false,
+            Map.of(),
+            new SourceNews(List.of(), List.of(), List.of()));
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.WALL);
     Catalog catalog = new Catalog(1, PROXIES, List.of(), List.of(), List.of());
     EpochDraft draft =
