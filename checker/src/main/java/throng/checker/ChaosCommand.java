@@ -103,6 +103,11 @@ public final class ChaosCommand implements Callable<Integer> {
   private boolean withinBudget;
 
   @Option(
+      names = "--no-unruly-feeds",
+      description = "Leave out the feeds that misbehave, so that the whole area can be complete.")
+  private boolean noUnrulyFeeds;
+
+  @Option(
       names = "--old-hours",
       paramLabel = "N",
       description =
@@ -174,7 +179,10 @@ public final class ChaosCommand implements Callable<Integer> {
     if (safetyOnly) {
       throw new IllegalArgumentException("--safety-only goes with --dir");
     }
-    Set<FaultKind> kinds = Objects.requireNonNullElse(faults, size.faults);
+    Set<FaultKind> kinds = EnumSet.copyOf(Objects.requireNonNullElse(faults, size.faults));
+    if (noUnrulyFeeds && kinds.remove(FaultKind.OVERLOAD) && faults != null) {
+      throw new IllegalArgumentException("the fault overload needs the unruly feeds");
+    }
     int servers =
         kinds.contains(FaultKind.SITE)
             ? Math.max(size.storage, ChaosRun.FEWEST_SERVERS_IN_SITES)
@@ -249,7 +257,8 @@ public final class ChaosCommand implements Callable<Integer> {
         carried,
         Objects.requireNonNullElse(duration, size.duration),
         Objects.requireNonNullElse(
-            freshWithin, FRESH_AFTER_EPOCH.plusMillis(parameters.epochMillis())));
+            freshWithin, FRESH_AFTER_EPOCH.plusMillis(parameters.epochMillis())),
+        !noUnrulyFeeds);
   }
 
   private Path newFolder() throws IOException {

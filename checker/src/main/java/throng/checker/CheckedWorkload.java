@@ -32,9 +32,13 @@ import throng.checker.load.Population;
 import throng.checker.load.Questions;
 import throng.checker.load.ReportSender;
 import throng.checker.load.Traffic;
+import throng.checker.load.UnrulyCorner;
 import throng.checker.promise.CarryModel;
+import throng.checker.promise.CompletenessCheck;
+import throng.checker.promise.CompletenessCheck.Area;
+import throng.checker.promise.CompletenessCheck.Ground;
 import throng.checker.promise.CountCheck;
-import throng.checker.promise.CoverageCheck;
+import throng.checker.promise.CountedCheck;
 import throng.checker.promise.Findings;
 import throng.checker.promise.LeakCheck;
 import throng.checker.promise.PatchCheck;
@@ -42,9 +46,11 @@ import throng.checker.promise.Promise;
 import throng.checker.promise.ReportCheck;
 import throng.checker.promise.RouteCheck;
 import throng.checker.promise.ServiceCheck;
+import throng.checker.scan.ScanArea;
 import throng.checker.scan.StoredObjects;
 import throng.client.wire.Shedding;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.SourceAdmin;
 import throng.cluster.export.StoredEpochs;
 import throng.cluster.folder.Addresses;
 import throng.cluster.partner.GatewayClient;
@@ -63,7 +69,7 @@ import throng.protocol.BlockReader.StoredEpoch;
  */
 final class CheckedWorkload implements Closeable, LoadControl {
   /** Epochs that are sent before anything is demanded, while the JVMs warm up. */
-  private static final int WARM_UP_EPOCHS = CoverageCheck.WARM_UP_EPOCHS;
+  private static final int WARM_UP_EPOCHS = CountedCheck.WARM_UP_EPOCHS;
 
   private static final long TIME_TO_START_MILLIS = 120_000;
   private static final long POLL_MILLIS = 100;
@@ -79,6 +85,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
   private final Log<Exchange> exchanges;
   private final List<PhoneLoad> feeds = new ArrayList<>();
   private final PhoneLoad western;
+  private final UnrulyCorner corner;
   private final long[] hashes;
   private final Catalog catalog;
   private final Questions questions;
@@ -119,17 +126,28 @@ final class CheckedWorkload implements Closeable, LoadControl {
       connect(feed, access.feeds().apply(TestBed.FEED));
     }
     western = connect(population.westernFeed(), access.feeds().apply(TestBed.WESTERN_FEED));
-    connect(population.unrulyFeed(), access.feeds().apply(TestBed.UNRULY_FEED));
-    Path json = access.feeds().apply(TestBed.FEED);
-    carry(
-        population.jsonFeed(),
-        listener -> new JsonReportSender(json, catalog.nodes(Role.PROXY), epochs, listener));
+    corner = UnrulyCorner.of(parameters);
+    if (plan.unruly()) {
+      connectUnrulyFeeds(access);
+    }
     Map<String, GatewayClient> gateways = new LinkedHashMap<>();
     for (Node gateway : catalog.nodes(Role.GATEWAY)) {
       gateways.put(gateway.name(), access.partners().apply(Addresses.url(gateway)));
     }
     questions = new Questions(plan.seed(), parameters, catalog.places(), population, clock.now());
+    questions.alsoAsk(corner.south());
     partnerLoad = new PartnerLoad(plan.seed(), gateways, questions, epochs, clock, exchanges);
+  }
+
+  private void connectUnrulyFeeds(Access access) throws IOException {
+    for (String name : List.of(population.unrulyFeed().getKey().source(), FeedSpec.JSON)) {
+      new SourceAdmin(admin).set(name, source -> source.withArea(corner.declared()));
+    }
+    connect(population.unrulyFeed(), access.feeds().apply(TestBed.UNRULY_FEED));
+    Path json = access.feeds().apply(TestBed.FEED);
+    carry(
+        population.jsonFeed(),
+        listener -> new JsonReportSender(json, catalog.nodes(Role.PROXY), epochs, listener));
   }
 
   private PhoneLoad connect(Map.Entry<FeedSpec, Traffic> feed, Path folder) throws IOException {
@@ -239,9 +257,8 @@ final class CheckedWorkload implements Closeable, LoadControl {
     counts.check(asked);
     counts.checkPlaces(usedBefore);
     new RouteCheck(history, findings).check(asked);
-    CoverageCheck coverage = new CoverageCheck(history, phones, times, findings);
-    coverage.check(questions.areas(), reports.troubledEpochs());
-    coverage.checkCounted(population, reports.epochs().last());
+    new CompletenessCheck(history, reports, phones, times, findings).check(areas());
+    new CountedCheck(history, times, findings).check(phones, population, reports.epochs().last());
     List<TimeInterval> unpromised = new ArrayList<>(times.beyondBudget());
     unpromised.add(
         new TimeInterval(Long.MIN_VALUE, epochs.startMillis(firstEpoch + WARM_UP_EPOCHS) - 1));
@@ -251,6 +268,31 @@ final class CheckedWorkload implements Closeable, LoadControl {
         service.checkVerdicts(reports, epoch -> !history.isStored(epoch));
     service.checkAnswers(asked, askingSinceMillis);
     return acknowledged;
+  }
+
+  private List<Area> areas() {
+    List<Area> areas = new ArrayList<>();
+    questions.areas().forEach((name, shape) -> areas.add(new Area(name, shape, ground(shape))));
+    return areas;
+  }
+
+  private Ground ground(ScanArea area) {
+    if (!catalog.sources().isEmpty()) {
+      return Ground.UNKNOWN;
+    }
+    if (plan.unruly() && area.meets(corner.tile())) {
+      return Ground.UNDECLARED;
+    }
+    return area.holds(parameters.bounds()) ? Ground.CLEAN_WHOLE : Ground.CLEAN;
+  }
+
+  /** Ends the sources that the run added, which a cluster that goes on would else wait for. */
+  void retireSources() throws IOException {
+    for (String name : feeds.stream().map(feed -> feed.lane().source()).distinct().toList()) {
+      if (catalog.source(name).isEmpty() && admin.catalog().source(name).isPresent()) {
+        new SourceAdmin(admin).retire(name);
+      }
+    }
   }
 
   private CarryModel.Shed shed() {

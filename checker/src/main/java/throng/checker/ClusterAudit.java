@@ -70,6 +70,7 @@ final class ClusterAudit implements Closeable {
       progress.accept("faults must be over");
       awaitCopies(firstEpoch, parameters().epochs().at(healed) + 1);
       workload.stop();
+      workload.retireSources();
       FaultTimes times = new FaultTimes();
       times.all().add(TimeInterval.ALWAYS);
       if (safetyOnly) {

@@ -7,6 +7,23 @@ import throng.city.Scenario;
  * The load of one run, and the freshness that it demands.
  *
  * @param freshWithin the longest from sending a report to counting it
+ * @param unruly whether it has the two feeds that misbehave. They are never complete, so neither is
+ *     the whole service area.
  */
 public record LoadPlan(
-    long seed, Scenario scenario, int phones, Duration duration, Duration freshWithin) {}
+    long seed,
+    Scenario scenario,
+    int phones,
+    Duration duration,
+    Duration freshWithin,
+    boolean unruly) {
+  /** A load with every feed. */
+  public LoadPlan(
+      long seed, Scenario scenario, int phones, Duration duration, Duration freshWithin) {
+    this(seed, scenario, phones, duration, freshWithin, true);
+  }
+
+  public LoadPlan withoutUnrulyFeeds() {
+    return new LoadPlan(seed, scenario, phones, duration, freshWithin, false);
+  }
+}

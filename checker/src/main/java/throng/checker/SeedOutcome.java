@@ -28,6 +28,8 @@ public record SeedOutcome(
           "repeated closed answers", "closed_answers_repeated",
           "the share of reports that is acknowledged", "reports_due_within_budget",
           "the share of phones that is counted", "phones_on_within_budget",
+          "a complete count", "complete_checked_true",
+          "a short count", "short_counts_checked",
           "coverage under 1", "coverages_checked_under_1",
           "named places' numbers", "place_numbers_checked");
 

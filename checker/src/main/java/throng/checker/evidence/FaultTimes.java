@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param all every round, from its start to the recovery
  * @param beyondBudget when neither speed nor service is
- * @param inForce those times, each up to when its faults were healed and every node was ready again
+ * @param inForce those of them that harmed servers or links, each up to when its faults were healed
+ *     and every node was ready again
  * @param carryAtRisk those of them that were not just a feed's, when the proxies may forget phones
  * @param lossless when not one report may be lost
  * @param ledgerLost when every proxy was dead, and lost its disk

@@ -4,15 +4,12 @@ import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import throng.city.RoughPhones;
-import throng.client.Verdict;
 import throng.model.Epochs;
 
 /** Every report of a run and its verdict, as a folder of {@link ReportSheet}s. */
@@ -62,27 +59,14 @@ public final class Reports {
         .toList();
   }
 
-  /** The epochs in which some feed did not get through what it was given in them. */
-  public Set<Long> troubledEpochs() {
-    Set<Long> troubled = new HashSet<>();
-    forEach(
-        (sheet, phone) -> {
-          long due = epochs.at(Math.max(sheet.sentMillis(phone), sheet.timeMillis(phone)));
-          long waits = sheet.lane().name().equals(FeedSpec.JSON) ? 1 : 0;
-          Verdict verdict = sheet.verdict(phone);
-          if (verdict == null
-              || verdict == Verdict.UNKNOWN
-              || verdict == Verdict.UNAVAILABLE
-              || sheet.epoch(phone) > due + waits) {
-            troubled.add(due);
-          }
-        });
-    return troubled;
+  /** Every sheet, tick by tick. */
+  public Iterable<ReportSheet> sheets() {
+    return Iterables.concat(sheets.values());
   }
 
   /** Visits every row that was sent, tick by tick. */
   public void forEach(Visitor visitor) {
-    for (ReportSheet sheet : Iterables.concat(sheets.values())) {
+    for (ReportSheet sheet : sheets()) {
       for (int phone = sheet.lane().firstPhone(); phone < sheet.lane().endPhone(); phone++) {
         if (sheet.sent(phone)) {
           visitor.visit(sheet, phone);

@@ -78,6 +78,9 @@ public final class Nemesis {
         clock.sleep(POLL_MILLIS);
         continue;
       }
+      if (round.needsCompleteSources()) {
+        awaitCarry(firstEpoch);
+      }
       long started = clock.now();
       readySince = Long.MAX_VALUE;
       try {
@@ -95,7 +98,9 @@ public final class Nemesis {
       if (!round.withinBudget()) {
         TimeInterval excused = new TimeInterval(started, clock.now() + epochs.lengthMillis());
         times.beyondBudget().add(excused);
-        times.inForce().add(new TimeInterval(started, Math.min(readySince, clock.now())));
+        if (!round.upstream()) {
+          times.inForce().add(new TimeInterval(started, Math.min(readySince, clock.now())));
+        }
         if (round.risksCarry()) {
           times.carryAtRisk().add(excused);
         }

@@ -32,6 +32,17 @@ record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
         || count(Victim.TWO_PROXIES, Victim.PROXIES, Victim.EVERYONE) > 0;
   }
 
+  /** Whether it keeps reports from a feed, and harms no server or link. */
+  boolean upstream() {
+    return blows.stream()
+        .allMatch(b -> b.kind == FaultKind.CLOSED_FEED || b.kind == FaultKind.DEAD_PRODUCER);
+  }
+
+  /** Whether it changes feeds that must stay complete, and so must be complete before it. */
+  boolean needsCompleteSources() {
+    return count(Victim.HEALTHY_FEEDS) > 0;
+  }
+
   /** Whether not one report may be lost. */
   boolean lossless() {
     return blows.stream().anyMatch(blow -> blow.kind.inTurn() || LOSSLESS.contains(blow.kind))

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.ReportSheet;
 import throng.client.Feed;
+import throng.client.FeedSource;
 
 /** Sends reports through the feed library. */
 public final class FeedReportSender implements ReportSender {
@@ -17,10 +18,17 @@ public final class FeedReportSender implements ReportSender {
       throws IOException {
     feed =
         Feed.connect(
-            folder, (tag, epoch, verdict, sent, answered) -> listener.hear(tag, epoch, verdict));
+            folder,
+            source(lane),
+            (tag, epoch, verdict, sent, answered) -> listener.hear(tag, epoch, verdict));
     ids = hashes;
     IntStream.range(lane.firstPhone(), lane.endPhone())
         .forEach(phone -> ids[phone] = feed.phone(FeedSpec.PHONE_PREFIX + phone));
+  }
+
+  private static FeedSource source(FeedSpec lane) {
+    FeedSource source = FeedSource.named(lane.source());
+    return lane.parts() == 0 ? source : source.part(lane.part(), lane.parts());
   }
 
   @Override

@@ -24,7 +24,10 @@ import throng.model.Json;
 import throng.model.Node;
 import throng.net.tls.Credentials;
 
-/** Sends reports by {@code POST /v1/reports}, about twice an epoch, to the proxies in turn. */
+/**
+ * Sends reports by {@code POST /v1/reports}, about twice an epoch, to the proxies in turn. It never
+ * resends, and does not say how many rows it received.
+ */
 public final class JsonReportSender implements ReportSender {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int OK = 200;
@@ -75,7 +78,9 @@ public final class JsonReportSender implements ReportSender {
     HttpRequest request =
         HttpRequest.newBuilder(url)
             .timeout(TIMEOUT)
-            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(Map.of("reports", rows))))
+            .POST(
+                HttpRequest.BodyPublishers.ofByteArray(
+                    Json.write(Map.of("source", FeedSpec.JSON, "reports", rows))))
             .build();
     requests.add(
         http.sendAsync(request, HttpResponse.BodyHandlers.ofString())

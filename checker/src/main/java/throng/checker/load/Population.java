@@ -31,7 +31,7 @@ import throng.model.Parameters;
  * has a feed of its own, so that a dead feed costs each area another share.
  */
 public final class Population {
-  private static final String MAIN = "feed";
+  private static final String MAIN = "main-feed";
   private static final int PHONES_PER_FEED = 1_000_000;
 
   /** Of the first so many phones, one in three is in each crowd. */

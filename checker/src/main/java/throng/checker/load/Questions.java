@@ -66,6 +66,11 @@ public final class Questions {
     probe = circle(somebody(now), 100);
   }
 
+  /** Adds to the areas that are asked about. Call it before the first question. */
+  public void alsoAsk(Bounds box) {
+    subjects.add(polygon(List.of(box(box.west(), box.south(), box.east(), box.north()))));
+  }
+
   /** The areas that are asked about by their descriptions. */
   public Map<String, ScanArea> areas() {
     Map<String, ScanArea> areas = new LinkedHashMap<>();

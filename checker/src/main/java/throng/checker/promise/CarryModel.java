@@ -1,7 +1,9 @@
 package throng.checker.promise;
 
+import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -96,6 +98,13 @@ public final class CarryModel {
     Epochs epochs = parameters.epochs();
     return Math.min(
         epochs.startMillis(epoch), epochs.referenceMillis(epoch) - parameters.carryMillis());
+  }
+
+  /** The carry in epochs, rounded up. */
+  static int carryEpochs(Parameters parameters) {
+    long epochs =
+        LongMath.divide(parameters.carryMillis(), parameters.epochMillis(), RoundingMode.UP);
+    return Math.toIntExact(Math.max(1, epochs));
   }
 
   /** The phones of every epoch of the run, and at least up to this one. */

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * The broken promises of a run, and figures that show how much was checked. Safe for many threads.
@@ -21,10 +22,19 @@ public final class Findings {
   private final Map<String, Long> figures = new TreeMap<>();
 
   @FormatMethod
-  public synchronized void add(Promise promise, String format, Object... arguments) {
+  public void add(Promise promise, String format, Object... arguments) {
+    note(promise, format, () -> String.format(format, arguments));
+  }
+
+  /** As {@link #add}, for findings whose kinds are not told apart by a format. */
+  void addOfKind(Promise promise, String kind, String detail) {
+    note(promise, kind, () -> kind + ", " + detail);
+  }
+
+  private synchronized void note(Promise promise, String kind, Supplier<String> text) {
     broken.merge(promise, 1L, Long::sum);
-    if (kinds.add(promise + format, 1) < EXAMPLES_OF_A_KIND) {
-      examples.add(promise + ": " + String.format(format, arguments));
+    if (kinds.add(promise + kind, 1) < EXAMPLES_OF_A_KIND) {
+      examples.add(promise + ": " + text.get());
     }
   }
 

@@ -24,6 +24,7 @@ final class AreaTiles {
   /** How far noise may put a patch's loss off, at the default holdback. */
   private static final int PATCH_NOISE = 45;
 
+  private static final double MOST_DOUBT = 0.01;
   private static final double SHARE_STEPS = 0x1p32;
 
   private final Frame frame;
@@ -97,8 +98,15 @@ final class AreaTiles {
   }
 
   ScanCoverage coverage(EpochTotals totals) {
+    return totals
+        .completeness()
+        .map(stored -> new PatchScan(stored, frame, shares).coverage(ofServiceArea.all()))
+        .orElseGet(() -> coverageBeforeVersion5(totals));
+  }
+
+  private ScanCoverage coverageBeforeVersion5(EpochTotals totals) {
     if (!(totals instanceof EpochTotals.V2 current) || current.coverage().reached() == 0) {
-      return new ScanCoverage(totals.overallCoverage(), 0);
+      return new ScanCoverage(null, totals.overallCoverage(), 0);
     }
     double present = 0;
     double missing = 0;
@@ -111,10 +119,11 @@ final class AreaTiles {
     double admitted = (double) current.coverage().admitted() / EpochCoverage.WHOLE;
     double reached = (double) current.coverage().reached() / EpochCoverage.WHOLE;
     return missing == 0
-        ? new ScanCoverage(admitted * reached, 0)
+        ? new ScanCoverage(null, admitted * reached, 0)
         : new ScanCoverage(
+            null,
             admitted * reached * present / (present + missing),
-            current.coverage().fine() ? doubt(met, missing, present + missing) : 0);
+            current.coverage().fine() ? doubt(met, missing, present + missing) / MOST_DOUBT : 0);
   }
 
   /** Noise counts only up to half of the area's missing phones, or of its counted ones. */

@@ -262,6 +262,8 @@ final class Expectation {
       numbers.add(
           new Expected(
               path + "/coverage", lowest.value(), lowest.mayBeWithheld(), lowest.mayBeStated()));
+      Boolean complete = (used.length > last - first ? lowest : lowest.withGap()).complete();
+      check(path + "/complete", answer.at(path + "/complete").asText(), String.valueOf(complete));
     }
     // A share is too small for the rounding that counts are allowed, so it is checked as epochs.
     JsonNode share = answer.at(path + "/data_share");

@@ -47,6 +47,7 @@ public final class Scan {
   private final Map<Rules, Cut> cuts = new HashMap<>();
   private final Int2ObjectMap<Measured> measured = new Int2ObjectOpenHashMap<>();
   private final Map<Long, Sums> sums = new HashMap<>();
+  private final Map<Long, ScanCoverage> coverages = new HashMap<>();
 
   public Scan(StoredObjects history, ScanArea wholeArea) {
     this.history = history;
@@ -109,7 +110,7 @@ public final class Scan {
     EpochSummary manifest = history.manifest(epoch);
     return stored == null || manifest == null
         ? ScanCoverage.NONE
-        : stored.cut.tiles.coverage(manifest.totals());
+        : coverages.computeIfAbsent(epoch, unused -> stored.cut.tiles.coverage(manifest.totals()));
   }
 
   private @Nullable Sums sums(long epoch) {

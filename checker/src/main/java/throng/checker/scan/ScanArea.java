@@ -128,6 +128,15 @@ public final class ScanArea {
         units(box.west()), units(box.east()), units(box.south()), units(box.north()));
   }
 
+  /** Whether it overlaps a box, and not just along an edge. */
+  public boolean meets(Bounds box) {
+    return overlap(units(box)).any();
+  }
+
+  public boolean holds(Bounds box) {
+    return overlap(units(box)).all();
+  }
+
   /** Where a position is: {@link Location#INTERIOR}, {@code BOUNDARY} or {@code EXTERIOR}. */
   public int locate(double longitude, double latitude) {
     double x = units(longitude);

@@ -1,37 +1,54 @@
 package throng.checker.scan;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * An area's coverage, before it is withheld for its doubt.
+ * Whether an area's count is complete, and its coverage before that is withheld for its doubt.
  *
+ * @param complete null if that is not known
  * @param value NaN if the epoch has none
+ * @param doubt as a share of the most with which a coverage is given
  */
-public record ScanCoverage(double value, double doubt) {
+public record ScanCoverage(@Nullable Boolean complete, double value, double doubt) {
   /** In a smaller area, the holdback may hide more than 0.02. */
   public static final int FEWEST_PHONES = 8_000;
 
-  static final ScanCoverage NONE = new ScanCoverage(Double.NaN, 0);
-
-  private static final double MOST_DOUBT = 0.01;
+  static final ScanCoverage NONE = new ScanCoverage(null, Double.NaN, 0);
 
   /** A gateway measures a circle's shares in another way, and so gets a doubt within this share. */
   private static final double CLOSE_CALL = 0.1;
 
+  public boolean isComplete() {
+    return Boolean.TRUE.equals(complete);
+  }
+
+  public boolean isShort() {
+    return Boolean.FALSE.equals(complete);
+  }
+
   /** What an answer says; NaN for null. */
   public double stated() {
-    return doubt > MOST_DOUBT ? Double.NaN : value;
+    return doubt > 1 ? Double.NaN : value;
   }
 
   boolean mayBeWithheld() {
-    return doubt > MOST_DOUBT * (1 - CLOSE_CALL);
+    return doubt > 1 - CLOSE_CALL;
   }
 
   /** Whether a gateway may give the number. */
   public boolean mayBeStated() {
-    return doubt <= MOST_DOUBT * (1 + CLOSE_CALL);
+    return doubt <= 1 + CLOSE_CALL;
   }
 
   /** That of a window. */
   ScanCoverage and(ScanCoverage other) {
-    return new ScanCoverage(Math.min(value, other.value), Math.max(doubt, other.doubt));
+    ScanCoverage worse = isShort() || other.isComplete() ? this : other;
+    return new ScanCoverage(
+        worse.complete, Math.min(value, other.value), Math.max(doubt, other.doubt));
+  }
+
+  /** That of a window which also has a gap. */
+  ScanCoverage withGap() {
+    return isComplete() ? new ScanCoverage(null, value, doubt) : this;
   }
 }

@@ -23,6 +23,7 @@ import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
+import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
@@ -204,6 +205,14 @@ public final class StoredObjects {
             .flatMapToInt(group -> group.weights.intStream())
             .asLongStream()
             .sum();
+  }
+
+  /** Whether an epoch left some phones out for an overload. */
+  public boolean sheds(long epoch) {
+    EpochSummary manifest = manifests.get(epoch);
+    return manifest != null
+        && manifest.totals() instanceof EpochTotals.V2 totals
+        && totals.coverage().admitted() < EpochCoverage.WHOLE;
   }
 
   /** Whether an epoch is not a gap. */

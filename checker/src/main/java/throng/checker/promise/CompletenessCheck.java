@@ -1,0 +1,255 @@
+package throng.checker.promise;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import throng.checker.evidence.Deliveries;
+import throng.checker.evidence.EpochPhones;
+import throng.checker.evidence.FaultTimes;
+import throng.checker.evidence.FeedSpec;
+import throng.checker.evidence.Reports;
+import throng.checker.evidence.TimeInterval;
+import throng.checker.scan.Scan;
+import throng.checker.scan.ScanArea;
+import throng.checker.scan.ScanCoverage;
+import throng.checker.scan.StoredObjects;
+import throng.model.Grid;
+import throng.model.Parameters;
+
+/**
+ * Checks {@code complete} and {@code coverage} (P3), as the scan finds them in some areas, since
+ * the answers are held to that. The flag must follow its rule, and never be true of a short count.
+ * The number must be near the share of the area's phones that were counted.
+ */
+public final class CompletenessCheck {
+  private static final double MOST_KEPT_OUT = 0.02;
+  private static final double ERROR_IF_EVEN = 0.02;
+  private static final double ERROR_IF_UNEVEN = 0.05;
+  private static final int UNEVEN_WRONG_ONE_IN = 20;
+
+  /** A source with so many phones in an area shows there, however they are spread. */
+  private static final int SURELY_SERVED = 1_000;
+
+  private final StoredObjects history;
+  private final Parameters parameters;
+  private final Grid grid;
+  private final NavigableMap<Long, EpochPhones> phones;
+  private final FaultTimes times;
+  private final Findings findings;
+  private final Map<String, SourceModel> sources = new TreeMap<>();
+  private final Disturbances disturbances;
+  private final UnplacedPhones unplaced;
+
+  /** An area that is asked about. */
+  public record Area(String name, ScanArea shape, Ground ground) {}
+
+  /** What is known of the sources that serve an area, beside the well-behaved ones. */
+  public enum Ground {
+    /** There is no other. */
+    CLEAN,
+    /** The same, and the area is the whole service area. */
+    CLEAN_WHOLE,
+    /** It meets the declared area of a source that says nothing of what it received. */
+    UNDECLARED,
+    /** The cluster had sources before the run. */
+    UNKNOWN
+  }
+
+  /**
+   * A check of the epochs in which the feeds ran. Later ones count nobody who is on.
+   *
+   * @param phones those of all epochs
+   */
+  public CompletenessCheck(
+      StoredObjects history,
+      Reports reports,
+      NavigableMap<Long, EpochPhones> phones,
+      FaultTimes times,
+      Findings findings) {
+    this.history = history;
+    this.times = times;
+    this.findings = findings;
+    this.phones = phones.headMap(reports.epochs().last(), true);
+    parameters = history.parameters();
+    grid = parameters.grid(parameters.initialRules());
+    Map<FeedSpec, Deliveries> feeds =
+        Deliveries.of(reports, parameters.epochs(), SourceModel.OLD_MILLIS);
+    StandingPhones standing = new StandingPhones(this.phones);
+    List<Deliveries> behaved = new ArrayList<>();
+    feeds.keySet().stream()
+        .filter(feed -> !feed.unruly())
+        .collect(groupingBy(FeedSpec::source))
+        .forEach(
+            (name, parts) -> {
+              Map<FeedSpec, Deliveries> others = new HashMap<>(feeds);
+              List<Deliveries> own = parts.stream().map(others::remove).toList();
+              behaved.addAll(own);
+              sources.put(
+                  name,
+                  new SourceModel(
+                      parameters, own, others.values(), standing, this.phones.lastKey()));
+            });
+    disturbances = new Disturbances(history, List.copyOf(this.phones.keySet()), behaved, times);
+    unplaced = new UnplacedPhones(parameters, feeds.values(), this.phones);
+  }
+
+  public void check(List<Area> areas) {
+    List<AreaCheck> checks = areas.parallelStream().map(AreaCheck::new).toList();
+    checks.forEach(AreaCheck::report);
+    int uneven = checks.stream().mapToInt(check -> check.uneven).sum();
+    List<String> off = checks.stream().flatMap(check -> check.unevenOff.stream()).toList();
+    findings.count("coverages_checked_uneven", uneven);
+    findings.count("coverages_uneven_off", off.size());
+    // A short run has too few to show a rate, so one more is allowed.
+    if (off.size() > 1 + uneven / UNEVEN_WRONG_ONE_IN) {
+      findings.add(
+          Promise.P3, "of %d coverages of uneven losses, these are far off: %s", uneven, off);
+    }
+  }
+
+  private final class AreaCheck {
+    private final Area area;
+    private final Map<String, List<String>> flaws = new TreeMap<>();
+    private final List<String> unevenOff = new ArrayList<>();
+    private int uneven;
+
+    /** The sources that had many phones here, in the first epoch and in every later one. */
+    private final Map<String, SourceModel> serving = new TreeMap<>(sources);
+
+    /** Whether the proxies know what the sources are like when they are complete. */
+    private boolean wasComplete;
+
+    AreaCheck(Area area) {
+      this.area = area;
+      Scan scan = new Scan(history, area.shape);
+      phones.forEach(
+          (epoch, rows) -> {
+            wasComplete &=
+                !TimeInterval.anyOverlaps(
+                    times.ledgerLost(),
+                    parameters.epochs().startMillis(epoch),
+                    parameters.epochs().endMillis(epoch + 1));
+            if (scan.present(epoch) != null) {
+              check(
+                  epoch,
+                  scan.coverageAndDoubt(epoch),
+                  AreaPhones.of(area.shape, grid, rows, history.weight(epoch)));
+            }
+          });
+    }
+
+    private void check(long epoch, ScanCoverage said, AreaPhones truth) {
+      serving.values().removeIf(source -> phonesHere(source, truth) < SURELY_SERVED);
+      if (area.ground != Ground.UNKNOWN) {
+        checkRule(epoch, said, truth);
+      }
+      if (truth.count() >= ScanCoverage.FEWEST_PHONES) {
+        if (truth.leastLoss() > MOST_KEPT_OUT) {
+          findings.count("short_counts_checked", 1);
+          if (said.isComplete()) {
+            flaw(
+                "complete is true of a short count",
+                epoch,
+                "%.4f out".formatted(truth.leastLoss()));
+          }
+        }
+        if (said.isShort()) {
+          checkCoverage(epoch, said, truth);
+        }
+      }
+      wasComplete |= said.isComplete();
+    }
+
+    private int phonesHere(SourceModel source, AreaPhones truth) {
+      BitSet here = source.firstPhones();
+      here.and(truth.phones());
+      return here.cardinality();
+    }
+
+    private void checkRule(long epoch, ScanCoverage said, AreaPhones truth) {
+      Optional<String> failure = failure(epoch);
+      if (failure.isPresent()) {
+        findings.count("complete_checked_false", 1);
+        if (!said.isShort()) {
+          flaw("complete is not false, against the rule", epoch, failure.get());
+        }
+      } else if (area.ground == Ground.UNDECLARED) {
+        if (said.isComplete()) {
+          flaw("complete is true of a source that declares nothing", epoch, "true");
+        }
+      } else if (isSurelyComplete(epoch, truth)) {
+        findings.count("complete_checked_true", 1);
+        if (!said.isComplete()) {
+          flaw("complete is needlessly not true", epoch, String.valueOf(said.complete()));
+        }
+      } else {
+        findings.count(
+            disturbances.excuses(epoch) ? "complete_open_after_a_fault" : "complete_open", 1);
+      }
+    }
+
+    private Optional<String> failure(long epoch) {
+      return disturbances.shedLately(epoch)
+          ? Optional.of("phones were shed")
+          : serving.entrySet().stream()
+              .flatMap(
+                  source ->
+                      source.getValue().surelyFails(epoch).stream()
+                          .map(why -> source.getKey() + ": " + why))
+              .findFirst();
+    }
+
+    private boolean isSurelyComplete(long epoch, AreaPhones truth) {
+      return !sources.isEmpty()
+          && !disturbances.excuses(epoch)
+          && sources.values().stream().allMatch(source -> source.perhapsFails(epoch).isEmpty())
+          && !unplaced.perhapsOver(epoch, MOST_KEPT_OUT, truth.count());
+    }
+
+    private void checkCoverage(long epoch, ScanCoverage said, AreaPhones truth) {
+      boolean even = truth.even() || area.ground == Ground.CLEAN_WHOLE;
+      if (Double.isNaN(said.stated())) {
+        findings.count("coverages_unknown", 1);
+        if (even
+            && wasComplete
+            && truth.leastLoss() > MOST_KEPT_OUT
+            && area.ground != Ground.UNKNOWN
+            && sources.values().stream().noneMatch(source -> source.mayHaveGrown(epoch))) {
+          flaw("coverage is null for an even loss", epoch, "%.4f out".formatted(truth.leastLoss()));
+        }
+        return;
+      }
+      findings.count("coverages_checked_under_1", 1);
+      double error = truth.error(said.value());
+      String numbers = "%.4f for %.4f".formatted(said.value(), 1 - truth.leastLoss());
+      findings.highest(
+          even ? "coverage_error_even_per_10000" : "coverage_error_uneven_per_10000",
+          Math.round(error * 10_000));
+      if (even && error > ERROR_IF_EVEN) {
+        flaw("coverage is off", epoch, numbers);
+      } else if (!even) {
+        uneven++;
+        if (error > ERROR_IF_UNEVEN) {
+          unevenOff.add(numbers + " in epoch " + epoch);
+        }
+      }
+    }
+
+    private void flaw(String kind, long epoch, String detail) {
+      flaws.computeIfAbsent(kind, unused -> new ArrayList<>()).add(epoch + " (" + detail + ")");
+    }
+
+    void report() {
+      flaws.forEach(
+          (kind, epochs) ->
+              findings.addOfKind(Promise.P3, kind, "in epochs " + epochs + ", in " + area.name));
+    }
+  }
+}

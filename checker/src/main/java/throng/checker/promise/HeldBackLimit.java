@@ -1,0 +1,37 @@
+package throng.checker.promise;
+
+import throng.model.HoldbackSpec;
+import throng.model.Parameters;
+
+/**
+ * Says whether a number is over a share of a total, as the proxies judge that: by its held-back
+ * value. The checker does not know the holdback, so near the limit it can't say.
+ */
+final class HeldBackLimit {
+  /** The holdback is further from its mean once in 30,000 draws, each way. */
+  private static final double DEVIATIONS = 4;
+
+  private final int k;
+  private final double mean;
+  private final double noise;
+
+  HeldBackLimit(Parameters parameters) {
+    HoldbackSpec holdback = HoldbackSpec.STILL.scaled(parameters.initialRules().holdback());
+    k = parameters.k();
+    mean = holdback.mean();
+    noise = DEVIATIONS * holdback.sd();
+  }
+
+  boolean surelyOver(double number, double share, double total) {
+    return number - noise - mean >= k && number - noise > share * (total + noise);
+  }
+
+  boolean perhapsOver(double number, double share, double total) {
+    return number > total / 2 || (mayShow(number) && number + noise > share * (total - noise));
+  }
+
+  /** Whether a number may be anything but 0 once it is held back. */
+  boolean mayShow(double number) {
+    return number + noise - mean >= k;
+  }
+}

@@ -1,0 +1,256 @@
+package throng.checker.promise;
+
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
+import throng.checker.evidence.Deliveries;
+import throng.checker.evidence.Deliveries.Counts;
+import throng.checker.evidence.Deliveries.Pause;
+import throng.model.Epochs;
+import throng.model.Parameters;
+
+/**
+ * Works out from a source's reports alone in which epochs it is complete, by the rule in {@code
+ * docs/feeds.md}. It keeps two answers, since the record has neither the holdback nor the moment at
+ * which a feed read its clock: why the source surely fails, and why it may. What servers do to a
+ * source is in {@link Disturbances}.
+ */
+final class SourceModel {
+  private static final long MAX_DELAY_MILLIS = 25_000;
+
+  /** A feed's idea of the time may differ from the checker's by this much. */
+  private static final long CLOCK_DOUBT_MILLIS = 500;
+
+  /** A report that is older on arrival may be delayed. */
+  static final long OLD_MILLIS = MAX_DELAY_MILLIS - CLOCK_DOUBT_MILLIS;
+
+  /** No pause under 0.6 s is a break. */
+  private static final long SHORTEST_BREAK_MILLIS = 500;
+
+  /** This one is a break unless the feed usually pauses for 1.6 s, and these send every 5 ms. */
+  private static final long SURE_BREAK_MILLIS = 3_000;
+
+  /** A part with fewer reports in an epoch may be judged only with the rest of its source. */
+  private static final int SURELY_LARGE = 200;
+
+  private static final double MOST_LOST = 0.01;
+  private static final double MOST_MISSED = 0.02;
+  private static final double MOST_NEW = 0.05;
+
+  private final Epochs epochs;
+  private final int carry;
+  private final HeldBackLimit limit;
+  private final StandingPhones standing;
+  private final List<Deliveries> parts;
+  private final Collection<Deliveries> others;
+  private final long first;
+  private final long last;
+  private final Map<Long, String> surely = new HashMap<>();
+  private final Map<Long, String> perhaps = new HashMap<>();
+
+  /**
+   * Judges the epochs up to {@code last}.
+   *
+   * @param others the feeds of all other sources
+   */
+  SourceModel(
+      Parameters parameters,
+      List<Deliveries> parts,
+      Collection<Deliveries> others,
+      StandingPhones standing,
+      long last) {
+    this.parts = parts;
+    this.others = others;
+    this.standing = standing;
+    this.last = last;
+    epochs = parameters.epochs();
+    carry = CarryModel.carryEpochs(parameters);
+    limit = new HeldBackLimit(parameters);
+    first = parts.stream().mapToLong(Deliveries::firstEpoch).min().orElseThrow();
+    for (Deliveries part : parts) {
+      fail(first, part.firstEpoch() + carry - 1, "it is new");
+      judgeRows(List.of(part));
+      judgePauses(part);
+    }
+    judgeRows(parts);
+    judgeNewPhones();
+  }
+
+  Optional<String> surelyFails(long epoch) {
+    return Optional.ofNullable(surely.get(epoch));
+  }
+
+  /** Empty if the source is surely complete, unless the servers were disturbed. */
+  Optional<String> perhapsFails(long epoch) {
+    return epoch < first ? Optional.of("it is new") : Optional.ofNullable(perhaps.get(epoch));
+  }
+
+  /** Whether it may have more phones than when it was complete, so that its loss can't be told. */
+  boolean mayHaveGrown(long epoch) {
+    return phones(epoch).cardinality() > (1 + 2 * MOST_NEW) * phones(first + carry).cardinality();
+  }
+
+  /** The phones of its first two epochs, which stand for all that it has when it is healthy. */
+  BitSet firstPhones() {
+    return ownPhones(first, first + 1);
+  }
+
+  private void judgeRows(List<Deliveries> judged) {
+    boolean delayed = false;
+    for (long epoch = first; epoch <= last; epoch++) {
+      long from = epoch - carry + 1;
+      if (limit.perhapsOver(
+          sum(judged, from, epoch, rows -> rows.refused),
+          MOST_LOST,
+          sum(judged, from, epoch, rows -> rows.received))) {
+        doubt(epoch, epoch, "refused reports");
+      }
+      long received = sum(judged, epoch, epoch, rows -> rows.received);
+      if (received > 0) {
+        long late = sum(judged, epoch, epoch, rows -> rows.old + rows.refused);
+        delayed = limit.perhapsOver(late, MOST_LOST, received);
+      }
+      if (delayed) {
+        doubt(epoch, epoch, "delayed reports");
+      }
+    }
+  }
+
+  private void judgePauses(Deliveries part) {
+    BitSet breaks = new BitSet();
+    for (Pause pause : part.pausesOver(SHORTEST_BREAK_MILLIS)) {
+      long end = Math.min(pause.toMillis(), epochs.endMillis(last + 1));
+      long latest = epochs.at(end + CLOCK_DOUBT_MILLIS);
+      long began = Math.max(first, epochs.at(pause.fromMillis() - CLOCK_DOUBT_MILLIS));
+      breaks.set((int) (began - first), (int) (latest - first) + 1);
+      if (end - pause.fromMillis() > OLD_MILLIS || pause.mostJump() > OLD_MILLIS) {
+        long silent = Math.min(latest, epochs.at(pause.fromMillis() + OLD_MILLIS));
+        doubt(silent, latest + carry - 1, "a long silence");
+      }
+      if (part.in(part.firstEpoch()).received >= SURELY_LARGE) {
+        judgeSureBreak(pause, epochs.at(end - CLOCK_DOUBT_MILLIS));
+      }
+    }
+    for (long epoch = first; epoch <= last; epoch++) {
+      Counts rows = part.in(epoch);
+      if (limit.perhapsOver(rows.lost, MOST_LOST, rows.received)) {
+        breaks.set((int) (epoch - first), (int) (epoch - first) + 2);
+      }
+    }
+    judgePossibleBreaks(part, breaks);
+  }
+
+  /** The feed's next report came no earlier than the epoch {@code resumed}. */
+  private void judgeSureBreak(Pause pause, long resumed) {
+    long sure = pause.fromMillis() + SURE_BREAK_MILLIS + CLOCK_DOUBT_MILLIS;
+    long began = epochs.at(sure);
+    began += pause.fromMillis() + CLOCK_DOUBT_MILLIS < epochs.referenceMillis(began) ? 0 : 1;
+    long through = pause.leastJump() > SURE_BREAK_MILLIS ? resumed + carry - 1 : resumed - 1;
+    long tooLong = MAX_DELAY_MILLIS + 2 * CLOCK_DOUBT_MILLIS;
+    fail(epochs.at(pause.fromMillis() + tooLong), resumed - 1, "it is silent");
+    if (pause.leastJump() > tooLong) {
+      fail(resumed + 1, through, "its reports have a long hole");
+    }
+    if (began >= resumed) {
+      return;
+    }
+    int then = phones(began).cardinality();
+    for (long epoch = began; epoch <= Math.min(through, last); epoch++) {
+      BitSet own = standing.surelyIn(ownPhones(began - carry, epoch), began - 1);
+      if (limit.surelyOver(standing.surelyOut(own, epoch), MOST_LOST, then)) {
+        fail(epoch, through, "phones ran out in a break");
+        return;
+      }
+    }
+  }
+
+  /** Breaks that follow each other within a carry are taken as one, which is the worse case. */
+  private void judgePossibleBreaks(Deliveries part, BitSet breaks) {
+    double share = (double) part.in(first).received / sum(parts, first, first, c -> c.received);
+    long through = Epochs.NONE;
+    long ranOut = 0;
+    int then = 0;
+    for (long epoch = first; epoch <= last; epoch++) {
+      if (epoch > through) {
+        ranOut = 0;
+        then = standing.surelyIn(ownPhones(epoch - carry, epoch), epoch - 1).cardinality();
+      }
+      through = breaks.get((int) (epoch - first)) ? epoch + carry - 1 : through;
+      if (epoch <= through) {
+        ranOut += standing.perhapsOut(standing.perhapsIn(phones(epoch), epoch - 1), epoch);
+        then = Math.min(then, phones(epoch).cardinality());
+        if (limit.perhapsOver(ranOut, MOST_LOST, then * share)) {
+          doubt(epoch, epoch, "phones may have run out in a break");
+        }
+      }
+    }
+  }
+
+  private void judgeNewPhones() {
+    boolean doubtful = false;
+    for (long epoch = first; epoch <= last; epoch++) {
+      BitSet reported = union(parts, epoch, epoch, rows -> rows.reported);
+      BitSet won = union(parts, epoch, epoch, rows -> rows.won);
+      if (limit.surelyOver(standing.surelyOut(won, epoch - 1), MOST_NEW, reported.cardinality())) {
+        fail(epoch, epoch, "many of its phones are new");
+      }
+      if (!reported.isEmpty()) {
+        // A report that was made in an earlier epoch may have missed a whole carry of them.
+        int fresh = standing.perhapsOut(reported, epoch - 1);
+        doubtful =
+            limit.perhapsOver(fresh, MOST_NEW, won.cardinality())
+                || limit.perhapsOver(
+                    (double) fresh * carry,
+                    MOST_MISSED,
+                    ownPhones(epoch - carry + 1, epoch).cardinality());
+      }
+      if (doubtful) {
+        doubt(epoch, epoch, "many of its phones may be new");
+      }
+    }
+  }
+
+  /** Every phone that may be the source's in an epoch, or the one before. */
+  private BitSet phones(long epoch) {
+    return union(parts, epoch - carry - 1, epoch, rows -> rows.reported);
+  }
+
+  /** The phones that reported through this source in some epochs, and through no other. */
+  private BitSet ownPhones(long from, long to) {
+    BitSet own = union(parts, from, to, rows -> rows.won);
+    own.andNot(union(others, from, to, rows -> rows.reported));
+    return own;
+  }
+
+  private static BitSet union(
+      Collection<Deliveries> feeds, long from, long to, Function<Counts, BitSet> phones) {
+    BitSet all = new BitSet();
+    for (Deliveries feed : feeds) {
+      LongStream.rangeClosed(from, to).forEach(epoch -> all.or(phones.apply(feed.in(epoch))));
+    }
+    return all;
+  }
+
+  private static long sum(
+      List<Deliveries> feeds, long from, long to, ToIntFunction<Counts> number) {
+    return feeds.stream()
+        .flatMap(feed -> LongStream.rangeClosed(from, to).mapToObj(feed::in))
+        .mapToLong(number::applyAsInt)
+        .sum();
+  }
+
+  private void fail(long from, long to, String why) {
+    LongStream.rangeClosed(from, to).forEach(epoch -> surely.putIfAbsent(epoch, why));
+    doubt(from, to, why);
+  }
+
+  private void doubt(long from, long to, String why) {
+    LongStream.rangeClosed(from, to).forEach(epoch -> perhaps.putIfAbsent(epoch, why));
+  }
+}

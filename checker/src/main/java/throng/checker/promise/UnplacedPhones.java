@@ -1,0 +1,51 @@
+package throng.checker.promise;
+
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import throng.checker.evidence.Deliveries;
+import throng.checker.evidence.EpochPhones;
+import throng.model.Parameters;
+
+/**
+ * The most phones that the proxies may take for refused, or for having no position, in each epoch.
+ * Too many of them make an area incomplete, whatever its sources are. All are taken to be in it.
+ */
+final class UnplacedPhones {
+  private final int carry;
+  private final HeldBackLimit limit;
+  private final Map<Long, Double> most = new HashMap<>();
+
+  UnplacedPhones(
+      Parameters parameters, Collection<Deliveries> feeds, Map<Long, EpochPhones> phones) {
+    carry = CarryModel.carryEpochs(parameters);
+    limit = new HeldBackLimit(parameters);
+    phones.forEach(
+        (epoch, rows) ->
+            most.put(
+                epoch,
+                IntStream.range(0, rows.rows()).filter(r -> rows.is(EpochPhones.NOWHERE, r)).count()
+                    + feeds.stream().mapToDouble(feed -> refused(feed, epoch)).sum()));
+  }
+
+  /** A feed's refused rows of the last carry, times its phones for each row. */
+  private double refused(Deliveries feed, long epoch) {
+    long refused = 0;
+    long received = 0;
+    BitSet reported = (BitSet) feed.in(epoch - carry).reported.clone();
+    for (long each = epoch - carry + 1; each <= epoch; each++) {
+      refused += feed.in(each).refused;
+      received += feed.in(each).received;
+      reported.or(feed.in(each).reported);
+    }
+    return refused * Math.min(1, reported.cardinality() / Math.max(1.0, received - refused));
+  }
+
+  boolean perhapsOver(long epoch, double share, int phonesOfArea) {
+    double phones = Objects.requireNonNull(most.get(epoch));
+    return limit.mayShow(phones) && limit.perhapsOver(phones, share, phonesOfArea);
+  }
+}
