@@ -115,6 +115,7 @@ public final class ChaosRun {
       TrafficCheck received =
           new TrafficCheck(
               spec.parameters(), testBed.cluster().nodes(Role.STORAGE).size(), findings);
+      received.startWith(testBed.cluster().admin().catalog());
       try (CheckedWorkload workload =
           new CheckedWorkload(
               plan,

@@ -118,7 +118,8 @@ final class AnswerText {
       return Optional.empty();
     }
     String upTo = estimate.hasNonNull("high") ? "to " + text(estimate, "high") : "or more";
-    return Optional.of("%s (%s %s)".formatted(text(estimate, "value"), text(estimate, "low"), upTo));
+    return Optional.of(
+        "%s (%s %s)".formatted(text(estimate, "value"), text(estimate, "low"), upTo));
   }
 
   private static String number(JsonNode number) {

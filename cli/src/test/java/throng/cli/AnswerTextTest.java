@@ -19,7 +19,8 @@ class AnswerTextTest {
     assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
         .containsPattern("people +no data")
         .contains("20 (13 to 27)")
-        .containsPattern("T +- +0 +0 +1 +20 +data in 0.55% of its epochs; not complete, coverage 0.5");
+        .containsPattern(
+            "T +- +0 +0 +1 +20 +data in 0.55% of its epochs; not complete, coverage 0.5");
   }
 
   @Test

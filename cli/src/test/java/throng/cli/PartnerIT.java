@@ -148,7 +148,7 @@ class PartnerIT {
     void pythonCallsNothingCalmIfReportsWereLost() throws Exception {
       String verdict =
           "from crowd_alert import verdict; print(verdict({'coverage': 0.75, 'clipped': False,"
- + " 'complete': None,"
+              + " 'complete': None,"
               + " 'withheld_at_most': 0, 'peak': {'count': 30, 'estimate': {'value': 30}}}, 35))";
 
       assertThat(run(key, "python3", "-B", "-c", verdict).out())

@@ -123,8 +123,23 @@ class PromisesIT {
             Parameters.DEFAULT_MAX_CELL,
             Schedule.onceEach(SEED, EnumSet.of(FaultKind.DEAD_FEED)));
 
-    assertThat(figures.get("coverages_checked_under_1")).isPositive();
-    assertThat(figures).doesNotContainKey("coverages_unknown");
+    assertThat(figures).containsKeys("short_counts_checked", "coverages_checked_under_1");
+  }
+
+  /** With no unruly feed the whole service area can be complete, and must get a coverage. */
+  @Test
+  void stoppedFeedsAreIncompleteAndDeploysAndPhonesThatSwitchOffAreNot() throws IOException {
+    LoadPlan plan =
+        new LoadPlan(SEED, Scenario.RUSH, PHONES, Duration.ZERO, PROMISED).withoutUnrulyFeeds();
+
+    Map<String, Long> figures =
+        run(
+            plan,
+            Parameters.DEFAULT_MAX_CELL,
+            Schedule.onceEach(SEED, EnumSet.range(FaultKind.CLOSED_FEED, FaultKind.SWITCH_OFF)));
+
+    assertThat(figures)
+        .containsKeys("complete_checked_true", "short_counts_checked", "coverages_checked_under_1");
   }
 
   @Test

@@ -110,7 +110,7 @@ public final class Deliveries {
     return counts.firstKey();
   }
 
-  /** Every pause or jump that may be longer than some time, in order. */
+  /** Every pause at whose end the newest report so far may be older than some time, in order. */
   public List<Pause> pausesOver(long millis) {
     List<Pause> pauses = new ArrayList<>();
     NavigableMap<Long, LongSummaryStatistics> inOrder = new TreeMap<>(slots);
@@ -119,7 +119,7 @@ public final class Deliveries {
     for (Map.Entry<Long, LongSummaryStatistics> slot : inOrder.entrySet()) {
       long to = (slot.getKey() + 1) * SLOT_MILLIS;
       LongSummaryStatistics times = slot.getValue();
-      if (to - from > millis || times.getMax() - newest > millis) {
+      if (to - newest > millis) {
         pauses.add(new Pause(from, to, times.getMin() - newest, times.getMax() - newest));
       }
       from = to - SLOT_MILLIS;

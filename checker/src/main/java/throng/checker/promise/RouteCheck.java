@@ -103,7 +103,9 @@ public final class RouteCheck {
     double people = said.at(said.has("estimate") ? "/estimate/value" : "/count").asDouble();
     ObjectNode expected = Json.MAPPER.createObjectNode();
     if (!CellCheck.isWholeEnough(
-        count.path("data_share").asDouble(), count.path("coverage").asDouble())) {
+        count.path("data_share").asDouble(),
+        !count.path("complete").asBoolean(true),
+        count.path("coverage").asDouble())) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else if (people < k) {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");

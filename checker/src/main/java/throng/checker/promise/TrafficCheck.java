@@ -26,10 +26,8 @@ import throng.model.Box;
 import throng.model.Catalog;
 import throng.model.CloakedObjects;
 import throng.model.Digest;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
-import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -66,6 +64,7 @@ public final class TrafficCheck implements Consumer<Message> {
   private final NoticeCheck notices;
   private final ReadBackCheck readsBack;
   private final ExpiryCheck expiry;
+  private final CatalogCheck catalogs;
 
   private final Map<Part, Long> blockMillis = new HashMap<>();
   private final Map<Part, Digest> digests = new HashMap<>();
@@ -84,8 +83,14 @@ public final class TrafficCheck implements Consumer<Message> {
     grid = parameters.grid(parameters.initialRules());
     this.findings = findings;
     notices = new NoticeCheck(servers, findings);
-    readsBack = new ReadBackCheck(epochMillis, Partitions.cells(grid), findings);
+    readsBack = new ReadBackCheck(epochMillis, findings);
     expiry = new ExpiryCheck(parameters, findings);
+    catalogs = new CatalogCheck(parameters.epochs(), findings);
+  }
+
+  /** Takes the catalog that the cluster starts with, which storage need not be sent. */
+  public void startWith(Catalog catalog) {
+    catalogs.onCatalog(catalog);
   }
 
   /** Takes the messages in the order in which they were passed on. */
@@ -122,6 +127,7 @@ public final class TrafficCheck implements Consumer<Message> {
     acknowledgedMillis.forEach(this::checkDurableBy);
     manifests.values().forEach(this::checkChain);
     readsBack.finish(manifests);
+    catalogs.finish(manifests.values());
     expiry.finish(manifests, manifestMillis, ledgerLost);
     digests.forEach(
         (part, digest) -> {
@@ -139,8 +145,6 @@ public final class TrafficCheck implements Consumer<Message> {
           Manifest sent = manifests.get(epoch);
           if (sent == null || !EpochSummary.of(sent).equals(held.summary())) {
             findings.add(Promise.P6, "epoch %d: storage serves a manifest it was not sent", epoch);
-          } else {
-            checkHeadcount(sent, held);
           }
         });
     findings.count("blocks_received", digests.size());
@@ -148,27 +152,6 @@ public final class TrafficCheck implements Consumer<Message> {
 
   private Set<Digest> served(StoredEpoch epoch) {
     return EncodedBlocks.of(epoch, k).stream().map(Digest::of).collect(toSet());
-  }
-
-  /** It must tell storage nothing that the weights and the coverage do not. */
-  private void checkHeadcount(Manifest manifest, StoredEpoch held) {
-    Manifest parent = manifests.get(manifest.previous());
-    Headcount due = parent == null ? Headcount.NONE : parent.headcount();
-    if (!manifest.gap()
-        && manifest.totals() instanceof EpochTotals.V2 totals
-        && totals.coverage().reached() > 0) {
-      long missing = totals.coverage().districts().stream().mapToLong(each -> each.missing()).sum();
-      due =
-          new Headcount(
-              manifest.epoch(),
-              (ReportCheck.weight(held) + missing)
-                  * EpochCoverage.WHOLE
-                  / totals.coverage().admitted());
-    }
-    if (!manifest.headcount().equals(due)) {
-      findings.add(
-          Promise.P5, "epoch %d has %s, and not %s", manifest.epoch(), manifest.headcount(), due);
-    }
   }
 
   /** An epoch that was on its way when the whole ledger was lost may become a gap, and no more. */
@@ -195,7 +178,9 @@ public final class TrafficCheck implements Consumer<Message> {
       readManifest(request(PublishProtocol.MANIFEST, message).content(), message.millis());
     } else if (method == PublishProtocol.CATALOG.id()) {
       byte[] bytes = request(PublishProtocol.CATALOG, message).content();
-      exactly(bytes, Catalog.decode(bytes).encode());
+      Catalog catalog = Catalog.decode(bytes);
+      exactly(bytes, catalog.encode());
+      catalogs.onCatalog(catalog);
     } else if (method == PublishProtocol.NOTICE.id()) {
       byte[] bytes = request(PublishProtocol.NOTICE, message).content();
       Notice notice = Notice.decode(bytes);
@@ -207,10 +192,8 @@ public final class TrafficCheck implements Consumer<Message> {
       request(PublishProtocol.TIP, message);
     } else if (method == PublishProtocol.CLOCK.id()) {
       request(PublishProtocol.CLOCK, message);
-    } else if (method == ReadProtocol.SUMMARIES.id()) {
-      readsBack.onSummaries(request(ReadProtocol.SUMMARIES, message), message);
     } else if (method == ReadProtocol.BLOCKS.id()) {
-      readsBack.onBlocks(request(ReadProtocol.BLOCKS, message), message);
+      readsBack.onBlocks(request(ReadProtocol.BLOCKS, message));
     } else {
       throw new IllegalArgumentException("a call of method " + method);
     }
@@ -282,13 +265,10 @@ public final class TrafficCheck implements Consumer<Message> {
     if (!(read.totals() instanceof EpochTotals.V2 totals)) {
       throw new IllegalArgumentException("a manifest of version 1");
     }
-    return Manifest.of(
-            read.epoch(),
-            read.parent(),
-            read.blocks(),
-            totals,
-            read.expiredBefore(),
-            read.headcount())
+    if (!totals.coverage().districts().isEmpty()) {
+      throw new IllegalArgumentException("a coverage of the kind before version 5");
+    }
+    return Manifest.of(read.epoch(), read.parent(), read.blocks(), totals, read.expiredBefore())
         .encode();
   }
 

@@ -59,7 +59,27 @@ public final class CellCheck {
         compare(answer, "/cells/withheld_at_most" + cell, withheld, 0, differences);
       }
     }
+    checkView(answer, Math.min(epoch, stored), differences);
     return differences;
+  }
+
+  /** A heat map says of its whole view whether it is complete. */
+  private void checkView(JsonNode answer, long epoch, List<String> differences) {
+    JsonNode xs = answer.required("longitudes");
+    JsonNode ys = answer.required("latitudes");
+    if (xs.size() > 1 && ys.size() > 1) {
+      Envelope view =
+          new Envelope(
+              xs.get(0).asDouble(),
+              xs.get(xs.size() - 1).asDouble(),
+              ys.get(0).asDouble(),
+              ys.get(ys.size() - 1).asDouble());
+      String found = String.valueOf(scan(view).coverageAndDoubt(epoch).complete());
+      if (!answer.path("complete").asText().equals(found)) {
+        differences.add(
+            "/complete is %s, and the scan finds %s".formatted(answer.path("complete"), found));
+      }
+    }
   }
 
   /**
@@ -97,9 +117,12 @@ public final class CellCheck {
             interval.path("endTime")));
   }
 
-  /** Whether CAMARA gives numbers for a window: it has no gap, and few phones were kept out. */
-  public static boolean isWholeEnough(double dataShare, double coverage) {
-    return dataShare == 1 && coverage >= LEAST_COVERAGE;
+  /**
+   * Whether CAMARA gives numbers for a window: it has no gap, is not known to be incomplete, and
+   * had few phones kept out.
+   */
+  public static boolean isWholeEnough(double dataShare, boolean incomplete, double coverage) {
+    return dataShare == 1 && !incomplete && coverage >= LEAST_COVERAGE;
   }
 
   private void checkDensity(
@@ -114,7 +137,9 @@ public final class CellCheck {
     if (box.getArea() > 0) {
       Scan scan = scan(box);
       // A gap's coverage is NaN, and so is then the lowest.
-      if (isWholeEnough(1, window.epochs().mapToDouble(scan::coverage).min().orElseThrow())) {
+      ScanCoverage worst =
+          window.epochs().mapToObj(scan::coverageAndDoubt).reduce(ScanCoverage::and).orElseThrow();
+      if (isWholeEnough(1, worst.isShort(), worst.stated())) {
         if (window.epochs().noneMatch(history::isVersionOne)) {
           if (count == null && !type.equals("NO_DATA")) {
             return;

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
@@ -14,9 +16,14 @@ import throng.model.Grid;
 final class PatchScan {
   private static final double MOST_MISSING = 0.02;
   private static final double MOST_IF_SHORT = 0.9999;
+  private static final double MOST_DOUBT = 0.025;
+
+  /** Three deviations of the default holdback. */
+  private static final double NOISE = 45;
 
   private final Completeness stored;
   private final Grid grid;
+  private final double holdback;
   private final Rest whole;
   private final Map<Integer, Rest> districts = new HashMap<>();
   private final Map<Integer, Rest> squares = new HashMap<>();
@@ -25,7 +32,8 @@ final class PatchScan {
 
   /** A patch less its listed children. */
   private static final class Rest {
-    final State state;
+    final Patch patch;
+    int children;
     double present;
     double missing;
     double ground;
@@ -33,13 +41,21 @@ final class PatchScan {
     boolean met;
 
     Rest(Patch patch) {
-      state = patch.state();
+      this.patch = patch;
       present = patch.present();
       missing = patch.missing();
     }
 
+    double phones() {
+      return present + missing;
+    }
+
+    double loss() {
+      return missing / phones();
+    }
+
     double share() {
-      return ground == 0 ? 0 : groundInArea / ground;
+      return groundInArea / ground;
     }
   }
 
@@ -51,6 +67,7 @@ final class PatchScan {
   PatchScan(Completeness stored, Frame frame, Map<Integer, Double> shares) {
     this.stored = stored;
     grid = frame.grid();
+    holdback = frame.rules().holdback();
     whole = new Rest(stored.whole());
     stored.districts().forEach(patch -> list(patch, districts, whole));
     stored.squares().forEach(each -> list(each, squares, districts.get(grid.district(each.id()))));
@@ -70,6 +87,7 @@ final class PatchScan {
     }
     parent.present = Math.max(0, parent.present - patch.present());
     parent.missing = Math.max(0, parent.missing - patch.missing());
+    parent.children++;
     Rest rest = new Rest(patch);
     level.put(patch.id(), rest);
     rests.add(rest);
@@ -85,31 +103,65 @@ final class PatchScan {
   }
 
   ScanCoverage coverage(boolean holdsServiceArea) {
-    State worst = whole.met || holdsServiceArea ? whole.state : State.COMPLETE;
-    double present = 0;
-    double missing = 0;
-    for (Rest rest : rests) {
-      if (rest.met || holdsServiceArea) {
-        worst = worst.worse(rest.state);
-        present += rest.share() * rest.present;
-        missing += rest.share() * rest.missing;
-      }
-    }
-    if (holdsServiceArea) {
-      present = stored.whole().present();
-      missing = stored.whole().missing();
-    } else if (present + missing == 0) {
-      present = whole.present;
-      missing = whole.missing;
-    }
-    double loss = missing == 0 ? 0 : missing / (present + missing);
+    boolean asWhole = holdsServiceArea || rests.isEmpty();
+    List<Rest> met =
+        Stream.concat(Stream.of(whole), rests.stream())
+            .filter(rest -> asWhole || rest.met)
+            .toList();
+    State worst = met.stream().map(rest -> rest.patch.state()).reduce(State.COMPLETE, State::worse);
+    List<Rest> peopled = rests.stream().filter(rest -> rest.met && rest.phones() > 0).toList();
+    double loss = asWhole ? loss(whole.patch) : loss(peopled, met);
     double kept = (double) stored.admitted() * stored.reached() / Math.pow(Completeness.WHOLE, 2);
     if (worst == State.UNKNOWN) {
       return new ScanCoverage(false, Double.NaN, 0);
     }
     if (worst == State.SHORT || kept < 1 || loss > MOST_MISSING) {
-      return new ScanCoverage(false, Math.min(MOST_IF_SHORT, kept * (1 - loss)), 0);
+      return new ScanCoverage(
+          false, Math.min(MOST_IF_SHORT, kept * (1 - loss)), asWhole ? 0 : doubt(peopled, loss));
     }
     return new ScanCoverage(worst == State.UNDECLARED ? null : true, 1, 0);
+  }
+
+  private static double loss(Patch patch) {
+    return (double) patch.missing() / Math.max(1, patch.present() + patch.missing());
+  }
+
+  private static double loss(List<Rest> peopled, List<Rest> met) {
+    if (peopled.isEmpty()) {
+      return met.stream()
+          .filter(rest -> rest.patch.state() == State.SHORT)
+          .mapToDouble(rest -> loss(rest.patch))
+          .max()
+          .orElse(0);
+    }
+    return sum(peopled, rest -> rest.share() * rest.missing)
+        / sum(peopled, rest -> rest.share() * rest.phones());
+  }
+
+  private double doubt(List<Rest> peopled, double loss) {
+    double low = peopled.stream().mapToDouble(rest -> rest.loss() + noise(rest)).min().orElse(0);
+    double high = peopled.stream().mapToDouble(rest -> rest.loss() - noise(rest)).max().orElse(0);
+    if (low >= high) {
+      return 0;
+    }
+    double variance = 0;
+    for (Rest rest : peopled) {
+      double mixed = Math.max(0, rest.loss() - low) * Math.max(0, high - rest.loss());
+      variance +=
+          Math.pow(rest.phones(), 2)
+              * rest.share()
+              * (1 - rest.share())
+              * (Math.pow(rest.loss() - loss, 2) + mixed);
+    }
+    double phones = sum(peopled, rest -> rest.share() * rest.phones());
+    return Math.sqrt(variance) / MOST_DOUBT / Math.max(ScanCoverage.FEWEST_PHONES, phones);
+  }
+
+  private double noise(Rest rest) {
+    return NOISE * holdback * Math.sqrt(2 + 2 * rest.children) / rest.phones();
+  }
+
+  private static double sum(List<Rest> rests, ToDoubleFunction<Rest> term) {
+    return rests.stream().mapToDouble(term).sum();
   }
 }

@@ -100,11 +100,7 @@ public final class Scan {
     return stored == null ? 0 : stored.withheld;
   }
 
-  /** A stored epoch's coverage; NaN if it is unknown, for a gap, or without its manifest. */
-  public double coverage(long epoch) {
-    return coverageAndDoubt(epoch).stated();
-  }
-
+  /** A stored epoch's coverage, which is unknown for a gap, or without its manifest. */
   public ScanCoverage coverageAndDoubt(long epoch) {
     Sums stored = sums(epoch);
     EpochSummary manifest = history.manifest(epoch);

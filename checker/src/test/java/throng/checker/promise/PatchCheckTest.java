@@ -3,73 +3,78 @@ package throng.checker.promise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.client.Verdict.COUNTED;
 import static throng.client.Verdict.UNAVAILABLE;
+import static throng.model.Completeness.WHOLE;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import throng.model.EpochCoverage;
-import throng.model.EpochCoverage.District;
-import throng.model.EpochCoverage.Patch;
-import throng.model.Grid;
+import throng.model.Completeness;
+import throng.model.Completeness.Patch;
+import throng.model.Completeness.State;
 
 class PatchCheckTest {
   private SmallRun run;
   private int k;
-  private int tile;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     run = new SmallRun(folder, 1, 4);
     k = run.parameters.k();
-    tile = run.grid.tile(run.region(0, 0));
   }
 
   @Test
-  void aPatchOfAnySizeNeedsKPhonesCountedOrMissing() {
-    List<Long> patches =
-        List.of(
-            Grid.innerPatch(run.region(0, 0)),
-            Grid.innerPatch(run.region(1, 0)),
-            (long) Grid.tilePatch(tile),
-            (long) run.grid.quarterPatch(tile));
+  void aPatchThatShowsPhonesNeedsKCountedOrMissing() {
     run.send(k - 1, 0, 0, COUNTED);
-    assertThat(patches)
-        .allSatisfy(
-            patch -> assertThat(broken(k, new Patch(patch, k))).containsExactly(Promise.P5));
+    assertThat(broken(0, tile(0, 0, 0))).isEmpty();
+    assertThat(broken(0, tile(0, 0, 100))).containsExactly(Promise.P5);
 
     run.send(1, 0, 0, UNAVAILABLE);
-    assertThat(patches).allSatisfy(patch -> assertThat(broken(k, new Patch(patch, k))).isEmpty());
+    assertThat(broken(0, tile(0, 0, 100))).isEmpty();
   }
 
   @Test
   void phonesBesideAPatchOrYetToComeAreNotItsOwn() {
-    run.send(k, 1, 0, COUNTED);
+    run.send(k, SmallRun.NEXT_TILE, 0, COUNTED);
     for (int phone = 0; phone < k; phone++) {
       run.send(phone, run.at(35_000, 0, 0), COUNTED, 3);
     }
 
-    assertThat(broken(k, new Patch(Grid.innerPatch(run.region(0, 0)), k)))
-        .containsExactly(Promise.P5);
+    assertThat(broken(0, tile(0, 100, 0))).containsExactly(Promise.P5);
   }
 
   @Test
-  void noListedNumberIsUnderK() {
-    run.send(k, 0, 0, COUNTED);
-
-    assertThat(broken(0, new Patch(Grid.tilePatch(tile), k))).isEmpty();
-    assertThat(broken(k - 1, new Patch(Grid.tilePatch(tile), k))).containsExactly(Promise.P5);
-    assertThat(broken(k, new Patch(Grid.tilePatch(tile), k - 1))).containsExactly(Promise.P5);
+  void theTotalIsTheStoredOne() {
+    assertThat(broken(1_000)).isEmpty();
+    assertThat(broken(1_001)).containsExactly(Promise.P5);
   }
 
-  private Set<Promise> broken(int missing, Patch patch) {
-    District district = new District(run.grid.district(tile), k, missing, List.of(patch));
+  @Test
+  void thePatchesPhonesAreHeldBack() {
+    IntStream.range(0, 10).forEach(i -> run.send(200, -i * SmallRun.NEXT_TILE, 0, COUNTED));
+
+    assertThat(broken(0, tenTiles(205))).isEmpty();
+    assertThat(broken(0, tenTiles(200))).containsExactly(Promise.P5);
+  }
+
+  private Patch[] tenTiles(int present) {
+    return IntStream.range(0, 10).mapToObj(i -> tile(-i, present, 0)).toArray(Patch[]::new);
+  }
+
+  private Patch tile(int along, int present, int missing) {
+    int tile = run.grid.tile(run.region(0, along * SmallRun.NEXT_TILE));
+    return new Patch(tile, present, missing, State.SHORT);
+  }
+
+  private Set<Promise> broken(int total, Patch... tiles) {
+    Patch whole = new Patch(0, total, 0, State.SHORT);
     run.publish(
-        0, k, new EpochCoverage(EpochCoverage.WHOLE, EpochCoverage.WHOLE, List.of(district), true));
+        0, 1_000, new Completeness(WHOLE, WHOLE, whole, List.of(), List.of(), List.of(tiles)));
     Findings findings = new Findings();
     new PatchCheck(run.parameters, findings)
         .check(run.reports, run.phones(findings), new TreeMap<>(run.stored));

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import throng.checker.evidence.Reading;
 import throng.checker.evidence.TimeInterval;
 import throng.client.Verdict;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.HoldbackSpec;
 
 /** Small epochs whose reports do, or do not, fit what is stored. */
@@ -143,7 +143,7 @@ class ReportCheckTest {
     run.send(0, run.at(5_000, 0, 0), DUPLICATE, 2);
     assertThat(broken(1, 0)).isEmpty();
 
-    run.publish(2, 0, EpochCoverage.FULL);
+    run.publish(2, 0, Completeness.COMPLETE);
     run.send(0, run.at(5_000, 0, 0), SPARSE, 2);
     assertThat(broken(1, 0)).containsExactly(Promise.P3);
   }
@@ -164,13 +164,13 @@ class ReportCheckTest {
 
   private void store(long epoch, int driversColumn) {
     run.store(2, driversColumn, DRIVING_EAST, 20);
-    run.publish(epoch, 20, EpochCoverage.FULL);
+    run.publish(epoch, 20, Completeness.COMPLETE);
   }
 
   @Test
   void onlyAFaultBeyondTheBudgetLosesTheCarry() {
     run.send(20, 0, 0, COUNTED);
-    run.publish(0, 20, EpochCoverage.FULL);
+    run.publish(0, 20, Completeness.COMPLETE);
     assertThat(broken(2, 0)).containsExactly(Promise.P1);
 
     run.times.addBeyondBudget(new TimeInterval(12_000, 13_000));
@@ -203,7 +203,7 @@ class ReportCheckTest {
   }
 
   private Set<Promise> broken(long epoch, int rest) {
-    run.publish(epoch, rest, EpochCoverage.FULL);
+    run.publish(epoch, rest, Completeness.COMPLETE);
     Findings findings = new Findings();
     new ReportCheck(run.parameters, findings).check(run.reports, run.phones(findings), run.stored);
     return findings.broken().keySet();

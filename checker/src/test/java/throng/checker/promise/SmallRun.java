@@ -12,12 +12,13 @@ import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.Reading;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
+import throng.checker.scan.StoredObjects;
 import throng.client.Verdict;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
@@ -93,19 +94,25 @@ final class SmallRun {
   }
 
   /** Makes an epoch of the objects stored since the last. */
-  void publish(long epoch, int rest, EpochCoverage coverage) {
+  void publish(long epoch, int rest, Completeness completeness) {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     weights.forEach(objects::add);
     long tiles =
         weights.keySet().stream().map(key -> grid.tile(key >> Motions.BITS)).distinct().count();
     weights.clear();
     EpochTotals totals =
-        new EpochTotals.V2(parameters.initialRules(), 0, rest, (int) tiles, coverage);
+        EpochTotals.V2.of(parameters.initialRules(), 0, rest, (int) tiles, completeness);
     stored.put(
         epoch,
         new StoredEpoch(
             new EpochSummary(epoch, Partitions.cells(grid), totals),
             Partitions.split(grid, epoch, objects.build())));
+  }
+
+  StoredObjects history() {
+    StoredObjects history = new StoredObjects(parameters);
+    stored.values().forEach(history::add);
+    return history;
   }
 
   NavigableMap<Long, EpochPhones> phones(Findings findings) {

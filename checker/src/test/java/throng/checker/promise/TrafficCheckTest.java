@@ -19,7 +19,6 @@ import throng.model.ClockSource;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
-import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Parameters;
@@ -42,40 +41,27 @@ class TrafficCheckTest {
   private static final List<Integer> PARTITIONS =
       Partitions.cells(PARAMETERS.grid(PARAMETERS.initialRules()));
 
-  /** The last epoch with a coverage, which is the sixth of the second hour. */
+  /** The sixth epoch of the second hour. */
   private static final long KNOWN = 365;
 
   private final List<Message> sent = new ArrayList<>();
   private final List<TimeInterval> ledgerLost = new ArrayList<>();
   private long nowMillis;
-  private String server = "storage1";
   private final Manifest newest = publish(KNOWN + 100, ManifestId.NONE);
 
   @Test
-  void itMayReadBackTheLastEpochWithACoverage() {
-    readSummary();
-    PARTITIONS.forEach(partition -> readBlocks(slice(partition, 5, 6)));
-
-    assertThat(broken()).isEmpty();
-  }
-
-  @Test
-  void itMayReadNoOtherSummary() {
-    nowMillis = EPOCHS.endMillis(KNOWN + 200);
-    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(newest.id(), new Range(KNOWN, KNOWN + 2)));
+  void itMayReadNoSummary() {
+    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(newest.id(), new Range(KNOWN, KNOWN + 1)));
 
     assertThat(broken()).containsExactly(Promise.P5);
   }
 
   @Test
-  void itMayReadOneBlockOfOneEpochAtATime() {
-    int first = PARTITIONS.get(0);
+  void itMayReadNoCells() {
+    ManifestId head = new ManifestId(KNOWN, Digest.of(new byte[1]));
 
-    assertThat(brokenByBlocks(slice(first, 5, 6))).isEmpty();
-    assertThat(brokenByBlocks(slice(first, 6, 7))).containsExactly(Promise.P5);
-    assertThat(brokenByBlocks(slice(first, 4, 6))).containsExactly(Promise.P5);
-    assertThat(brokenByBlocks()).containsExactly(Promise.P5);
-    assertThat(brokenByBlocks(slice(first, 5, 6), slice(first, 5, 6))).containsExactly(Promise.P5);
+    assertThat(brokenByPlaces(head, head, slice(PARTITIONS.get(0), 5, 6)))
+        .containsExactly(Promise.P5);
   }
 
   @Test
@@ -98,45 +84,6 @@ class TrafficCheckTest {
     call(ReadProtocol.BLOCKS, new AnchoredRead<>(anchor, List.of(slice)));
     publish(newest.epoch(), head);
     return broken();
-  }
-
-  @Test
-  void itMayNotChooseItsPartitions() {
-    int last = PARTITIONS.get(PARTITIONS.size() - 1);
-
-    assertThat(brokenByBlocks(slice(PARTITIONS.get(1), 5, 6))).containsExactly(Promise.P5);
-    assertThat(brokenByBlocks(slice(last + 1, 5, 6))).containsExactly(Promise.P5);
-  }
-
-  @Test
-  void aReadingAsksEachServerForABlockOnlyOnce() {
-    Slice slice = slice(PARTITIONS.get(0), 5, 6);
-    readSummary();
-    readBlocks(slice);
-    server = "storage2";
-    readBlocks(slice);
-    readSummary();
-    readBlocks(slice);
-    assertThat(broken()).isEmpty();
-
-    readBlocks(slice);
-    assertThat(broken()).containsExactly(Promise.P5);
-  }
-
-  @Test
-  void itMayNameNoManifestThatStorageLacks() {
-    nowMillis = EPOCHS.endMillis(KNOWN + 200);
-    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(forged(), new Range(KNOWN, KNOWN + 1)));
-
-    assertThat(broken()).containsExactly(Promise.P5);
-  }
-
-  @Test
-  void itMayNotReadBeforeHalfAnHour() {
-    nowMillis = EPOCHS.endMillis(KNOWN + 180) - 1;
-    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(newest.id(), new Range(KNOWN, KNOWN + 1)));
-
-    assertThat(broken()).containsExactly(Promise.P5);
   }
 
   @Test
@@ -216,22 +163,6 @@ class TrafficCheckTest {
     return broken();
   }
 
-  private Set<Promise> brokenByBlocks(Slice... slices) {
-    sent.subList(1, sent.size()).clear();
-    readSummary();
-    readBlocks(slices);
-    return broken();
-  }
-
-  private void readSummary() {
-    nowMillis = EPOCHS.endMillis(KNOWN + 180);
-    call(ReadProtocol.SUMMARIES, new AnchoredRead<>(newest.id(), new Range(KNOWN, KNOWN + 1)));
-  }
-
-  private void readBlocks(Slice... slices) {
-    call(ReadProtocol.BLOCKS, new AnchoredRead<>(newest.id(), List.of(slices)));
-  }
-
   private static Slice slice(int partition, int from, int to) {
     BitSet epochs = new BitSet();
     epochs.set(from, to);
@@ -264,8 +195,7 @@ class TrafficCheckTest {
 
   private Manifest publish(long epoch, ManifestId parent, long mark) {
     EpochTotals.V2 totals = EpochTotals.V2.ofGap(PARAMETERS.initialRules());
-    Manifest manifest =
-        Manifest.of(epoch, parent, Map.of(), totals, mark, new Headcount(KNOWN, 900));
+    Manifest manifest = Manifest.of(epoch, parent, Map.of(), totals, mark);
     nowMillis = Math.max(nowMillis, EPOCHS.endMillis(epoch));
     call(PublishProtocol.MANIFEST, new Signed(manifest.encode(), new byte[64]));
     return manifest;
@@ -275,7 +205,8 @@ class TrafficCheckTest {
     ByteBuf frame = Unpooled.buffer().writeInt(0).writeByte(0).writeByte(method.id()).writeInt(1);
     method.request().write(request, frame);
     sent.add(
-        new Message(nowMillis, 0, "proxy1", Role.PROXY, server, true, ByteBufUtil.getBytes(frame)));
+        new Message(
+            nowMillis, 0, "proxy1", Role.PROXY, "storage1", true, ByteBufUtil.getBytes(frame)));
   }
 
   private Set<Promise> broken() {

@@ -1,0 +1,209 @@
+package throng.checker.promise;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.client.Verdict.COUNTED;
+import static throng.client.Verdict.UNAVAILABLE;
+import static throng.model.Completeness.COMPLETE;
+import static throng.model.Completeness.WHOLE;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import throng.checker.evidence.EpochPhones;
+import throng.checker.evidence.EpochPhones.Presence;
+import throng.checker.evidence.ReportSheet;
+import throng.checker.evidence.TimeInterval;
+import throng.checker.promise.CompletenessCheck.Area;
+import throng.checker.promise.CompletenessCheck.Ground;
+import throng.checker.scan.ScanArea;
+import throng.model.Completeness;
+import throng.model.Completeness.Patch;
+import throng.model.Completeness.State;
+
+/** One source, whose 10,000 phones each report once an epoch. The carry is three epochs. */
+class CompletenessCheckTest {
+  private static final int PHONES = 10_000;
+  private static final int EPOCHS = 16;
+  private static final Completeness UNKNOWN = Completeness.everywhere(State.UNKNOWN);
+
+  private SmallRun run;
+  private Ground ground = Ground.CLEAN;
+
+  private enum Fate {
+    COUNTED,
+    OFF,
+    LOST_UPSTREAM,
+    UNAVAILABLE
+  }
+
+  private interface Story {
+    Fate of(int phone, long millis);
+  }
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    run = new SmallRun(folder, 1, EPOCHS);
+  }
+
+  @Test
+  void aNewSourceIsCompleteAfterExactlyACarry() {
+    send((phone, millis) -> Fate.COUNTED);
+
+    assertThat(findings(Map.of())).isEmpty();
+    assertThat(findings(Map.of(2L, COMPLETE))).singleElement().asString().contains("it is new");
+    assertThat(findings(Map.of(3L, UNKNOWN))).singleElement().asString().contains("needlessly");
+  }
+
+  @Test
+  void neitherPhonesThatSwitchOffNorAFaultWithinTheBudgetExcuseAFalse() {
+    send((phone, millis) -> phone % 10 == 0 && millis > 50_000 ? Fate.OFF : Fate.COUNTED);
+    run.times.all().add(TimeInterval.ALWAYS);
+
+    assertThat(findings(Map.of())).isEmpty();
+    assertThat(findings(Map.of(8L, UNKNOWN))).singleElement().asString().contains("needlessly");
+  }
+
+  @Test
+  void aPauseInWhichNobodyRunsOutExcusesNoFalse() {
+    loseUpstream(51_000, 56_000);
+
+    assertThat(findings(Map.of(6L, UNKNOWN))).singleElement().asString().contains("needlessly");
+  }
+
+  @Test
+  void aHoleHoldsForExactlyACarryAfterItsPhonesAreBack() {
+    loseUpstream(50_000, 95_000);
+    Map<Long, Completeness> right =
+        Map.of(7L, lost(0.5), 8L, lost(1), 9L, lost(0.5), 10L, lost(0), 11L, lost(0));
+
+    assertThat(findings(right)).isEmpty();
+    assertThat(findings(epoch -> epoch == 11 ? COMPLETE : right.get(epoch)))
+        .singleElement()
+        .asString()
+        .contains("against the rule");
+    assertThat(findings(epoch -> epoch == 12 ? lost(0) : right.get(epoch)))
+        .singleElement()
+        .asString()
+        .contains("needlessly");
+  }
+
+  @Test
+  void noFaultExcusesATrueOfAShortCount() {
+    loseToAFault(3);
+
+    assertThat(findings(epoch -> epoch > 7 ? lost(0.03) : null)).isEmpty();
+    assertThat(findings(Map.of())).singleElement().asString().contains("true of a short count");
+  }
+
+  @Test
+  void anEvenLossNeedsANumberThatIsNearlyRight() {
+    loseToAFault(20);
+
+    assertThat(findings(epoch -> epoch > 7 ? lost(0.21) : epoch == 7 ? lost(0.1) : null)).isEmpty();
+    for (Completeness wrong : List.of(lost(0.17), lost(0.23), UNKNOWN)) {
+      assertThat(findings(epoch -> epoch > 7 ? wrong : epoch == 7 ? lost(0.1) : null))
+          .singleElement()
+          .asString()
+          .startsWith("P3: coverage is");
+    }
+  }
+
+  @Test
+  void aFaultBeyondTheBudgetExcusesACarryAndTwoEpochs() {
+    send((phone, millis) -> Fate.COUNTED);
+    run.times.addBeyondBudget(new TimeInterval(51_000, 52_000));
+
+    assertThat(findings(Map.of(10L, UNKNOWN))).isEmpty();
+    assertThat(findings(Map.of(11L, UNKNOWN))).singleElement().asString().contains("needlessly");
+  }
+
+  @Test
+  void sheddingIsNoExcuseByItselfAndHoldsForACarry() {
+    send((phone, millis) -> Fate.COUNTED);
+    Completeness shed =
+        new Completeness(WHOLE - 1, WHOLE, lost(0).whole(), List.of(), List.of(), List.of());
+
+    assertThat(findings(Map.of(5L, shed, 6L, lost(0))))
+        .singleElement()
+        .asString()
+        .contains("[7 (phones were shed)]");
+    assertThat(findings(Map.of(5L, shed, 6L, lost(0), 7L, lost(0), 8L, lost(0))))
+        .singleElement()
+        .asString()
+        .contains("needlessly");
+  }
+
+  @Test
+  void aSourceThatDeclaresNothingIsNeverComplete() {
+    send((phone, millis) -> Fate.COUNTED);
+    ground = Ground.UNDECLARED;
+
+    assertThat(findings(epoch -> epoch < 3 ? null : Completeness.everywhere(State.UNDECLARED)))
+        .isEmpty();
+    assertThat(findings(Map.of())).singleElement().asString().contains("declares nothing");
+  }
+
+  private void loseUpstream(long from, long to) {
+    send((phone, millis) -> millis >= from && millis < to ? Fate.LOST_UPSTREAM : Fate.COUNTED);
+  }
+
+  /** From epoch 5 on, so half of them have run out in epoch 7, and all in the next. */
+  private void loseToAFault(int percent) {
+    send(
+        (phone, millis) ->
+            phone % 100 < percent && millis >= 50_000 ? Fate.UNAVAILABLE : Fate.COUNTED);
+    run.times.inForce().add(new TimeInterval(50_000, Long.MAX_VALUE));
+  }
+
+  private void send(Story story) {
+    for (long epoch = 0; epoch < EPOCHS; epoch++) {
+      ReportSheet sheet = run.sheet(epoch);
+      for (int phone = 0; phone < PHONES; phone++) {
+        long millis = epoch * 10_000 + phone;
+        Fate fate = story.of(phone, millis);
+        if (fate != Fate.OFF) {
+          sheet.send(phone, run.at(millis, 0, 0), millis);
+          sheet.answer(phone, fate == Fate.COUNTED ? COUNTED : UNAVAILABLE, epoch, millis + 11_000);
+        }
+        if (fate == Fate.LOST_UPSTREAM) {
+          sheet.loseUpstream(phone, epoch);
+        }
+      }
+    }
+  }
+
+  private static Completeness lost(double share) {
+    long missing = Math.round(share * PHONES);
+    Patch whole = new Patch(0, PHONES - missing, missing, State.SHORT);
+    return new Completeness(WHOLE, WHOLE, whole, List.of(), List.of(), List.of());
+  }
+
+  private List<String> findings(Map<Long, Completeness> said) {
+    return findings(said::get);
+  }
+
+  /** An epoch of which nothing is said is unknown in the first carry, and then complete. */
+  private List<String> findings(LongFunction<Completeness> said) {
+    Findings findings = new Findings();
+    NavigableMap<Long, EpochPhones> phones = run.phones(findings);
+    LongStream.range(0, EPOCHS)
+        .forEach(
+            epoch ->
+                run.publish(
+                    epoch,
+                    Objects.requireNonNull(phones.get(epoch)).count(Presence.SURE),
+                    Objects.requireNonNullElse(said.apply(epoch), epoch < 3 ? UNKNOWN : COMPLETE)));
+    ScanArea area = ScanArea.read("POLYGON ((0 40, 20 40, 20 50, 0 50, 0 40))");
+    new CompletenessCheck(run.history(), run.reports, phones, run.times, findings)
+        .check(List.of(new Area("the city", area, ground)));
+    return findings.examples();
+  }
+}
