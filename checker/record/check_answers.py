@@ -89,9 +89,11 @@ def check_window(history, name, answer, reply, memory):
 
 def is_made_of(reply, points):
     counts, coverages = [p["count"] for p in points], [p["coverage"] for p in points]
+    flags = {p["complete"] for p in points} | {reply["data_share"] == 1 or None}
     return (
         abs(reply["mean"]["count"] - np.mean(counts)) <= 0.002
         and reply["peak"]["count"] == max(counts)
         and reply["coverage"] == (None if None in coverages else min(coverages))
+        and reply["complete"] is (False if False in flags else None if None in flags else True)
         and reply["peak"]["count"] <= reply["people"]["count"] <= reply["people"]["max"]
     )

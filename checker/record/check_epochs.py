@@ -10,6 +10,8 @@ from world import TILE_HEIGHT, TILE_WIDTH, K
 EDGE = 2e-5  # degrees: a phone this near an edge may be on either side
 MOST_IN_A_TILE = 179  # of the rest object's phones
 ANCHOR_EPOCHS = 12
+SETTLED_EPOCHS = 4  # every source has then sent for a carry
+FEWEST_PHONES = 8000  # of an area to which the promises of coverage apply
 
 
 def share(region, box):
@@ -34,12 +36,13 @@ def tile_box(column, row):
 
 
 class Memory:
-    """What outlasts an epoch: who is at each named place, and when phones were last forgotten."""
+    """What outlasts an epoch: the places' phones, the last loss of phones, and complete areas."""
 
     def __init__(self):
         self.anchors = {place: {} for place in PLACES}  # for each phone, its last epoch there
         self.present = {}  # the phones, for each place and epoch
         self.forgot = 0
+        self.was_complete = set()  # areas
 
 
 class Epoch:
@@ -54,7 +57,7 @@ class Epoch:
         self.verdicts = collections.Counter(VERDICTS[v] for v in history.verdict[self.judged])
         self.gap = number not in history.published
         self.total = self.sent_to_count = self.lag = None
-        self.coverage = {}  # for each area: as answered, and the least that is true
+        self.coverage = {}  # for each area: `complete`, `coverage`, and the least that is true
 
     def report(self, promise, text):
         self.history.report(promise, f"{self.name}: {text}")
@@ -73,7 +76,7 @@ class Epoch:
         self.check_tiles()
         self.check_objects()
         for area in AREAS:
-            self.check_area(area)
+            self.check_area(area, memory)
         for place in PLACES:
             self.check_place(place, memory)
 
@@ -186,7 +189,7 @@ class Epoch:
             self.weights[shares > 1e-9].sum() + rest_at_most,
         )
 
-    def check_area(self, area):
+    def check_area(self, area, memory):
         box, point, scan = AREAS[area], self.history.series[area][self.number], self.scan(area)
         answered = point["count"], point["min"], point["max"]
         if self.total and np.abs(np.subtract(scan, answered)).max() > 0.02:
@@ -196,9 +199,9 @@ class Epoch:
             self.report(
                 "C10", f"{area}: {least}..{most} phones, bounds {point['min']}..{point['max']}"
             )
-        self.check_coverage(area, point, least, most)
+        self.check_coverage(area, point, least, most, memory)
 
-    def check_coverage(self, area, point, least, most):
+    def check_coverage(self, area, point, least, most, memory):
         """Coverage is the counted phones over those that would have been counted with no fault."""
         on = due = self.ideal.inside(AREAS[area]).sum()
         if area == "all":
@@ -207,19 +210,30 @@ class Epoch:
             least = max(least, point["min"], point["count"] - 250)
             most = min(most, point["max"], point["count"] + 250)
         low, high, coverage = min(1, least / max(1, due)), most / max(1, due), point["coverage"]
-        self.coverage[area] = (coverage, low)
-        if coverage is None:
-            start = self.number * 10
-            if area == "all" and self.history.within_budget(start - 20, start + 12):
-                self.report("C20", "coverage is unknown within the budget")
-            if point.get("estimate"):
-                self.report("C19", f"{area}: an estimate with no coverage")
-        elif self.fully_loaded:
-            if on >= 8000 and not low - 0.02 <= coverage <= high + 0.02:
-                truth = f"{low:.3f}..{min(1, high):.3f} (count {point['count']} of {on})"
-                self.report("C19", f"{area}: coverage {coverage} for a true {truth}")
-            if area == "all" and self.within_budget and coverage < 1 and self.total >= due:
-                self.report("C20", f"coverage {coverage} with all {due} phones counted")
+        self.coverage[area] = (point["complete"], coverage, low)
+        if (coverage == 1) == (point["complete"] is False):
+            self.report("C21", f"{area}: coverage {coverage} beside complete {point['complete']}")
+        if not self.fully_loaded:
+            return
+        self.check_healthy(area, point)
+        truth = f"a true {low:.3f}..{min(1, high):.3f} (count {point['count']} of {on})"
+        if point["complete"]:
+            memory.was_complete.add(area)
+        if on < FEWEST_PHONES:
+            return
+        if point["complete"] is not False and high < 0.98:
+            self.report("C18", f"{area}: complete is {point['complete']} for {truth}")
+        elif coverage is None:
+            if high < 0.98 and area in memory.was_complete and not self.history.lost_ledger:
+                self.report("C19", f"{area}: no coverage for {truth}")
+        elif not low - 0.02 <= coverage <= high + 0.02:
+            self.report("C19", f"{area}: coverage {coverage} for {truth}")
+
+    def check_healthy(self, area, point):
+        start, settled = self.number * 10, self.history.record["first"] + SETTLED_EPOCHS
+        if self.number >= settled and self.history.within_budget(start - 10, start + 12):
+            if point["complete"] is not True:
+                self.report("C20", f"{area}: complete is {point['complete']} within the budget")
 
     def check_place(self, place, memory):
         number, crowd, anchors = self.number, self.most, memory.anchors[place]

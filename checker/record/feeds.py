@@ -169,7 +169,8 @@ class JsonFeed(Feed):
                 self.posts.append(in_background(self.deliver, turn, ids, rows))
 
     def deliver(self, turn, ids, rows):
-        body = '{"reports":[%s]}' % ",".join(JSON_ROW % row for row in rows)
+        reports = ",".join(JSON_ROW % row for row in rows)
+        body = '{"received":%d,"reports":[%s]}' % (len(rows), reports)
         proxies = self.cluster.proxies
         for attempt in range(600):
             at, began = (turn + attempt) % len(proxies), time.time()

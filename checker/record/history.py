@@ -8,6 +8,7 @@ import collections
 import csv
 import io
 import json
+import re
 from dataclasses import dataclass
 
 import numpy as np
@@ -53,6 +54,9 @@ class History:
         self.record, self.faults, self.broken = record, record["faults"], {}
         self.answers = [Answer(*answer) for answer in record["answers"]]
         self.polls = [Poll(*poll) for poll in record["polls"]]
+        self.lost_ledger = any(
+            re.search("(empty|old):(proxies|everything)", fault["spec"]) for fault in self.faults
+        )
         self.read_reports()
         self.work_out_fates()
         self.read_storage()
