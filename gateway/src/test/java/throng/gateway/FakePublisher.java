@@ -251,7 +251,9 @@ public final class FakePublisher {
         epoch,
         head(),
         blocks,
-completeness == null || blocks.isEmpty() ? new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage) : EpochTotals.V2.of(rules, 0, weight, releasingTiles, completeness),
+        completeness == null || blocks.isEmpty()
+            ? new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage)
+            : EpochTotals.V2.of(rules, 0, weight, releasingTiles, completeness),
         expiredBefore);
   }
 

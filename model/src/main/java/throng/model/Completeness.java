@@ -35,7 +35,8 @@ public record Completeness(
   public static final Completeness COMPLETE = everywhere(State.COMPLETE);
 
   /** A state is stored as its place in this list. */
-  private static final List<State> STORED_STATES = List.of(State.COMPLETE, State.UNDECLARED, State.SHORT, State.UNKNOWN);
+  private static final List<State> STORED_STATES =
+      List.of(State.COMPLETE, State.UNDECLARED, State.SHORT, State.UNKNOWN);
 
   private static final int SQUARES_OF_DISTRICT = 16;
 
@@ -76,7 +77,10 @@ public record Completeness(
     }
 
     private void write(Output out, int lastId) {
-      out.unsigned(id - lastId).unsigned(present).unsigned(missing).unsigned(STORED_STATES.indexOf(state));
+      out.unsigned(id - lastId)
+          .unsigned(present)
+          .unsigned(missing)
+          .unsigned(STORED_STATES.indexOf(state));
     }
 
     private static Patch read(Input in, int lastId) {

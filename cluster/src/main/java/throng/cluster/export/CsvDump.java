@@ -11,19 +11,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntFunction;
-import java.util.stream.Stream;
-import throng.model.Completeness;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Block;
 import throng.model.Box;
 import throng.model.CloakedObjects;
+import throng.model.Completeness;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
@@ -84,7 +82,7 @@ public final class CsvDump {
         "admitted",
         "reached",
         "coverage",
-"complete");
+        "complete");
     stored.summaries(first, last, this::writeEpoch);
     csv.flush();
   }
@@ -107,15 +105,30 @@ public final class CsvDump {
         number(summary.totals().restWeight()),
         stated.map(totals -> number(totals.releasingTiles())).orElse(""),
         stated.map(totals -> share(totals.coverage().admitted())).orElse(""),
-        summary.totals().completeness().map(Completeness::reached).or(() -> stated.map(totals -> totals.coverage().reached())).map(CsvDump::share).orElse(""),
+        summary
+            .totals()
+            .completeness()
+            .map(Completeness::reached)
+            .or(() -> stated.map(totals -> totals.coverage().reached()))
+            .map(CsvDump::share)
+            .orElse(""),
         Double.isNaN(summary.coverage()) ? "" : number(summary.coverage()),
-Objects.toString(summary.totals().overall().complete(), ""));
+        Objects.toString(summary.totals().overall().complete(), ""));
   }
 
   /** The patches of the epochs that are not complete everywhere. */
   public void districts(StoredEpochs stored, long first, long last) throws IOException {
     csv.writeRecord(
-        "epoch", "west", "south", "east", "north", "present", "missing", "patch_phones", "patch", "state");
+        "epoch",
+        "west",
+        "south",
+        "east",
+        "north",
+        "present",
+        "missing",
+        "patch_phones",
+        "patch",
+        "state");
     stored.summaries(first, last, this::writeDistricts);
     csv.flush();
   }
@@ -131,7 +144,9 @@ Objects.toString(summary.totals().overall().complete(), ""));
             grid.districtBox(district.district()),
             number(district.present()),
             number(district.missing()),
- "", "", "");
+            "",
+            "",
+            "");
         for (EpochCoverage.Patch patch : district.patches()) {
           writeCoverage(
               summary, grid, grid.patchBox(patch.patch()), "", "", number(patch.phones()), "", "");
@@ -144,15 +159,29 @@ Objects.toString(summary.totals().overall().complete(), ""));
     if (!stated.equals(Completeness.COMPLETE)) {
       writePatches(summary, grid, "whole", List.of(stated.whole()), id -> grid.extent());
       writePatches(summary, grid, "district", stated.districts(), grid::districtBox);
-      writePatches(summary, grid, "square", stated.squares(), id -> grid.patchBox(grid.quarterPatch(id)));
+      writePatches(
+          summary, grid, "square", stated.squares(), id -> grid.patchBox(grid.quarterPatch(id)));
       writePatches(summary, grid, "tile", stated.tiles(), grid::servedTileBox);
     }
   }
 
-  private void writePatches(EpochSummary summary, Grid grid, String kind, List<Completeness.Patch> patches, IntFunction<Box> boxOf) {
+  private void writePatches(
+      EpochSummary summary,
+      Grid grid,
+      String kind,
+      List<Completeness.Patch> patches,
+      IntFunction<Box> boxOf) {
     for (Completeness.Patch patch : patches) {
       String state = patch.state().name().toLowerCase(Locale.ROOT);
-      writeCoverage(summary, grid, boxOf.apply(patch.id()), number((double) patch.present()), number((double) patch.missing()), "", kind, state);
+      writeCoverage(
+          summary,
+          grid,
+          boxOf.apply(patch.id()),
+          number((double) patch.present()),
+          number((double) patch.missing()),
+          "",
+          kind,
+          state);
     }
   }
 

@@ -55,7 +55,9 @@ final class EstimateSum {
     Approximation present = estimate.present();
     boolean measured = !coverage.isIncomplete() || coverage.share() > 0;
     double share =
-        measured ? Math.min(estimate.proved(), coverage.share() / estimate.grounds().admitted()) : 0;
+        measured
+            ? Math.min(estimate.proved(), coverage.share() / estimate.grounds().admitted())
+            : 0;
     unmeasured += measured ? 0 : 1;
     startsInterrupted |= epochs == 0 && estimate.interrupted();
     epochs++;
@@ -150,7 +152,10 @@ final class EstimateSum {
 
   @Nullable Estimate statedPeak(double min, double max) {
     Approximation all =
-        peak().holding(Math.max(peakOfAll, (unproved + unmeasured == 0 ? peakHigh : peakHigh / reached())));
+        peak()
+            .holding(
+                Math.max(
+                    peakOfAll, (unproved + unmeasured == 0 ? peakHigh : peakHigh / reached())));
     return epochs == 1 ? statedMean(min, max) : state(grounds(), withUnproved(all), min, max);
   }
 
@@ -158,6 +163,10 @@ final class EstimateSum {
     Grounds all = grounds();
     boolean blank = own.epochs() == epochs && own.isBlank() && all.basis() == Basis.RELEASED;
     Approximation mean = mean();
-    return state(blank ? all.with(Basis.BLANK) : all, mean.ofShare(reached()).holding(mean.high() + (double) waiting / epochs), min, max);
+    return state(
+        blank ? all.with(Basis.BLANK) : all,
+        mean.ofShare(reached()).holding(mean.high() + (double) waiting / epochs),
+        min,
+        max);
   }
 }

@@ -50,19 +50,19 @@ public record GridAnswer(
 
   /** The answer for an epoch that is a gap. */
   public static GridAnswer ofGap(GridQuestion question, Window window) {
-    return of(question, window, Coverage.unstated(Double.NaN), null, question.regions() ? List.of() : null);
+    return of(
+        question,
+        window,
+        Coverage.unstated(Double.NaN),
+        null,
+        question.regions() ? List.of() : null);
   }
 
   /** Takes sums that have all their partitions. */
   public static GridAnswer of(Window window, GridSums sums) {
     sums.addRest();
     Coverage coverage = coverage(sums.question().raster(), sums.source());
-    return of(
-        sums.question(),
-        window,
-        coverage,
-        cells(sums, coverage),
-        sums.regions());
+    return of(sums.question(), window, coverage, cells(sums, coverage), sums.regions());
   }
 
   private static GridAnswer of(
@@ -79,8 +79,8 @@ public record GridAnswer(
         window.closed(),
         window.closed() ? null : frame.epochs().start(window.newest()),
         !window.closed(),
- coverage.complete(),
- coverage.knownShare(),
+        coverage.complete(),
+        coverage.knownShare(),
         question.cell(),
         edges(raster.columns(), raster::longitude),
         edges(raster.rows(), raster::latitude),

@@ -166,7 +166,9 @@ final class PeopleSum {
     }
     // However many have lately come, it may be that nobody else does.
     visits = visits.plus(coming).holding(visits).max(least).ofShare(whole.estimates().reached());
-    return whole.estimates().state(grounds, whole.estimates().withUnproved(visits), (double) min, (double) max);
+    return whole
+        .estimates()
+        .state(grounds, whole.estimates().withUnproved(visits), (double) min, (double) max);
   }
 
   /**

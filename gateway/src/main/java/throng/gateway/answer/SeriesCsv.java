@@ -32,8 +32,10 @@ public final class SeriesCsv {
               point.coverage(),
               point.withheldAtMost(),
               point.dataShare().toPlainString(),
-              estimate.known() ? ROW.join(estimate.value(), estimate.low(), estimate.statedHigh()) : ",,",
-point.complete())
+              estimate.known()
+                  ? ROW.join(estimate.value(), estimate.low(), estimate.statedHigh())
+                  : ",,",
+              point.complete())
           .append("\r\n");
     }
     return csv.toString().getBytes(UTF_8);

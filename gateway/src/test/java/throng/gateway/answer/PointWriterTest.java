@@ -27,7 +27,7 @@ class PointWriterTest {
             null,
             null,
             false,
- null,
+            null,
             null,
             null,
             null,

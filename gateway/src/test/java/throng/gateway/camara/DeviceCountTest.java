@@ -7,9 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster;
-import throng.model.Completeness;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
+import throng.model.Completeness;
 import throng.model.Grid;
 import throng.model.Rules;
 

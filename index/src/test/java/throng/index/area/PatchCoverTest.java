@@ -170,7 +170,8 @@ class PatchCoverTest {
     sums.forEach(
         (id, sum) ->
             patches.add(
-                new Patch(id, noisy(sum[0]), noisy(sum[1]), sum[1] > 0 ? State.SHORT : State.COMPLETE)));
+                new Patch(
+                    id, noisy(sum[0]), noisy(sum[1]), sum[1] > 0 ? State.SHORT : State.COMPLETE)));
     return patches;
   }
 
