@@ -3,6 +3,7 @@ package throng.proxy;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,9 @@ import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Role;
+import throng.model.SourceStatus;
 import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Closed;
@@ -51,6 +54,9 @@ public final class ProxyCluster {
   public final List<SimMachine<ProxyService>> proxies = new ArrayList<>();
   public final List<SimMachine<?>> storage = new ArrayList<>();
   public final List<Sent> sent = new ArrayList<>();
+
+  private final Map<Feed, String> machines = new HashMap<>();
+  private int readers;
 
   /** A report, and what its feed was told. */
   public static final class Sent {
@@ -219,6 +225,7 @@ public final class ProxyCluster {
             context.loop(),
             context.network(),
             this::answered);
+    machines.put(feed, name);
     world.runFor(100);
     return feed;
   }
@@ -242,8 +249,21 @@ public final class ProxyCluster {
             context.loop(),
             context.network(),
             listener);
+    machines.put(feed, name);
     world.runFor(100);
     return feed;
+  }
+
+  /** Kills the machine that a feed runs on. */
+  public void crash(Feed feed) {
+    world.machine(machines.get(feed)).crash();
+  }
+
+  /** How the sources stood in the newest decided epoch. */
+  public List<SourceStatus> sources() {
+    Network operator = world.client("reader-" + ++readers, Role.OPERATOR).network();
+    Node proxy = proxies.stream().filter(SimMachine::isUp).findFirst().orElseThrow().node();
+    return world.await(operator.call(proxy, AdminProtocol.SOURCES, Empty.VALUE, 5000)).sources();
   }
 
   /** Sends a report from a busy corner or, now and then, from anywhere. */

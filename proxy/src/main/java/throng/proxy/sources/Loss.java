@@ -66,6 +66,12 @@ record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
     if (state.phones() == 0) {
       return true;
     }
+    // A surge that is shed loses nobody else, though its phones are new.
+    if (facts.shed()
+        && !state.failing()
+        && facts.epoch() - then.epoch() <= facts.carryEpochs() + 1) {
+      return !state.fails(SourceRule.CARRY_TOO_SHORT);
+    }
     double left = (double) state.phones() / Math.max(1, then.phones());
     boolean grown = state.phones() > (1 + TOLERANCE) * then.phones() + subject.noise().floor();
     // Refused rows that no loss accounts for are copies, or of phones that were never counted.

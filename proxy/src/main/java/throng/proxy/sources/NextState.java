@@ -74,6 +74,7 @@ final class NextState {
             listed || (room && (sound || lasting)),
             phones,
             failures,
+            failing(baseline),
             marks,
             judge.parts.stream()
                 .map(part -> (sound || lasting) && settled(part) ? part.asKept() : part)
@@ -83,6 +84,19 @@ final class NextState {
             judge.lost,
             judge.absences,
             baseline));
+  }
+
+  /**
+   * Keeping phones takes memory. So shedding is no reason to, or it would never end, and nor is a
+   * fault that the source has always had.
+   */
+  private boolean failing(@Nullable Baseline baseline) {
+    return judge.interruption != null
+        || (!sound
+            && baseline != null
+            && facts.millisSince(baseline.epoch()) < PhoneTable.MISSING_MILLIS
+            && failures.stream()
+                .anyMatch(each -> each.rule() != SourceRule.SHED && SourceState.isFault(each)));
   }
 
   /** Whether a part has had rows over about a carry. A named one is never a stray. */

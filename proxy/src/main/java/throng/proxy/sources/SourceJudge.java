@@ -173,7 +173,7 @@ final class SourceJudge {
   /** Phones that come back from a fault say nothing of how often they report. */
   private Absences judgeAbsences() {
     Absences all = before.absences().at(facts);
-    if (!facts.gap() && !findings.faulty() && interruption == null && !before.failing()) {
+    if (!facts.gap() && !findings.faulty() && interruption == null && !before.troubled()) {
       all = all.plus(facts, count.phones(), count.absentEpochs());
     }
     if (subject.over(Kind.OUT, all.out(), MOST_NOT_STANDING, all.phones())) {

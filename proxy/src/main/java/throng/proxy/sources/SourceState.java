@@ -12,6 +12,7 @@ import throng.model.SourceStatus.Failure;
  * @param listed whether the catalog has it. If the catalog then lacks it, it has been retired.
  * @param phones as held back
  * @param failures the rules that it fails
+ * @param failing whether the tables keep its phones that run out, since those may be missing
  * @param rhythm of all its parts together; null until its first row
  * @param interruption the one that may still keep its phones out
  * @param baseline null until it has been complete
@@ -22,6 +23,7 @@ public record SourceState(
     boolean listed,
     long phones,
     List<Failure> failures,
+    boolean failing,
     Marks marks,
     List<Part> parts,
     @Nullable Rhythm rhythm,
@@ -51,6 +53,7 @@ public record SourceState(
         listed,
         0,
         List.of(),
+        false,
         Marks.NONE,
         List.of(),
         null,
@@ -73,7 +76,7 @@ public record SourceState(
   }
 
   /** Whether it has a fault, or an interruption that may yet prove to be one. */
-  boolean failing() {
+  boolean troubled() {
     return interruption != null || failures.stream().anyMatch(SourceState::isFault);
   }
 
@@ -93,6 +96,7 @@ public record SourceState(
         listed,
         phones,
         failures,
+        failing,
         marks,
         all,
         rhythm,

@@ -1,0 +1,139 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import throng.model.ClockSource;
+import throng.proxy.ProxyCluster;
+import throng.proxy.sources.Scenario.Reading;
+
+/**
+ * The west is sound. The east's feed has random habits and troubles. {@code -Dseed=N} replays one
+ * run, and {@code -Dseeds=N} tries more.
+ */
+class RandomFeedsTest extends TwoTowns {
+  private final List<String> story = new ArrayList<>();
+  private Random random;
+  private boolean library;
+
+  static LongStream seeds() {
+    Long seed = Long.getLong("seed");
+    return seed == null ? LongStream.range(0, Long.getLong("seeds", 60)) : LongStream.of(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noShortCountPassesForAWholeOneAndItEndsComplete(long seed) {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    use(ProxyCluster.withDefaults(seed, 3, 10_000, ClockSource.WALL));
+    library = random.nextBoolean();
+    build(eastern(library));
+    west.phones = PHONES / 4;
+    east.periodMillis = pick(5000, 10_000, 20_000, 30_000);
+    east.churn = pick(0, 0, 2, 4);
+    if (east.periodMillis <= 10_000 && random.nextInt(2) == 0) {
+      long millis = pick(1000, 3000, 7000, 13_000, 15_000);
+      east.polled = random.nextBoolean();
+      east.periodMillis = east.polled ? millis : east.periodMillis;
+      east.batchMillis = east.polled ? Town.STEP_MILLIS : millis;
+    }
+    tell(
+        "library %s, period %d, churn %d, batches %d, polled %s",
+        library, east.periodMillis, east.churn, east.batchMillis, east.polled);
+    run(between(10, 90));
+    settle();
+    for (int left = 1 + random.nextInt(4); left > 0; left--) {
+      trouble();
+      run(pick(between(10, 60), between(10, 60), between(60, 150)));
+    }
+    run(80_000);
+
+    description = "seed " + seed + ": " + String.join("; ", story);
+    assertThat(now(east)).as(description).matches(Reading::whole);
+  }
+
+  private void trouble() {
+    switch (random.nextInt(10)) {
+      case 0, 1, 2 ->
+          silence(tell("silent", pick(between(2, 15), between(15, 35), between(15, 70))));
+      case 3 -> {
+        long millis = tell("held up", between(2, 70));
+        east.heldUntil = cluster.world.nowMillis() + millis;
+        run(millis);
+      }
+      case 4 -> lag(pick(between(3, 40), between(40, 280)));
+      case 5 -> runAgain(pick(0L, between(0, 60)), pick(0L, between(40, 280), 400_000L));
+      case 6 -> mirror(pick(between(1, 20), between(40, 280), 400_000L));
+      case 7 -> {
+        int reports = (int) tell("reports of yesterday", pick(100, 5000));
+        cluster.sendCrowd(
+            cluster.mute("stale-" + story.size()),
+            reports,
+            cluster.world.nowMillis() - 24 * HOUR_MILLIS);
+      }
+      case 8 -> {
+        long since = cluster.world.nowMillis() - tell("sent again", 90_000);
+        sentFromEast().stream()
+            .filter(each -> each.timeMillis() > since)
+            .forEach(each -> cluster.send(east.feed, each));
+      }
+      default -> {
+        tell("the proxies restart");
+        restart(3, false);
+        runAgain(between(0, 40), 0);
+      }
+    }
+  }
+
+  private void lag(long lagMillis) {
+    east.lagMillis = tell("behind", lagMillis);
+    run(between(20, 90));
+    east.lagMillis = 0;
+  }
+
+  private void runAgain(long pauseMillis, long lagMillis) {
+    if (library) {
+      close(east);
+      run(tell("closed", pauseMillis));
+      east.feed = runOf("east");
+    }
+    if (lagMillis > 0) {
+      lag(lagMillis);
+    }
+  }
+
+  /** An operator who has tried a mirror retires it. */
+  private void mirror(long lagMillis) {
+    Town mirror = town(Town.EAST, 200, runOf("mirror"));
+    mirror.churn = east.churn;
+    mirror.lagMillis = tell("a mirror behind", lagMillis);
+    run(between(20, 90));
+    close(mirror);
+    scenario.towns.remove(mirror);
+    run(12_000);
+    retire("mirror");
+  }
+
+  private long tell(String what, long number) {
+    tell("%s %d", what, number);
+    return number;
+  }
+
+  private void tell(String format, Object... values) {
+    story.add(cluster.world.nowMillis() / 1000 % 10_000 + " s: " + format.formatted(values));
+  }
+
+  private long between(int fromSeconds, int toSeconds) {
+    return 1000L * fromSeconds + 500L * random.nextInt(2 * (toSeconds - fromSeconds));
+  }
+
+  @SafeVarargs
+  private <T> T pick(T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

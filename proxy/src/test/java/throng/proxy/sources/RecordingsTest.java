@@ -1,0 +1,119 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.client.FeedSource;
+import throng.model.ClockSource;
+import throng.model.Manifest;
+import throng.proxy.ProxyCluster;
+import throng.testkit.SimMachine;
+import throng.testkit.World;
+
+/** Under the feed clock, sources go by the recorded times, and closing is a recording's end. */
+class RecordingsTest {
+  private static final int PHONES = 800;
+  private static final long FIRST = World.START_MILLIS / 10_000;
+
+  private ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.FEED);
+
+  @Test
+  void aRecordingIsCompleteOnceItHasRunForACarry() {
+    cluster.finish(replay(cluster.feed("a"), 0, 6, PHONES));
+
+    assertThat(flags()).containsExactly(false, false, false, true, true, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 15000", "false, 15000"})
+  void oneThatHasEndedIsNotWaitedForAfterRestarts(
+      boolean closesAfterItsLastEpoch, int millisBetween) {
+    Feed first = replay(cluster.feed("first"), 0, 5, PHONES);
+    if (closesAfterItsLastEpoch) {
+      first.advanceTo(FIRST + 5);
+      cluster.world.runFor(10_000);
+    }
+    cluster.finish(first);
+    cluster.world.runFor(1000);
+    for (SimMachine<?> proxy : cluster.proxies) {
+      proxy.restart();
+      cluster.world.runFor(millisBetween);
+    }
+    cluster.awaitReady();
+    cluster.finish(replay(cluster.feed("second"), 10, 15, PHONES / 3));
+
+    assertThat(flags()).endsWith(false, true, true);
+  }
+
+  @Test
+  void oneThatIsAbandonedIs() {
+    Feed first = replay(cluster.feed("first"), 0, 5, PHONES);
+    first.abandon();
+    cluster.world.runFor(15_000);
+    cluster.finish(replay(cluster.feed("second"), 10, 15, PHONES / 3));
+
+    assertThat(flags()).endsWith(false, false, false);
+  }
+
+  @Test
+  void theNextFileOfARecordingGoesOnComplete() {
+    cluster.finish(replay(cluster.feed("one", FeedSource.named("a")), 0, 5, PHONES));
+    cluster.finish(replay(cluster.feed("two", FeedSource.named("a")), 5, 10, PHONES));
+
+    assertThat(flags().subList(3, 10)).containsOnly(true);
+  }
+
+  @Test
+  void aHoleInARecordingMakesItIncompleteForACarry() {
+    Feed feed = replay(cluster.feed("a"), 0, 5, PHONES);
+    cluster.finish(replay(feed, 12, 17, PHONES));
+
+    assertThat(flags()).endsWith(true, false, false, false, true, true);
+  }
+
+  /** Until the minority notices the split, it is slow, and the feed may resend most elsewhere. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 1000})
+  void aReplayOwnsUpToWhatACutOffMinorityHolds(int splitMillis) {
+    cluster = new ProxyCluster(1, 5, 10_000, ClockSource.FEED);
+    Feed feed = replay(cluster.feed("a"), 0, 3, PHONES);
+    feed.advanceTo(FIRST + 3);
+    cluster.world.runFor(1000);
+    for (SimMachine<?> minor : cluster.proxies.subList(0, 2)) {
+      cluster.ledger.cutOff().add(minor.name());
+      for (SimMachine<?> major : cluster.proxies.subList(2, 5)) {
+        cluster.world.cut(minor.name(), major.name());
+        cluster.world.cut(major.name(), minor.name());
+      }
+    }
+    cluster.world.runFor(splitMillis);
+    cluster.finish(replay(feed, 3, 4, PHONES));
+
+    Manifest last = cluster.archive.manifests().get(3);
+    assertThat(flags()).containsExactly(false, true, true, false);
+    assertThat(last.coverage())
+        .isCloseTo((double) cluster.archive.weight(last) / PHONES, within(0.02));
+  }
+
+  private Feed replay(Feed feed, int from, int to, int phones) {
+    for (long epoch = FIRST + from; epoch < FIRST + to; epoch++) {
+      feed.advanceTo(epoch);
+      cluster.sendCrowd(feed, phones, epoch * 10_000 + 5000);
+      cluster.world.runFor(1000);
+    }
+    return feed;
+  }
+
+  private List<Boolean> flags() {
+    return cluster.archive.manifests().stream()
+        .filter(each -> !each.gap())
+        .map(each -> each.totals().overall().complete())
+        .toList();
+  }
+}

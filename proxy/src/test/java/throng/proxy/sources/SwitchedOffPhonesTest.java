@@ -1,0 +1,170 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.FeedSource;
+import throng.client.Report;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Due;
+import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Origin;
+import throng.model.ClockSource;
+import throng.model.Completeness;
+import throng.model.Coverage;
+import throng.model.Role;
+import throng.net.rpc.Network;
+import throng.proxy.ProxyCluster;
+import throng.proxy.sources.Scenario.Reading;
+import throng.testkit.SimMachine;
+
+/** Phones that switch off or move on while their feeds are well leave every area complete. */
+class SwitchedOffPhonesTest extends TwoTowns {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void howeverFastTheyGo(int graceMillis) {
+    use(ProxyCluster.withGrace(1, graceMillis));
+    start(cluster.feed("east"));
+    for (int epoch = 0; epoch < 10; epoch++) {
+      east.phones = east.phones * 94 / 100;
+      run(10_000);
+    }
+    east.phones /= 2;
+    run(70_000);
+
+    assertCompleteThroughout(east);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 20000, 500",
+    "true, 10000, 500",
+    "true, 7000, 500",
+    "false, 10000, 13000",
+    "false, 20000, 3000"
+  })
+  void evenBetweenBatches(boolean polled, int periodMillis, int batchMillis) {
+    build(cluster.feed("east"));
+    east.polled = polled;
+    east.periodMillis = periodMillis;
+    east.batchMillis = batchMillis;
+    east.churn = 6;
+    run(20_000);
+    settle();
+    run(100_000);
+    east.phones /= 2;
+    run(100_000);
+
+    assertCompleteThroughout(east);
+  }
+
+  @Test
+  void evenIfTheFeedStandsStillThroughAnEpochsEnd() {
+    build(cluster.feed("east"));
+    east.periodMillis = 10_000;
+    east.churn = 24;
+    settle();
+    run(9500);
+    east.heldUntil = cluster.world.nowMillis() + 2000;
+    cluster.world.machine("east").pause();
+    run(2000);
+    cluster.world.machine("east").resume();
+    run(70_000);
+
+    assertCompleteThroughout(east);
+  }
+
+  @Test
+  void evenIfAFewOfItsRowsAreLost() {
+    start(cluster.feed("east"));
+    east.phones = PHONES / 2;
+    run(10_000);
+    // Another run of its source says that it sent three rows, which never came.
+    Network network = cluster.world.client("other", Role.FEED).network();
+    long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
+    Origin origin = FeedSource.named("east").origin("other");
+    Progress told =
+        new Progress(
+            origin.feed(1), 1, epoch + 1, false, origin, List.of(new Due(epoch, 3)), List.of());
+    cluster.world.await(
+        network.call(cluster.proxies.get(0).node(), FeedProtocol.PROGRESS, told, 5000));
+    run(60_000);
+
+    assertCompleteThroughout(east);
+  }
+
+  @Test
+  void evenIfTheyHadNoPosition() {
+    start(cluster.feed("east"));
+    Town poor = town(Town.EAST + 1e-5, PHONES, east.feed);
+    poor.spoil = Flaw.POOR_FIX;
+    poor.spoiledPercent = 101;
+    run(60_000);
+    assertThat(now(east).whole()).isFalse();
+    poor.phones = 0;
+    run(50_000);
+
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void evenThroughARollingRestart(long seed) {
+    use(ProxyCluster.withDefaults(seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL));
+    build(cluster.feed("east"));
+    east.periodMillis = 10_000;
+    east.lagMillis = 2000;
+    east.churn = 24;
+    settle();
+    for (SimMachine<?> proxy : cluster.proxies) {
+      run(Town.STEP_MILLIS * cluster.world.random().nextInt(20));
+      if (seed % 4 < 2) {
+        proxy.crash();
+        run(3000);
+        proxy.start();
+      } else {
+        proxy.pause();
+        run(3000);
+        proxy.resume();
+      }
+      run(25_000);
+    }
+
+    assertCompleteThroughout(east);
+    assertCompleteThroughout(west);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aCrowdThatMovesOnIsNotMissedWhenAnotherFeedIsReplaced(int proxiesRestarted) {
+    start(cluster.feed("east"));
+    for (int step = 0; step < 16; step++) {
+      if (step == 2) {
+        kill(east);
+        east.feed = runOf("east");
+        restart(proxiesRestarted, false);
+      }
+      for (int phone = 0; phone < 10; phone++) {
+        double longitude = 10.001 + 0.005 * (step % 4);
+        double latitude = step < 2 ? 45.0098 : 45.005;
+        cluster.send(
+            west.feed,
+            new Report("t" + phone, cluster.world.nowMillis(), latitude, longitude, 0, 0));
+      }
+      run(10_000);
+    }
+
+    assertThat(since(west).subList(8, 15)).allMatch(Reading::whole);
+    assertThat(newest().totals().completeness()).contains(Completeness.COMPLETE);
+  }
+}
