@@ -22,6 +22,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knows what it lacks](coverage.md)
 - [What a feed declares, and how](declarations.md)
+- [Checking `complete` from the clients' record](checking-complete.md)
 - [What a proxy spends its time on](proxy-cost.md)
 - [Why 100 million phones lost half an epoch](large-epochs.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)

@@ -18,5 +18,5 @@ If the load is late with its first epoch, the second has many new phones, and a 
 
 **Cost.** None to the product.
 
-**It broke one planted bug's run.** With `P1-acknowledge-before-storing` the cluster is never healthy, so the new wait ends the run after 120 s. `chaos` fails, but for availability, and never checks P1.
-`checker/planted/run` therefore reports it as missed. That is not fixed. The run should go on to its checks after such a wait.
+**It broke one planted bug's run.** With `P1-acknowledge-before-storing` the cluster is never healthy, so the new wait ended the run after 120 s. `chaos` failed, but for availability, and never checked P1.
+`checker/planted/run` therefore reported it as missed. Now the wait's end is a finding, the run has no faults, and its record is checked as usual. That run takes two minutes longer than the others.

@@ -1,0 +1,44 @@
+# Checking `complete` from the clients' record
+
+## The problem
+
+P3 said that `coverage` is right to 0.02, always. [No design can keep that](coverage.md), so `chaos` failed now and then on a cluster that did what its docs said:
+a dead feed's town read 0.6698 for 0.6916. And it passed a wrong cluster, since it had no fault in which a feed closes. With the new `closed-feed`, release 0.4.0 gave `coverage` 1
+for a town of which 6% was counted.
+
+The promise is now a flag with a rule. A model that did not write the proxies' side wrote its check, from the rule's words and without reading that code.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Check only the outcome: no `true` with over 2% kept out, and `true` within the budget. | Kept, but too weak alone. A hold that is one epoch short keeps nobody out when phones report every epoch, and would pass. |
+| Work the flag out exactly. | Not possible from outside. Each threshold goes by a held-back number, and each pause by the feed's own clock. The checker would need the proxies' secret and their declarations, and would then share their mistakes. |
+| **Work out where the source surely fails, and where it may.** | Chosen. `SourceModel` runs the rule twice, with every doubt for and then against the source. `true` is wrong in the first set, and `false` outside the second. |
+
+The holdback's margin is four deviations. It changes slowly, so a run has few independent draws.
+
+The record can't show which phone tables a fault lost. So a fault of servers beyond the budget excuses a `false` for a carry and two epochs, as it excused a `null` before. A fault
+upstream of a feed excuses nothing: the record has all of it, and the first `true` after it is held to the epoch.
+
+## The feeds that misbehave
+
+The unruly feed and the JSON client can never be complete, so with them no area would be `true`, and a needless `false` could not show. Leaving them out would lose the late, duplicate
+and outside reports. Both are now declared to serve one empty tile. The whole service area is then never complete, so one case of `PromisesIT` runs without them.
+
+## What attacking the words found
+
+These came from reading, before any code of the rule ran.
+
+| The run | What the words gave | The change |
+|---|---|---|
+| A producer dies behind a live feed. | `true` for `max-delay`, with a quarter of the phones out. With a carry of 12 s, all were out for 13 s. | A pause that is unusual for its part is a break, and fails once 1% run out. |
+| A lag grows with no pause. | One `true` epoch with a quarter out | An open break goes by the newest report's time. |
+| A source has 3% of an area, too thinly to show in any tile. | It served nowhere. | The phones that no child shows are served by the parent. |
+| One tile's rows are refused, in a crowded square. | 5% read as 0.4%. | Refusals are counted by tile. |
+| Phones move from a dead source to a live one. | They counted as missing: 0.5 for a true 1 after a takeover. | The missing are at most those that ran out. |
+| The same | The live source's carry was called too short. | An absence belongs to the source that the phone left. |
+| A rollout follows a restart within a carry. | Incomplete for ever | A run inherits the age of the one that it took over. |
+| A killed proxy's rows are sent again, and all count. | `false` within the budget | The lost rows must be over 1% of a carry's. |
+
+## What the runs found
