@@ -38,6 +38,7 @@ import throng.proxy.ProxyCluster;
 import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.ProxyService;
 import throng.proxy.publishing.LedgerReconciler;
+import throng.proxy.sources.SourceMemory;
 import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.VersionOne;
@@ -372,7 +373,7 @@ class ReconcilingTest {
         VersionOne.manifest(EPOCH, ManifestId.NONE, List.of(Digest.NONE), TOTALS, 0);
     LedgerEntry release =
         new LedgerEntry.Release(
-            Decision.gap(manifest, LedgerState.NOTHING, CoverageMemory.NONE), List.of());
+            Decision.gap(manifest, LedgerState.NOTHING, SourceMemory.NONE), List.of());
 
     assertThat(LedgerState.NOTHING.apply(release).lastEpoch()).isEqualTo(EPOCH);
     assertThat(LedgerState.NOTHING.afterDisaster().apply(release).lastEpoch())
