@@ -184,14 +184,18 @@ public final class CompletenessCheck {
         if (said.isComplete()) {
           flaw("complete is true of a source that declares nothing", epoch, "true");
         }
-      } else if (isSurelyComplete(epoch, truth)) {
-        findings.count("complete_checked_true", 1);
-        if (!said.isComplete()) {
-          flaw("complete is needlessly not true", epoch, String.valueOf(said.complete()));
-        }
       } else {
-        findings.count(
-            disturbances.excuses(epoch) ? "complete_open_after_a_fault" : "complete_open", 1);
+        doubt(epoch, truth)
+            .ifPresentOrElse(
+                why -> findings.count("complete_open_for_" + why, 1),
+                () -> demandTrue(epoch, said));
+      }
+    }
+
+    private void demandTrue(long epoch, ScanCoverage said) {
+      findings.count("complete_checked_true", 1);
+      if (!said.isComplete()) {
+        flaw("complete is needlessly not true", epoch, String.valueOf(said.complete()));
       }
     }
 
@@ -206,11 +210,19 @@ public final class CompletenessCheck {
               .findFirst();
     }
 
-    private boolean isSurelyComplete(long epoch, AreaPhones truth) {
-      return !sources.isEmpty()
-          && !disturbances.excuses(epoch)
-          && sources.values().stream().allMatch(source -> source.perhapsFails(epoch).isEmpty())
-          && !unplaced.perhapsOver(epoch, MOST_KEPT_OUT, truth.count());
+    /** Why the area may rightly not be complete. */
+    private Optional<String> doubt(long epoch, AreaPhones truth) {
+      if (disturbances.excuses(epoch)) {
+        return Optional.of("fault");
+      }
+      if (unplaced.perhapsOver(epoch, MOST_KEPT_OUT, truth.count())) {
+        return Optional.of("unplaced");
+      }
+      return sources.isEmpty()
+          ? Optional.of("no_source")
+          : sources.values().stream()
+              .flatMap(each -> each.perhapsFails(epoch).stream())
+              .findFirst();
     }
 
     private void checkCoverage(long epoch, ScanCoverage said, AreaPhones truth) {

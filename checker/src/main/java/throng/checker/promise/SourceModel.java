@@ -18,8 +18,8 @@ import throng.model.Parameters;
 /**
  * Works out from a source's reports alone in which epochs it is complete, by the rule in {@code
  * docs/feeds.md}. It keeps two answers, since the record has neither the holdback nor the moment at
- * which a feed read its clock: why the source surely fails, and why it may. What servers do to a
- * source is in {@link Disturbances}.
+ * which a feed read its clock: the rule that the source surely breaks, and one that it may. What
+ * servers do to a source is in {@link Disturbances}.
  */
 final class SourceModel {
   private static final long MAX_DELAY_MILLIS = 25_000;
@@ -74,7 +74,7 @@ final class SourceModel {
     limit = new HeldBackLimit(parameters);
     first = parts.stream().mapToLong(Deliveries::firstEpoch).min().orElseThrow();
     for (Deliveries part : parts) {
-      fail(first, part.firstEpoch() + carry - 1, "it is new");
+      fail(first, part.firstEpoch() + carry - 1, "settling");
       judgeRows(List.of(part));
       judgePauses(part);
     }
@@ -82,13 +82,14 @@ final class SourceModel {
     judgeNewPhones();
   }
 
+  /** The name of a rule that the source surely breaks. */
   Optional<String> surelyFails(long epoch) {
     return Optional.ofNullable(surely.get(epoch));
   }
 
   /** Empty if the source is surely complete, unless the servers were disturbed. */
   Optional<String> perhapsFails(long epoch) {
-    return epoch < first ? Optional.of("it is new") : Optional.ofNullable(perhaps.get(epoch));
+    return epoch < first ? Optional.of("settling") : Optional.ofNullable(perhaps.get(epoch));
   }
 
   /** Whether it may have more phones than when it was complete, so that its loss can't be told. */
@@ -109,7 +110,7 @@ final class SourceModel {
           sum(judged, from, epoch, rows -> rows.refused),
           MOST_LOST,
           sum(judged, from, epoch, rows -> rows.received))) {
-        doubt(epoch, epoch, "refused reports");
+        doubt(epoch, epoch, "refused");
       }
       long received = sum(judged, epoch, epoch, rows -> rows.received);
       if (received > 0) {
@@ -117,7 +118,7 @@ final class SourceModel {
         delayed = limit.perhapsOver(late, MOST_LOST, received);
       }
       if (delayed) {
-        doubt(epoch, epoch, "delayed reports");
+        doubt(epoch, epoch, "delayed");
       }
     }
   }
@@ -131,7 +132,7 @@ final class SourceModel {
       breaks.set((int) (began - first), (int) (latest - first) + 1);
       if (end - pause.fromMillis() > OLD_MILLIS || pause.mostJump() > OLD_MILLIS) {
         long silent = Math.min(latest, epochs.at(pause.fromMillis() + OLD_MILLIS));
-        doubt(silent, latest + carry - 1, "a long silence");
+        doubt(silent, latest + carry - 1, "silent");
       }
       if (part.in(part.firstEpoch()).received >= SURELY_LARGE) {
         judgeSureBreak(pause, epochs.at(end - CLOCK_DOUBT_MILLIS));
@@ -153,9 +154,9 @@ final class SourceModel {
     began += pause.fromMillis() + CLOCK_DOUBT_MILLIS < epochs.referenceMillis(began) ? 0 : 1;
     long through = pause.leastJump() > SURE_BREAK_MILLIS ? resumed + carry - 1 : resumed - 1;
     long tooLong = MAX_DELAY_MILLIS + 2 * CLOCK_DOUBT_MILLIS;
-    fail(epochs.at(pause.fromMillis() + tooLong), resumed - 1, "it is silent");
+    fail(epochs.at(pause.fromMillis() + tooLong), resumed - 1, "silent");
     if (pause.leastJump() > tooLong) {
-      fail(resumed + 1, through, "its reports have a long hole");
+      fail(resumed + 1, through, "hole");
     }
     if (began >= resumed) {
       return;
@@ -164,7 +165,7 @@ final class SourceModel {
     for (long epoch = began; epoch <= Math.min(through, last); epoch++) {
       BitSet own = standing.surelyIn(ownPhones(began - carry, epoch), began - 1);
       if (limit.surelyOver(standing.surelyOut(own, epoch), MOST_LOST, then)) {
-        fail(epoch, through, "phones ran out in a break");
+        fail(epoch, through, "break");
         return;
       }
     }
@@ -186,7 +187,7 @@ final class SourceModel {
         ranOut += standing.perhapsOut(standing.perhapsIn(phones(epoch), epoch - 1), epoch);
         then = Math.min(then, phones(epoch).cardinality());
         if (limit.perhapsOver(ranOut, MOST_LOST, then * share)) {
-          doubt(epoch, epoch, "phones may have run out in a break");
+          doubt(epoch, epoch, "break");
         }
       }
     }
@@ -198,7 +199,7 @@ final class SourceModel {
       BitSet reported = union(parts, epoch, epoch, rows -> rows.reported);
       BitSet won = union(parts, epoch, epoch, rows -> rows.won);
       if (limit.surelyOver(standing.surelyOut(won, epoch - 1), MOST_NEW, reported.cardinality())) {
-        fail(epoch, epoch, "many of its phones are new");
+        fail(epoch, epoch, "not_standing");
       }
       if (!reported.isEmpty()) {
         // A report that was made in an earlier epoch may have missed a whole carry of them.
@@ -211,7 +212,7 @@ final class SourceModel {
                     ownPhones(epoch - carry + 1, epoch).cardinality());
       }
       if (doubtful) {
-        doubt(epoch, epoch, "many of its phones may be new");
+        doubt(epoch, epoch, "not_standing");
       }
     }
   }

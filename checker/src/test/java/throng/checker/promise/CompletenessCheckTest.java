@@ -58,7 +58,10 @@ class CompletenessCheckTest {
     send((phone, millis) -> Fate.COUNTED);
 
     assertThat(findings(Map.of())).isEmpty();
-    assertThat(findings(Map.of(2L, COMPLETE))).singleElement().asString().contains("it is new");
+    assertThat(findings(Map.of(2L, COMPLETE)))
+        .singleElement()
+        .asString()
+        .contains("feed: settling");
     assertThat(findings(Map.of(3L, UNKNOWN))).singleElement().asString().contains("needlessly");
   }
 
