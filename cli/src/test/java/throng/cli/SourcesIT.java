@@ -1,0 +1,78 @@
+package throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import throng.cli.Installed.Result;
+
+/** What the operator sees of sources, and does to them. A replay makes every epoch exact. */
+class SourcesIT {
+  private static final String DIR = "cluster";
+
+  @TempDir Path home;
+  private Installed throng;
+
+  @AfterEach
+  void down() throws Exception {
+    throng.ok("down", "--dir", DIR);
+  }
+
+  @Test
+  void eachCommandNamesTheSourceItsRuleAndWhatToDo() throws Exception {
+    throng = new Installed(home);
+    throng.ok("up", "--dir", DIR, "--clock", "feed");
+    Result fed = feed(Crowd.rows(Crowd.LARGE, 0, 8), "west");
+    assertThat(fed.code()).isZero();
+    assertThat(fed.out()).contains("source     west, complete");
+    assertThat(fed.err()).doesNotContain("not complete");
+    assertThat(count(7).get("complete").asBoolean()).isTrue();
+    assertThat(throng.ok("source", "list", "--dir", DIR).out()).containsPattern("west +yes");
+
+    assertThat(throng.refused("source", "set", "west", "max-delay=0s", "--dir", DIR))
+        .contains("from 1s");
+    throng.ok("source", "set", "west", "min-phones=1000", "--dir", DIR);
+    fed = feed(Crowd.rows(Crowd.LARGE, 8, 12), "west");
+    assertThat(fed.code()).isZero();
+    assertThat(fed.err())
+        .contains("source west is not complete (min-phones)", "source set west min-phones=");
+    assertThat(count(11).get("complete").toString()).isEqualTo("false");
+
+    throng.ok("source", "retire", "west", "--dir", DIR);
+    assertThat(throng.refused("source", "retire", "west", "--dir", DIR)).contains("no source");
+    throng.ok("source", "set", "feed", "--dir", DIR);
+    fed = feed(everyThreeMinutes(20, 80), "rare");
+    assertThat(fed.code()).isOne();
+    assertThat(fed.err()).contains("most phones could not be counted", "throng set carry=");
+
+    assertThat(throng.ok("cert", "revoke", "feed", "--dir", DIR).out())
+        .contains("Retired its source, feed");
+  }
+
+  /** Each epoch has another eighteenth of the phones. */
+  private static List<String> everyThreeMinutes(int from, int to) {
+    return IntStream.range(from * Crowd.LARGE, to * Crowd.LARGE)
+        .mapToObj(
+            i ->
+                Crowd.row(
+                    "rare" + i % (18 * Crowd.LARGE),
+                    Crowd.epoch(0).plusMillis(i * 10_000L / Crowd.LARGE)))
+        .toList();
+  }
+
+  private Result feed(List<String> rows, String source) throws Exception {
+    return throng.run(
+        "feed", "--dir", DIR, "--source", source, "--part=0/1", Crowd.write(home, rows));
+  }
+
+  private JsonNode count(int epoch) throws Exception {
+    String from = "--from=" + Crowd.epoch(epoch);
+    String to = "--to=" + Crowd.epoch(epoch + 1);
+    return throng.ok("count", "--dir", DIR, Crowd.CIRCLE, from, to, "--json").json();
+  }
+}
