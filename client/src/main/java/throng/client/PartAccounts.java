@@ -228,9 +228,7 @@ final class PartAccounts {
     if (grid == null) {
       grid = parameters.grid(rules);
     }
-    int tile =
-        grid.nearestTile(
-            grid.x(longitude / Grid.UNITS_PER_DEGREE), grid.y(latitude / Grid.UNITS_PER_DEGREE));
+    int tile = grid.nearestTileTo(longitude, latitude);
     TileRows rows = entry.tiles.get(grid.globalTile(tile));
     if (rows == null) {
       if (entry.tiles.size() == Account.MAX_TILES) {

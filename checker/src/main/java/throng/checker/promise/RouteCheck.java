@@ -22,7 +22,7 @@ import throng.model.Json;
  */
 public final class RouteCheck {
   private static final String HEADER =
-      "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high";
+      "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high,complete";
   private static final Map<String, String> NESTED =
       Map.of("estimate", "estimate/value", "low", "estimate/low", "high", "estimate/high");
   private static final Splitter COMMAS = Splitter.on(',');
@@ -103,7 +103,9 @@ public final class RouteCheck {
     double people = said.at(said.has("estimate") ? "/estimate/value" : "/count").asDouble();
     ObjectNode expected = Json.MAPPER.createObjectNode();
     if (!CellCheck.isWholeEnough(
-        count.path("data_share").asDouble(), count.path("coverage").asDouble())) {
+        count.path("data_share").asDouble(),
+        !count.path("complete").asBoolean(true),
+        count.path("coverage").asDouble())) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else if (people < k) {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");

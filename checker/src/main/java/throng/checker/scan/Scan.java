@@ -47,6 +47,7 @@ public final class Scan {
   private final Map<Rules, Cut> cuts = new HashMap<>();
   private final Int2ObjectMap<Measured> measured = new Int2ObjectOpenHashMap<>();
   private final Map<Long, Sums> sums = new HashMap<>();
+  private final Map<Long, ScanCoverage> coverages = new HashMap<>();
 
   public Scan(StoredObjects history, ScanArea wholeArea) {
     this.history = history;
@@ -99,17 +100,13 @@ public final class Scan {
     return stored == null ? 0 : stored.withheld;
   }
 
-  /** A stored epoch's coverage; NaN if it is unknown, for a gap, or without its manifest. */
-  public double coverage(long epoch) {
-    return coverageAndDoubt(epoch).stated();
-  }
-
+  /** A stored epoch's coverage, which is unknown for a gap, or without its manifest. */
   public ScanCoverage coverageAndDoubt(long epoch) {
     Sums stored = sums(epoch);
     EpochSummary manifest = history.manifest(epoch);
     return stored == null || manifest == null
         ? ScanCoverage.NONE
-        : stored.cut.tiles.coverage(manifest.totals());
+        : coverages.computeIfAbsent(epoch, unused -> stored.cut.tiles.coverage(manifest.totals()));
   }
 
   private @Nullable Sums sums(long epoch) {

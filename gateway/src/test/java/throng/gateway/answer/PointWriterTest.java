@@ -30,6 +30,7 @@ class PointWriterTest {
             null,
             null,
             null,
+            null,
             BigDecimal.ZERO,
             null);
 

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
+import throng.model.Completeness;
 import throng.model.Grid;
 import throng.model.Rules;
 
@@ -65,6 +66,17 @@ class DeviceCountTest extends OperationTest {
 
   private void assertNoCount(String body, String status) {
     assertThat(answer(body)).hasToString("{\"status\":\"" + status + "\"}");
+  }
+
+  @Test
+  void aCountThatIsNotCompleteIsNotGivenHoweverFewAreMissing() {
+    cluster.publisher.completeness = Completeness.COMPLETE;
+    cluster.publisher.publish(cluster.publisher.newest() + 1);
+    assertCounts(valid(""), "SUPPORTED_AREA", in(GatewayCluster.polygon(SQUARE)));
+
+    cluster.publisher.completeness = Completeness.everywhere(Completeness.State.SHORT);
+    cluster.publisher.publish(cluster.publisher.newest() + 1);
+    assertNoCount(valid(""), "TIME_INTERVAL_NO_DATA_FOUND");
   }
 
   @Test

@@ -19,6 +19,7 @@ import throng.model.ManifestId;
 import throng.model.Rules;
 import throng.proxy.decisions.LedgerEntry.Change;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.sources.SourceMemory;
 
 class LedgerCodecTest {
   private static final Catalog CATALOG =
@@ -32,7 +33,7 @@ class LedgerCodecTest {
           0);
   private static final Release RELEASE =
       new Release(
-          Decision.gap(MANIFEST, LedgerState.NOTHING, CoverageMemory.NONE),
+          Decision.gap(MANIFEST, LedgerState.NOTHING, SourceMemory.NONE),
           List.of(new byte[] {1, 2}));
 
   @Test

@@ -1,0 +1,167 @@
+package throng.checker.scan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import throng.model.Completeness;
+import throng.model.Completeness.Patch;
+import throng.model.Completeness.State;
+import throng.model.Grid;
+
+/** An area's {@code complete} and {@code coverage} in one epoch of version 5, tile by tile. */
+final class PatchScan {
+  private static final double MOST_MISSING = 0.02;
+  private static final double MOST_IF_SHORT = 0.9999;
+  private static final double MOST_DOUBT = 0.025;
+
+  /** Three deviations of the default holdback. */
+  private static final double NOISE = 45;
+
+  private final Completeness stored;
+  private final Grid grid;
+  private final double holdback;
+  private final Rest whole;
+  private final Map<Integer, Rest> districts = new HashMap<>();
+  private final Map<Integer, Rest> squares = new HashMap<>();
+  private final Map<Integer, Rest> tiles = new HashMap<>();
+  private final List<Rest> rests = new ArrayList<>();
+
+  /** A patch less its listed children. */
+  private static final class Rest {
+    final Patch patch;
+    int children;
+    double present;
+    double missing;
+    double ground;
+    double groundInArea;
+    boolean met;
+
+    Rest(Patch patch) {
+      this.patch = patch;
+      present = patch.present();
+      missing = patch.missing();
+    }
+
+    double phones() {
+      return present + missing;
+    }
+
+    double loss() {
+      return missing / phones();
+    }
+
+    double share() {
+      return groundInArea / ground;
+    }
+  }
+
+  /**
+   * Sorts the ground into the epoch's patches.
+   *
+   * @param shares the area's share of each tile that it overlaps
+   */
+  PatchScan(Completeness stored, Frame frame, Map<Integer, Double> shares) {
+    this.stored = stored;
+    grid = frame.grid();
+    holdback = frame.rules().holdback();
+    whole = new Rest(stored.whole());
+    stored.districts().forEach(patch -> list(patch, districts, whole));
+    stored.squares().forEach(each -> list(each, squares, districts.get(grid.district(each.id()))));
+    stored.tiles().forEach(patch -> list(patch, tiles, squares.get(square(patch.id()))));
+    for (int tile = 0; tile < grid.tiles(); tile++) {
+      Rest rest = restOf(tile);
+      double ground = frame.tiles().get(tile).getArea();
+      rest.ground += ground;
+      rest.groundInArea += ground * shares.getOrDefault(tile, 0.0);
+      rest.met |= shares.containsKey(tile);
+    }
+  }
+
+  private void list(Patch patch, Map<Integer, Rest> level, @Nullable Rest parent) {
+    if (parent == null) {
+      throw new IllegalArgumentException(patch + " is listed without its parent");
+    }
+    parent.present = Math.max(0, parent.present - patch.present());
+    parent.missing = Math.max(0, parent.missing - patch.missing());
+    parent.children++;
+    Rest rest = new Rest(patch);
+    level.put(patch.id(), rest);
+    rests.add(rest);
+  }
+
+  private int square(int tile) {
+    return Grid.tileOfPatch(grid.quarterPatch(tile));
+  }
+
+  private Rest restOf(int tile) {
+    Rest district = districts.getOrDefault(grid.district(tile), whole);
+    return tiles.getOrDefault(tile, squares.getOrDefault(square(tile), district));
+  }
+
+  ScanCoverage coverage(boolean holdsServiceArea) {
+    boolean asWhole = holdsServiceArea || rests.isEmpty();
+    List<Rest> met =
+        Stream.concat(Stream.of(whole), rests.stream())
+            .filter(rest -> asWhole || rest.met)
+            .toList();
+    State worst = met.stream().map(rest -> rest.patch.state()).reduce(State.COMPLETE, State::worse);
+    List<Rest> peopled = rests.stream().filter(rest -> rest.met && rest.phones() > 0).toList();
+    double loss = asWhole ? loss(whole.patch) : loss(peopled, met);
+    double kept = (double) stored.admitted() * stored.reached() / Math.pow(Completeness.WHOLE, 2);
+    if (worst == State.UNKNOWN) {
+      return new ScanCoverage(false, Double.NaN, 0);
+    }
+    if (worst == State.SHORT || kept < 1 || loss > MOST_MISSING) {
+      return new ScanCoverage(
+          false, Math.min(MOST_IF_SHORT, kept * (1 - loss)), asWhole ? 0 : doubt(peopled, loss));
+    }
+    return new ScanCoverage(worst == State.UNDECLARED ? null : true, 1, 0);
+  }
+
+  private static double loss(Patch patch) {
+    return (double) patch.missing() / Math.max(1, patch.present() + patch.missing());
+  }
+
+  private static double loss(List<Rest> peopled, List<Rest> met) {
+    if (peopled.isEmpty()) {
+      return met.stream()
+          .filter(rest -> rest.patch.state() == State.SHORT)
+          .mapToDouble(rest -> loss(rest.patch))
+          .max()
+          .orElse(0);
+    }
+    return sum(peopled, rest -> rest.share() * rest.missing)
+        / sum(peopled, rest -> rest.share() * rest.phones());
+  }
+
+  private double doubt(List<Rest> peopled, double loss) {
+    double low = peopled.stream().mapToDouble(rest -> rest.loss() + noise(rest)).min().orElse(0);
+    double high = peopled.stream().mapToDouble(rest -> rest.loss() - noise(rest)).max().orElse(0);
+    if (low >= high) {
+      return 0;
+    }
+    double variance = 0;
+    for (Rest rest : peopled) {
+      double mixed = Math.max(0, rest.loss() - low) * Math.max(0, high - rest.loss());
+      variance +=
+          Math.pow(rest.phones(), 2)
+              * rest.share()
+              * (1 - rest.share())
+              * (Math.pow(rest.loss() - loss, 2) + mixed);
+    }
+    double phones = sum(peopled, rest -> rest.share() * rest.phones());
+    return Math.sqrt(variance) / MOST_DOUBT / Math.max(ScanCoverage.FEWEST_PHONES, phones);
+  }
+
+  private double noise(Rest rest) {
+    return NOISE * holdback * Math.sqrt(2 + 2 * rest.children) / rest.phones();
+  }
+
+  private static double sum(List<Rest> rests, ToDoubleFunction<Rest> term) {
+    return rests.stream().mapToDouble(term).sum();
+  }
+}
