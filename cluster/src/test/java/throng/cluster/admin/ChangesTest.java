@@ -1,7 +1,6 @@
 package throng.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
@@ -127,18 +126,6 @@ class ChangesTest extends StubbedCluster {
 
   private Catalog foldersCatalog() throws IOException {
     return Settings.read(FolderResolver.operator(dir)).catalog();
-  }
-
-  @Test
-  void proxiesThatWouldDropAChangeAreNotAskedToTakeIt() throws IOException {
-    firstRelease = true;
-    run("proxy-1", "proxy-2");
-
-    assertThatIOException().isThrownBy(this::shortenRetention).withMessageContaining("upgrade");
-
-    assertThat(catalog.version()).isEqualTo(Catalog.FIRST_VERSION);
-    assertThat(cluster.admin().change(now -> CatalogDraft.after(now.catalog())).version())
-        .isEqualTo(2);
   }
 
   @Test

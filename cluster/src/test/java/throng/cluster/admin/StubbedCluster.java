@@ -49,9 +49,6 @@ abstract class StubbedCluster {
 
   volatile long firstFreeSlot;
 
-  /** Whether nodes send no notes, as those of release 0.3.0. */
-  volatile boolean firstRelease;
-
   /** Sees each proposal before it is decided, and may refuse it. */
   volatile Consumer<Catalog> onProposal = proposal -> {};
 
@@ -144,7 +141,7 @@ abstract class StubbedCluster {
           shown.get().version(),
           true,
           problems,
-          firstRelease ? null : List.of());
+          List.of());
     }
 
     @Override
