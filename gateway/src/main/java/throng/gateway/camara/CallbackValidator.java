@@ -15,7 +15,19 @@ final class CallbackValidator {
   private static final CamaraException.Code INVALID_TOKEN =
       new CamaraException.Code(400, "INVALID_TOKEN");
 
+  private static final CamaraException.Code NO_JWT =
+      new CamaraException.Code(422, "PRIVATE_KEY_JWT_NOT_CONFIGURED");
+
   private CallbackValidator() {}
+
+  /** For a specification that knows this kind of credential. */
+  static void refuseJwt(Fields fields) {
+    JsonNode credential = fields.get(CREDENTIAL);
+    if (credential != null
+        && credential.path("credentialType").asText().equals("PRIVATE_KEY_JWT")) {
+      throw NO_JWT.because(CREDENTIAL + ": there are no callbacks; leave it and the sink out");
+    }
+  }
 
   /** A malformed callback gets the code for what is wrong with it, and a good one the last. */
   static void refuse(

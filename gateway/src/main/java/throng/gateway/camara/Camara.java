@@ -2,8 +2,11 @@ package throng.gateway.camara;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,30 +57,34 @@ public final class Camara {
   public void addRoutes(EpochFrames frames, WindowResolver resolver, CountExecutor countExecutor) {
     TokenRoute token = new TokenRoute(tokens, List.of(DensityRoute.SCOPE, DeviceCountRoute.SCOPE));
     pipeline.on("POST", "/oauth2/token", token::authenticate, token, TokenRoute::refuse);
-    add(
-        "/population-density-data/",
-        "v0.3/retrieve",
-        DensityRoute.SCOPE,
-        new DensityRoute(frames, resolver, countExecutor));
-    add(
+    Map<String, RequestPipeline.Handler> density = new LinkedHashMap<>();
+    for (DensityVersion version : DensityVersion.values()) {
+      density.put(
+          version.path + "/retrieve", new DensityRoute(version, frames, resolver, countExecutor));
+    }
+    addApi("/population-density-data/", DensityRoute.SCOPE, density);
+    addApi(
         "/region-device-count/",
-        "v0.2/count",
         DeviceCountRoute.SCOPE,
-        new DeviceCountRoute(frames, resolver, countExecutor));
+        Map.of("v0.2/count", new DeviceCountRoute(frames, resolver, countExecutor)));
   }
 
-  private void add(String root, String operation, String scope, RequestPipeline.Handler handler) {
-    String path = root + operation;
+  private void addApi(String root, String scope, Map<String, RequestPipeline.Handler> operations) {
+    String paths =
+        operations.keySet().stream().map(path -> "POST " + root + path).collect(joining(" or "));
+    operations.forEach((path, handler) -> add(root + path, scope, handler));
+    always(root + "*", error(404, "NOT_FOUND", "there is only " + paths));
+  }
+
+  private void add(String path, String scope, RequestPipeline.Handler handler) {
     pipeline.on(
         "POST",
         path,
         request -> tokens.authorize(request.header("Authorization"), scope),
         new Operation(handler),
         (request, problem) -> correlated(request, error(problem)));
-    Response notFound = error(404, "NOT_FOUND", "the only operation here is POST " + path);
     Response notAllowed =
         error(405, "METHOD_NOT_ALLOWED", "this path takes POST").withHeader("Allow", "POST");
-    always(root + "*", notFound);
     always(path, notAllowed);
   }
 

@@ -31,7 +31,7 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
 
   record Interval(Instant startTime, Instant endTime, List<Value> cellPopulationDensityData) {}
 
-  /** One cell in one interval. The numbers are people in a square kilometre. */
+  /** One cell in one interval. Its {@link DensityVersion} gives the numbers' unit. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Value(
       String geohash,
@@ -45,7 +45,7 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
     }
 
     /** The estimate and its range. Version 1 has none: its withheld go into the maximum. */
-    static Value of(String geohash, Area served, Answer answer, int k) {
+    static Value of(String geohash, Area served, Answer answer, int k, DensityVersion version) {
       BigDecimal mean = answer.mean().count();
       Estimate estimate = answer.mean().estimate();
       if (mean == null || !CoverageThreshold.suffices(answer, estimate)) {
@@ -55,7 +55,10 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
       if (people < k) {
         return without(geohash, DataType.LOW_DENSITY);
       }
-      double km2 = CamaraShapes.squareMetres(served) / SQUARE_METRES_PER_KM2;
+      double per =
+          version == DensityVersion.V1
+              ? 1
+              : CamaraShapes.squareMetres(served) / SQUARE_METRES_PER_KM2;
       double min =
           estimate == null ? requireNonNull(answer.mean().min()).doubleValue() : estimate.low();
       double max =
@@ -66,9 +69,9 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
       return new Value(
           geohash,
           DataType.DENSITY_ESTIMATION,
-          Math.max(1, Math.round(people / km2)),
-          (long) Math.floor(min / km2),
-          (long) Math.ceil(max / km2));
+          Math.max(1, Math.round(people / per)),
+          (long) Math.floor(min / per),
+          (long) Math.ceil(max / per));
     }
   }
 }

@@ -1,22 +1,20 @@
 package throng.gateway.camara;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Polygon;
+import throng.gateway.camara.DensityAnswer.Status;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Limits;
-import throng.gateway.question.Problem;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Durations;
 import throng.model.Epochs;
 
 /** A request for population density. */
-record DensityQuestion(Polygon polygon, int precision, Period period) {
+record DensityQuestion(DensityArea area, Period period) {
   static final String START = "startTime";
   static final String END = "endTime";
 
@@ -25,10 +23,6 @@ record DensityQuestion(Polygon polygon, int precision, Period period) {
 
   static final CamaraException.Code TOO_EARLY = code(400, "MIN_STARTTIME_EXCEEDED");
 
-  /** The specification's default, about 150 m. Finer cells would only cut up the same regions. */
-  private static final int FINEST_PRECISION = 7;
-
-  private static final int LONGEST_GEOHASH = 12;
   private static final long MAX_PERIOD_MILLIS = Duration.ofDays(7).toMillis();
 
   /** A caller's present is later than the newest epoch's end, by less than this many epochs. */
@@ -39,64 +33,67 @@ record DensityQuestion(Polygon polygon, int precision, Period period) {
           CamaraShapes.AREA,
           START,
           END,
-          "precision",
+          DensityArea.PRECISION,
           CallbackValidator.SINK,
           CallbackValidator.CREDENTIAL);
 
   private static final CamaraException.Code INVALID_SINK =
       new CamaraException.Code(400, "INVALID_SINK");
-  private static final CamaraException.Code INVALID_AREA = code(400, "INVALID_AREA");
   private static final CamaraException.Code BACKWARDS = code(400, "INVALID_END_TIME");
   private static final CamaraException.Code TOO_LATE = code(400, "MAX_STARTTIME_EXCEEDED");
   private static final CamaraException.Code TOO_LONG = code(400, "MAX_TIME_PERIOD_EXCEEDED");
   private static final CamaraException.Code ACROSS_NOW = code(400, "INVALID_TIME_PERIOD");
-  private static final CamaraException.Code TOO_FINE = code(422, "UNSUPPORTED_PRECISION");
   private static final CamaraException.Code TOO_BIG = code(422, "UNSUPPORTED_SYNC_RESPONSE");
   private static final CamaraException.Code UNSUPPORTED = code(422, "UNSUPPORTED_REQUEST");
+  private static final CamaraException.Code NO_CALLBACKS = code(422, "UNSUPPORTED_ASYNC_RESPONSE");
 
   /** A geohash cell, and the part of it that lies in the service area. */
   record Cell(String geohash, Optional<Area> served) {}
 
-  private static CamaraException.Code code(int status, String name) {
+  static CamaraException.Code code(int status, String name) {
     return new CamaraException.Code(status, "POPULATION_DENSITY_DATA." + name);
   }
 
-  static DensityQuestion read(byte[] body) {
+  static DensityQuestion read(byte[] body, DensityVersion version) {
     Fields fields = Fields.read(body, FIELDS);
-    JsonNode area = CamaraShapes.area(fields);
-    if (!area.get("areaType").asText().equals("POLYGON")) {
-      throw INVALID_AREA.because("area.areaType: must be POLYGON");
-    }
-    Polygon polygon = CamaraShapes.polygon(area, INVALID_AREA);
+    DensityArea area = DensityArea.read(fields, version);
     Period period = Period.read(fields, START, END, BACKWARDS);
-    int precision = precision(fields);
-    CallbackValidator.refuse(fields, INVALID_SINK, UNSUPPORTED);
-    return new DensityQuestion(polygon, precision, period);
+    if (version == DensityVersion.V1) {
+      CallbackValidator.refuseJwt(fields);
+    }
+    CallbackValidator.refuse(
+        fields, INVALID_SINK, version == DensityVersion.V1 ? NO_CALLBACKS : UNSUPPORTED);
+    return new DensityQuestion(area, period);
   }
 
-  private static int precision(Fields fields) {
-    JsonNode value = fields.get("precision");
-    if (value == null) {
-      return FINEST_PRECISION;
+  /** How much of the area lies in the service area. */
+  Status status(ReferenceFrame frame) {
+    List<Area> served =
+        area.shapes().stream().flatMap(shape -> served(frame, shape).stream()).toList();
+    if (served.isEmpty()) {
+      return Status.AREA_NOT_SUPPORTED;
     }
-    if (!value.canConvertToExactIntegral()
-        || value.doubleValue() < 1
-        || value.doubleValue() > LONGEST_GEOHASH) {
-      throw Problem.invalid("precision", "must be a whole number from 1 to " + LONGEST_GEOHASH);
-    }
-    if (value.intValue() > FINEST_PRECISION) {
-      throw TOO_FINE.because("precision: can be at most " + FINEST_PRECISION);
-    }
-    return value.intValue();
+    return served.size() < area.shapes().size() || served.stream().anyMatch(Area::clipped)
+        ? Status.PART_OF_AREA_NOT_SUPPORTED
+        : Status.SUPPORTED_AREA;
   }
 
-  /** The part of the polygon that lies in the service area. */
-  Optional<Area> served(ReferenceFrame frame) {
-    return served(frame, polygon);
+  /**
+   * The time that one of the period's hours is counted over. That is all of it, but for what lies
+   * on the other side of now than the period, or past the horizon.
+   */
+  Period counted(Period hour, Epochs epochs, long newest) {
+    long now = epochs.endMillis(newest);
+    return period.start() < now && period.end() <= now + PRESENT_EPOCHS * epochs.lengthMillis()
+        ? new Period(hour.start(), Math.min(hour.end(), Math.max(now, period.end())))
+        : new Period(
+            Math.max(hour.start(), Math.min(now, period.start())),
+            Math.min(hour.end(), now + Limits.HORIZON_MILLIS));
   }
 
   private static Optional<Area> served(ReferenceFrame frame, Geometry lonLat) {
-    return CamaraShapes.served(() -> Area.of(frame, lonLat, CamaraShapes.AREA), INVALID_AREA);
+    return CamaraShapes.served(
+        () -> Area.of(frame, lonLat, CamaraShapes.AREA), DensityArea.INVALID);
   }
 
   /** Refuses a period that is too long, or is not all past or all within the horizon. */
@@ -119,11 +116,12 @@ record DensityQuestion(Polygon polygon, int precision, Period period) {
     }
   }
 
-  /** The cells that the polygon overlaps. Slow if there are many. */
+  /** The cells of the answer. Slow if there are many. */
   List<Cell> cells(ReferenceFrame frame) {
     int hours = period.hours().size();
     int limit = MAX_VALUES / hours;
-    return Geohashes.covering(polygon, precision, limit)
+    return area
+        .geohashes(limit)
         .orElseThrow(
             () ->
                 TOO_BIG.because(

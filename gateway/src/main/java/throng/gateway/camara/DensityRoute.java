@@ -23,13 +23,16 @@ import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
-import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
-/** Population Density Data 0.3: one count for each geohash cell in each hour. */
-record DensityRoute(EpochFrames frames, WindowResolver resolver, CountExecutor countExecutor)
+/** Population Density Data: one count for each geohash cell in each hour. */
+record DensityRoute(
+    DensityVersion version,
+    EpochFrames frames,
+    WindowResolver resolver,
+    CountExecutor countExecutor)
     implements RequestPipeline.Handler {
   static final String SCOPE = "population-density-data:read";
 
@@ -42,17 +45,24 @@ record DensityRoute(EpochFrames frames, WindowResolver resolver, CountExecutor c
   /** One value of the answer. A cell outside the service area has no plan. */
   private record Part(String geohash, Optional<QuestionPlan> plan) {}
 
+  private record Cut(Status status, List<Part> parts) {}
+
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
-        .read(request.body(), DensityQuestion::read)
+        .read(request.body(), body -> DensityQuestion.read(body, version))
         .thenCompose(question -> window(question).thenCompose(w -> ask(caller, question, w)));
   }
 
   /** Where the calendar refuses a period, the specification has a code for why. */
   private CompletableFuture<Window> window(DensityQuestion question) {
+    Period period = question.period();
+    // All of its first hour must still be kept.
     return resolver
-        .window(question.period().when(), DensityQuestion.START, DensityQuestion.END)
+        .window(
+            new Period(period.hours().get(0).start(), period.end()).when(),
+            DensityQuestion.START,
+            DensityQuestion.END)
         .exceptionallyCompose(
             failure -> {
               Problem problem = Problem.of(failure);
@@ -70,22 +80,24 @@ record DensityRoute(EpochFrames frames, WindowResolver resolver, CountExecutor c
     question.checkPeriod(frames.newest().epochs(), window.newest());
     return frames
         .of(window)
-        .thenCompose(in -> caller.readOn(() -> question.served(in.own())))
         .thenCompose(
-            served ->
-                served.isEmpty()
+            in ->
+                caller.spend(
+                    CUTTING_COST,
+                    worker -> worker.compute(() -> cut(question, in.own(), window.newest()))))
+        .thenCompose(
+            cut ->
+                cut.parts.isEmpty()
                     ? completedFuture(AnswerJson.response(DensityAnswer.OUTSIDE))
-                    : ask(caller, question, served.get(), window.newest()));
+                    : caller.spend(
+                        cost(cut.parts),
+                        worker -> answer(question, cut.status, cut.parts, worker)));
   }
 
-  private CompletableFuture<Response> ask(
-      Caller caller, DensityQuestion question, Area served, long newest) {
-    Status status = served.clipped() ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.SUPPORTED_AREA;
-    return caller
-        .spend(
-            CUTTING_COST, worker -> worker.compute(() -> parts(question, served.frame(), newest)))
-        .thenCompose(
-            parts -> caller.spend(cost(parts), worker -> answer(question, status, parts, worker)));
+  private static Cut cut(DensityQuestion question, ReferenceFrame frame, long newest) {
+    Status status = question.status(frame);
+    return new Cut(
+        status, status == Status.AREA_NOT_SUPPORTED ? List.of() : parts(question, frame, newest));
   }
 
   /** By hour, and then by cell. All have the same newest epoch, however long they take. */
@@ -94,7 +106,10 @@ record DensityRoute(EpochFrames frames, WindowResolver resolver, CountExecutor c
     List<Part> parts = new ArrayList<>();
     for (Period hour : question.period().hours()) {
       Window window =
-          hour.when().window(frame.epochs(), newest, DensityQuestion.START, DensityQuestion.END);
+          question
+              .counted(hour, frame.epochs(), newest)
+              .when()
+              .window(frame.epochs(), newest, DensityQuestion.START, DensityQuestion.END);
       for (Cell cell : cells) {
         Optional<QuestionPlan> plan =
             cell.served().map(area -> QuestionPlan.of(frame.epochs(), area, null, window, 0));
@@ -156,7 +171,9 @@ record DensityRoute(EpochFrames frames, WindowResolver resolver, CountExecutor c
                     answer ->
                         plan.area()
                             .in(in.own())
-                            .map(servedThen -> Value.of(part.geohash(), servedThen, answer, k))
+                            .map(
+                                servedThen ->
+                                    Value.of(part.geohash(), servedThen, answer, k, version))
                             .orElse(Value.without(part.geohash(), DataType.NO_DATA))));
   }
 }

@@ -31,14 +31,13 @@ record Period(long start, long end) {
     return When.between(Moment.at(start), Moment.at(end));
   }
 
-  /** The hours of UTC that cover this period, with the first and last cut to it. */
+  /** The whole hours of UTC that cover this period. */
   List<Period> hours() {
     List<Period> hours = new ArrayList<>();
-    long from = start;
+    long from = start - Math.floorMod(start, HOUR_MILLIS);
     do {
-      long to = Math.min(end, from - Math.floorMod(from, HOUR_MILLIS) + HOUR_MILLIS);
-      hours.add(new Period(from, to));
-      from = to;
+      hours.add(new Period(from, from + HOUR_MILLIS));
+      from += HOUR_MILLIS;
     } while (from < end);
     return hours;
   }

@@ -6,6 +6,7 @@ import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.List;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.PolygonArea;
@@ -17,7 +18,7 @@ import throng.model.Rules;
 
 class DensityTest extends OperationTest {
   private static final String BAD = "400 POPULATION_DENSITY_DATA.";
-  private static final String UNSUPPORTED = "422 POPULATION_DENSITY_DATA.UNSUPPORTED_";
+  static final String UNSUPPORTED = "422 POPULATION_DENSITY_DATA.UNSUPPORTED_";
   private static final long HOUR = 360;
 
   @Override
@@ -40,13 +41,18 @@ class DensityTest extends OperationTest {
     return UNSUPPORTED + "REQUEST";
   }
 
-  private static String body(String area, long first, long end, String more) {
+  static String body(String area, long first, long end, String more) {
     return "{'area':%s,'startTime':'%s','endTime':'%s'%s}"
         .formatted(area, time(first), time(end), more);
   }
 
   private static String during(long first, long end) {
     return body(polygon(SQUARE), first, end, "");
+  }
+
+  /** What a cell's phones are divided by. */
+  double unit(Bounds cell) {
+    return squareKilometres(cell);
   }
 
   private static Bounds bounds(String geohash) {
@@ -63,22 +69,22 @@ class DensityTest extends OperationTest {
     return area.Compute().area / 1e6;
   }
 
-  private void assertAgreesWithCounts(JsonNode answer) {
+  /** Each hour is counted over as much of it as lies from one epoch up to another. */
+  void assertAgreesWithCounts(JsonNode answer, long first, long end) {
     for (JsonNode interval : answer.get("timedPopulationDensityData")) {
+      long hour = Instant.parse(interval.get("startTime").asText()).getEpochSecond() / 10;
+      assertThat(hour % HOUR).isZero();
+      assertThat(interval.get("endTime").asText()).isEqualTo(time(hour + HOUR));
       for (JsonNode cell : interval.get("cellPopulationDensityData")) {
         Bounds box = bounds(cell.get("geohash").asText());
         String question =
-            "{'area':%s,'from':%s,'to':%s}"
-                .formatted(
-                    GatewayCluster.polygon(box),
-                    interval.get("startTime"),
-                    interval.get("endTime"));
-        assertAgrees(cell, cluster.count(question).json(), squareKilometres(box));
+            GatewayCluster.question(box, Math.max(first, hour), Math.min(end, hour + HOUR), "");
+        assertAgrees(cell, cluster.count(question).json(), unit(box));
       }
     }
   }
 
-  private void assertAgrees(JsonNode cell, JsonNode count, double km2) {
+  private void assertAgrees(JsonNode cell, JsonNode count, double unit) {
     JsonNode estimate = count.at("/mean/estimate");
     double mean = estimate.path("value").asDouble(count.at("/mean/count").asDouble());
     if (mean < cluster.world.parameters().k()) {
@@ -92,9 +98,9 @@ class DensityTest extends OperationTest {
             .path("high")
             .asDouble(count.at("/mean/max").asDouble() + count.get("withheld_at_most").asDouble());
     assertThat(cell.get("dataType").asText()).isEqualTo("DENSITY_ESTIMATION");
-    assertThat(cell.get("pplDensity").doubleValue()).isCloseTo(mean / km2, within(0.51));
-    assertThat(cell.get("minPplDensity").doubleValue()).isCloseTo(min / km2 - 0.5, within(0.51));
-    assertThat(cell.get("maxPplDensity").doubleValue()).isCloseTo(max / km2 + 0.5, within(0.51));
+    assertThat(cell.get("pplDensity").doubleValue()).isCloseTo(mean / unit, within(0.51));
+    assertThat(cell.get("minPplDensity").doubleValue()).isCloseTo(min / unit - 0.5, within(0.51));
+    assertThat(cell.get("maxPplDensity").doubleValue()).isCloseTo(max / unit + 0.5, within(0.51));
   }
 
   @Test
@@ -102,11 +108,10 @@ class DensityTest extends OperationTest {
     JsonNode answer = answer(valid(""));
 
     assertThat(answer.get("status").asText()).isEqualTo("SUPPORTED_AREA");
-    assertThat(answer.findValuesAsText("startTime")).containsExactly(time(NOW));
-    assertThat(answer.findValuesAsText("endTime")).containsExactly(time(NOW + 6));
+    assertThat(answer.findValuesAsText("startTime")).containsExactly(time(START));
     assertThat(answer.findValuesAsText("dataType"))
         .containsOnly("LOW_DENSITY", "DENSITY_ESTIMATION");
-    assertAgreesWithCounts(answer);
+    assertAgreesWithCounts(answer, NOW, NOW + HOUR);
   }
 
   @Test
@@ -148,7 +153,7 @@ class DensityTest extends OperationTest {
     JsonNode answer = answer(valid(",'precision':6"));
 
     assertThat(answer.findValuesAsText("geohash")).isNotEmpty().allMatch(c -> c.length() == 6);
-    assertAgreesWithCounts(answer);
+    assertAgreesWithCounts(answer, NOW, NOW + HOUR);
   }
 
   @Test
@@ -158,19 +163,25 @@ class DensityTest extends OperationTest {
     JsonNode everyone =
         cluster.count(GatewayCluster.question(GatewayCluster.BOUNDS, START, NOW, "")).json();
     assertThat(answer.findValuesAsText("geohash")).containsExactly("u");
-    assertAgrees(answer.findParent("geohash"), everyone, squareKilometres(GatewayCluster.BOUNDS));
+    assertAgrees(answer.findParent("geohash"), everyone, unit(GatewayCluster.BOUNDS));
   }
 
   @Test
-  void scenario07ThePastIsCutAtEachHour() {
-    JsonNode answer = answer(during(FIRST, NOW));
+  void scenario07ThePastIsInWholeHoursWhateverPartOfThemIsAskedFor() {
+    cluster.publisher.publish(NOW, crowds(NOW));
+    for (long epoch = NOW + 1; epoch < START + HOUR + 2; epoch++) {
+      cluster.publisher.publish(epoch, crowds(NOW));
+    }
+    cluster.world.runFor(100);
+
+    JsonNode answer =
+        answer(body(polygon(SQUARE), START + HOUR - 1, START + HOUR + 1, ",'precision':6"));
 
     assertThat(answer.get("status").asText()).isEqualTo("SUPPORTED_AREA");
-    assertThat(answer.findValuesAsText("startTime")).containsExactly(time(FIRST), time(START));
-    assertThat(answer.findValuesAsText("endTime")).containsExactly(time(START), time(NOW));
-    assertThat(answer.findValuesAsText("dataType"))
-        .containsOnly("LOW_DENSITY", "DENSITY_ESTIMATION");
-    assertAgreesWithCounts(answer);
+    assertThat(answer.findValuesAsText("startTime"))
+        .containsExactly(time(START), time(START + HOUR));
+    assertThat(answer.findValuesAsText("dataType")).contains("DENSITY_ESTIMATION");
+    assertAgreesWithCounts(answer, START, START + HOUR + 2);
   }
 
   @Test
@@ -190,19 +201,17 @@ class DensityTest extends OperationTest {
 
   @Test
   void anIntervalWithAnyGapHasNoData() {
-    assertAgreesWithCounts(answer(during(FIRST, START)));
-    assertThat(answer(during(FIRST - 1, START)).findValuesAsText("dataType"))
-        .containsOnly("NO_DATA");
+    assertAgreesWithCounts(answer(during(START, START + 1)), START, NOW);
+    assertThat(answer(during(FIRST, START)).findValuesAsText("dataType")).containsOnly("NO_DATA");
   }
 
   @Test
   void anIntervalWithLostReportsHasNoData() {
     publishWithReportsLost();
 
-    for (String body : List.of(during(START, NOW + 1), during(NOW + 1, NOW + 6))) {
+    for (String body : List.of(during(START, START + 1), during(NOW + 1, NOW + 6))) {
       assertThat(answer(body).findValuesAsText("dataType")).containsOnly("NO_DATA");
     }
-    assertAgreesWithCounts(answer(during(FIRST, NOW)));
   }
 
   @Test
@@ -258,7 +267,7 @@ class DensityTest extends OperationTest {
   @Test
   void aPeriodMayReachTheHorizonOrEndAtTheCallersPresent() {
     assertThat(answer(during(NOW, NOW + HOUR)).findValues("startTime")).hasSize(2);
-    assertAgreesWithCounts(answer(during(FIRST, NOW + 2)));
+    assertAgreesWithCounts(answer(during(START, NOW + 2)), START, NOW + 2);
   }
 
   @Test
@@ -273,7 +282,7 @@ class DensityTest extends OperationTest {
     assertThat(List.of(body(world, NOW, NOW, ""), during(NOW - 100 * HOUR, NOW)))
         .map(this::refusal)
         .containsOnly(UNSUPPORTED + "SYNC_RESPONSE");
-    assertThat(refusal(body(world, NOW, NOW, "," + SINK))).isEqualTo(UNSUPPORTED + "REQUEST");
+    assertThat(refusal(body(world, NOW, NOW, "," + SINK))).isEqualTo(unsupported());
   }
 
   @Test
@@ -285,6 +294,10 @@ class DensityTest extends OperationTest {
 
   @Test
   void aClosedDensityOnTheEdgeStaysAsItWasWhenTheServiceAreaWidens() {
+    for (long epoch = NOW; epoch < START + HOUR; epoch++) {
+      cluster.publisher.publish(epoch, crowds(NOW));
+    }
+    cluster.world.runFor(100);
     String edge = body(polygon(new Bounds(9.996, 45.069, 10.004, 45.071)), NOW - 2, NOW, "");
     JsonNode before = answer(edge);
 

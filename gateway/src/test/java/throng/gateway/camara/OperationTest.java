@@ -71,7 +71,7 @@ abstract class OperationTest {
   }
 
   /** Crowds that grow, some on the move: in the square, and at the western edge. */
-  private CloakedObjects crowds(long epoch) {
+  CloakedObjects crowds(long epoch) {
     Grid grid = cluster.publisher.grid();
     Collection<Long> keys = new TreeSet<>();
     for (double longitude : new double[] {10.0001, 10.0995, 10.101}) {
@@ -322,7 +322,8 @@ abstract class OperationTest {
       assertThat(refusal(body)).as(body).isEqualTo("400 INVALID_ARGUMENT");
     }
     assertThat(error(cluster.get(path()))).isEqualTo("405 METHOD_NOT_ALLOWED");
-    assertThat(error(cluster.post(path().replace("/v0.", "/v9."), ""))).isEqualTo("404 NOT_FOUND");
+    assertThat(error(cluster.post(path().replaceFirst("/v\\d", "/v9"), "")))
+        .isEqualTo("404 NOT_FOUND");
   }
 
   @Test

@@ -40,7 +40,6 @@ final class LedgerCodec {
   private static final ObjectMapper MAPPER =
       CBORMapper.builder()
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-          
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .addModule(as(Manifest.class, byte[].class, Manifest::encode, Manifest::decode))

@@ -1,0 +1,90 @@
+package throng.gateway.camara;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.START;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.locationtech.spatial4j.io.GeohashUtils;
+import throng.model.Bounds;
+
+/** Release 1.0.0 has every scenario of 0.3, under other numbers, and these too. */
+class DensityV1Test extends DensityTest {
+  private static final String CROWD = GeohashUtils.encodeLatLon(45.07, 10.101, 7);
+  private static final String ELSEWHERE = "u09tvw";
+
+  @Override
+  String path() {
+    return "/population-density-data/v1/retrieve";
+  }
+
+  @Override
+  String unsupported() {
+    return UNSUPPORTED + "ASYNC_RESPONSE";
+  }
+
+  @Override
+  double unit(Bounds cell) {
+    return 1;
+  }
+
+  private static String listing(List<String> geohashes, String more) {
+    return body(
+        geohashes.stream()
+            .collect(Collectors.joining("','", "{'areaType':'GEOHASHLIST','geohashes':['", "']}")),
+        START,
+        NOW,
+        more);
+  }
+
+  @Test
+  void scenario04EachListedGeohashIsOneCellOfItsOwnSize() {
+    List<String> cells = List.of(CROWD, CROWD.substring(0, 5));
+
+    JsonNode answer = answer(listing(cells, ""));
+
+    assertThat(answer.get("status").asText()).isEqualTo("SUPPORTED_AREA");
+    assertThat(answer.findValuesAsText("geohash")).isEqualTo(cells);
+    assertThat(answer.findValuesAsText("dataType")).containsOnly("DENSITY_ESTIMATION");
+    assertAgreesWithCounts(answer, START, NOW);
+  }
+
+  @Test
+  void scenarios05And06GeohashesOutsideTheServiceAreaHaveNoData() {
+    JsonNode answer = answer(listing(List.of(ELSEWHERE, CROWD), ""));
+
+    assertThat(answer.get("status").asText()).isEqualTo("PART_OF_AREA_NOT_SUPPORTED");
+    assertThat(answer.findValuesAsText("dataType"))
+        .containsExactly("NO_DATA", "DENSITY_ESTIMATION");
+    assertThat(answer(listing(List.of(ELSEWHERE), "")))
+        .hasToString("{\"status\":\"AREA_NOT_SUPPORTED\",\"timedPopulationDensityData\":[]}");
+  }
+
+  @Test
+  void scenarios400x14And15AMalformedList() {
+    assertThat(
+            List.of(
+                listing(List.of(CROWD), ",'precision':7"),
+                listing(List.of("u0a"), ""),
+                listing(List.of(""), ""),
+                listing(Collections.nCopies(1001, CROWD), ""),
+                listing(List.of(CROWD), "").replace("GEOHASHLIST", "CIRCLE")))
+        .map(this::refusal)
+        .containsOnly("400 INVALID_ARGUMENT");
+  }
+
+  @Test
+  void scenario422x05AGeohashThatIsTooFine() {
+    assertThat(refusal(listing(List.of(CROWD + "0"), ""))).isEqualTo(UNSUPPORTED + "PRECISION");
+  }
+
+  @Test
+  void scenario422x06ACallbackWithAPrivateKey() {
+    assertThat(
+            refusal(valid("," + SINK + ",'sinkCredential':{'credentialType':'PRIVATE_KEY_JWT'}")))
+        .isEqualTo("422 PRIVATE_KEY_JWT_NOT_CONFIGURED");
+  }
+}
