@@ -30,7 +30,6 @@ The developers, who are models, found these with the privacy study and by readin
 | Part | What it needs | Test, expected to fail |
 |---|---|---|
 | The authority, signing and phone keys can't be rotated | Commands, and two keys of each kind in force at once | None: there is no command to call |
-| Renewal does not withdraw the old certificate | Serial numbers in the catalog, and a command that says when every holder of a name has the new one. That is rotation. Revoke the name, and issue another. | `RenewalTest.renewalWithdrawsTheOldCertificate`, in `net` |
 | Any key can count a crowd at a clinic | Excluded zones and opt-outs | None |
 
 ## Tried, and not fixed
@@ -39,3 +38,14 @@ The developers, who are models, found these with the privacy study and by readin
 so renewing a feed that runs on several machines would lose its reports. After a restart of the nodes the old copy worked again, so it withdrew nothing either.
 Writing the renewal into the catalog would cut off every node at `cert renew`, before its new file is in place. A grace period would leave a thief as long. Only the operator knows when every holder has the new file, and saying so is a command.
 A stolen folder also has the phone key, and a proxy's the signing key, which no renewal changes.
+
+## Revoking an old certificate
+
+`cert revoke NAME --old` is that command. The catalog keeps, for each name, the expiry of the certificate in the cluster's folder, and any that expires sooner is refused. Like other revocations these only add up, through restores too.
+
+| Option | Why not, or why |
+|---|---|
+| Serial numbers | Nobody has those of certificates that were renewed before, and the list grows with each renewal. |
+| **The least expiry** | One number a name covers every older copy. Times are whole seconds, so a renewal's expiry is at least a second after the last. |
+
+Tests: `RenewalTest` in `net`, and `CommandsIT.renewedCertificatesWorkAndRevokedOnesDoNot`, which also revokes the old certificates of running proxies.

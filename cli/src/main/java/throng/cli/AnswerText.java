@@ -11,14 +11,18 @@ import java.util.Optional;
 /** A gateway's answer, for a person to read. */
 final class AnswerText {
   private static final int MAX_GAPS_SHOWN = 5;
-  private static final List<String> WHY_WITHHELD =
-      List.of(
-          "by default a region appears only with about 100 phones in it: 80 are held back, to hide any one",
-          "for a trial with a small crowd, create the cluster with throng up --holdback 0");
+  private static final String TRIAL_ADVICE =
+      "for a trial with a small crowd, a cluster made with --holdback 0 has fewer held back";
 
   private AnswerText() {}
 
+  /** The answer as a partner sees it. */
   static String of(JsonNode answer) {
+    return of(answer, false);
+  }
+
+  /** Takes whether the reader made the cluster, and could make one that holds fewer phones back. */
+  static String of(JsonNode answer, boolean mayHoldBackLess) {
     String state =
         answer.path("closed").asBoolean() ? "closed" : "open, as of " + text(answer, "as_of");
     Table table = new Table("window", span(answer) + " (" + state + ")");
@@ -46,7 +50,10 @@ final class AnswerText {
         && !unknownCoverage(answer, people)
         && people.path("min").asLong() == 0
         && answer.path("withheld_at_most").asLong() > 0) {
-      WHY_WITHHELD.forEach(line -> table.add("", line));
+      table.add("", "too few phones are here to show, so that none stands out: try a larger area");
+      if (mayHoldBackLess) {
+        table.add("", TRIAL_ADVICE);
+      }
     }
     if (answer.path("clipped").asBoolean()) {
       table.add("clipped", "part of the area is outside the service area");

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.CertificateAdmin;
@@ -49,8 +50,23 @@ final class CertCommands {
     @Parameters(paramLabel = "NAME", description = "Its name.")
     private String name;
 
+    @Option(
+        names = "--old",
+        description =
+            "Revoke only the certificates that 'cert renew' has replaced, a node's too. Put the"
+                + " new one in place first.")
+    private boolean old;
+
     @Override
     public void run() throws IOException {
+      if (old) {
+        CertificateAdmin certificates = new CertificateAdmin(ClusterFolder.open(dir()));
+        try (AdminClient admin = AdminClient.open(dir())) {
+          OutputOption.noteUnreached(certificates.revokeOld(admin, name));
+        }
+        System.out.println("Revoked the old certificates of " + name);
+        return;
+      }
       CertificateAdmin.Revoked revoked = CertificateAdmin.revoke(dir(), name);
       OutputOption.noteUnreached(revoked.unreached());
       System.out.println("Revoked " + name);

@@ -98,7 +98,7 @@ final class ClusterFile {
     Parameters parameters = parameters();
     Duration minStay = top.get("min-stay", Durations::parse, Duration.ZERO);
     Map<String, PlaceDefinition> places =
-        top.get("places", name -> places(name, minStay), Map.of());
+        top.get("places", name -> places(name, minStay, parameters), Map.of());
     readNodes("gateways", Role.GATEWAY);
     readNodes("proxies", Role.PROXY);
     readNodes("storage", Role.STORAGE);
@@ -151,9 +151,10 @@ final class ClusterFile {
         .orElse("bbox");
   }
 
-  private Map<String, PlaceDefinition> places(String name, Duration minStay) {
+  private Map<String, PlaceDefinition> places(
+      String name, Duration minStay, Parameters parameters) {
     try {
-      return Inputs.places(file.resolveSibling(name), minStay);
+      return PlaceFile.read(file.resolveSibling(name), minStay, parameters, List.of());
     } catch (IOException e) {
       throw new IllegalArgumentException(ErrorMessages.describe(e), e);
     }

@@ -19,10 +19,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.partner.GatewayClient;
 import throng.cluster.partner.GatewaySelector;
 import throng.model.Json;
+import throng.net.Settings;
 
 /** {@code throng count}. */
 @Command(
@@ -82,7 +84,7 @@ final class CountCommand implements Callable<Integer> {
     ObjectNode question = question();
     try {
       JsonNode answer = partner().count(question);
-      output.print(answer, AnswerText.of(answer));
+      output.print(answer, AnswerText.of(answer, mayHoldBackLess()));
     } catch (GatewayClient.Refusal refusal) {
       if (output.json()) {
         System.out.println(refusal.body());
@@ -90,6 +92,12 @@ final class CountCommand implements Callable<Integer> {
       throw refusal;
     }
     return ExitCode.OK;
+  }
+
+  private boolean mayHoldBackLess() throws IOException {
+    return dir != null
+        && ClusterFolder.exists(dir)
+        && Settings.read(FolderResolver.operator(dir)).parameters().holdback() > 0;
   }
 
   private ObjectNode question() throws IOException {

@@ -7,13 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import throng.cluster.folder.PlaceDefinition;
-import throng.index.area.GeoJson;
 import throng.model.Json;
 import throng.model.JsonInput;
 
@@ -64,32 +58,5 @@ public final class Inputs {
     return json.isArray()
         ? Json.MAPPER.createObjectNode().put("type", "FeatureCollection").set("features", json)
         : json;
-  }
-
-  /**
-   * The named features of a GeoJSON file, by name.
-   *
-   * @param minStay for those that state none
-   */
-  static Map<String, PlaceDefinition> places(Path file, Duration minStay) throws IOException {
-    JsonNode json = json(file);
-    Map<String, PlaceDefinition> shapes = new LinkedHashMap<>();
-    List<String> skipped = new ArrayList<>();
-    try {
-      for (GeoJson.Named place : GeoJson.places(json, skipped::add)) {
-        long stay = place.minStay().orElse(minStay).toMillis();
-        if (shapes.put(place.name(), new PlaceDefinition(place.shape().toText(), stay)) != null) {
-          throw new IllegalArgumentException("two places are named '" + place.name() + "'");
-        }
-      }
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
-    }
-    if (shapes.isEmpty() && !skipped.isEmpty()) {
-      throw new IllegalArgumentException(file + ": no Feature has a geometry");
-    }
-    skipped.forEach(
-        feature -> System.err.printf("%s: skipped %s, which has no geometry%n", file, feature));
-    return shapes;
   }
 }

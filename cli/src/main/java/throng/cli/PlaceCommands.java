@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.PlaceAdmin;
 import throng.cluster.folder.PlaceDefinition;
+import throng.model.Catalog;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Json;
@@ -42,8 +43,15 @@ final class PlaceCommands {
 
     @Override
     public void run() throws IOException {
-      Map<String, PlaceDefinition> places = Inputs.places(file, minStay);
       try (AdminClient admin = AdminClient.open(dir())) {
+        Catalog catalog = admin.catalog();
+        List<String> taken =
+            catalog.places().stream()
+                .filter(place -> place.untilSlot() == Place.FOREVER)
+                .map(place -> Place.normalName(place.name()))
+                .toList();
+        Map<String, PlaceDefinition> places =
+            PlaceFile.read(file, minStay, PlaceFile.newest(admin.parameters(), catalog), taken);
         print(output, new PlaceAdmin(admin).add(places));
       }
     }

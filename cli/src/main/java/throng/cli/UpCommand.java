@@ -159,16 +159,16 @@ final class UpCommand extends ClusterCommand {
             requireNonNullElse(storage, spec.storage()),
             requireNonNullElse(gateways, spec.gateways()))
         .withBasePort(requireNonNullElse(basePort, spec.basePort()))
-        .withPlaces(places());
+        .withPlaces(places(spec.parameters()));
   }
 
-  private Map<String, PlaceDefinition> places() throws IOException {
+  private Map<String, PlaceDefinition> places(Parameters parameters) throws IOException {
     if (places == null && minStay != null) {
       throw new IllegalArgumentException("--min-stay needs --places");
     }
     return places == null
         ? Map.of()
-        : Inputs.places(places, requireNonNullElse(minStay, Duration.ZERO));
+        : PlaceFile.read(places, requireNonNullElse(minStay, Duration.ZERO), parameters, List.of());
   }
 
   private void checkAgainst(Parameters fixed, Catalog catalog) throws IOException {
@@ -202,7 +202,9 @@ final class UpCommand extends ClusterCommand {
         Lists.transform(values, at -> Duration.ofMillis(at.retentionMillis())),
         time);
     check("--clock", clock, fixed.clock(), source -> Ascii.toLowerCase(source.name()));
-    if (!PlaceDefinition.byName(catalog.places()).entrySet().containsAll(places().entrySet())) {
+    if (!PlaceDefinition.byName(catalog.places())
+        .entrySet()
+        .containsAll(places(PlaceFile.newest(fixed, catalog)).entrySet())) {
       contradictions.add(
           "--places: the cluster lacks some of these, or has another min_stay; use 'throng place add'");
     }

@@ -50,13 +50,15 @@ class AnswerTextTest {
   }
 
   @Test
-  void tellsANewcomerWhyNoRegionAppearsAndWhatToSet() throws IOException {
+  void saysWhyNoRegionAppearsAndOnlyWhatTheReaderCanDo() throws IOException {
     String answer =
         """
         {"people": {"count": 0, "min": 0, "max": 50, "estimate": null}, "withheld_at_most": 50}
         """;
 
     assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
-        .contains("no estimate; count 0 (0 to 50)", "held back", "throng up --holdback 0");
+        .contains("no estimate; count 0 (0 to 50)", "try a larger area")
+        .doesNotContain("--holdback");
+    assertThat(AnswerText.of(Json.MAPPER.readTree(answer), true)).contains("--holdback 0");
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.File;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -207,12 +208,24 @@ class CommandsIT {
   }
 
   @Test
-  void renewedCertificatesWorkAndARevokedFeedDoesNot() throws Exception {
+  void renewedCertificatesWorkAndRevokedOnesDoNot() throws Exception {
     String edge = throng.ok("cert", "add", "feed", "edge", "--dir", DIR).out().strip();
     String before = Files.readString(Path.of(edge, "identity.pem"));
     throng.ok("cert", "renew", "--dir", DIR);
     assertThat(Path.of(edge, "identity.pem")).content().isNotEqualTo(before);
     Path file = Crowd.write(home, Crowd.rows(unfed, ++unfed));
+    assertThat(throng.ok("feed", "--dir", edge, file).out()).contains("counted    40");
+    Path copy = Files.createDirectory(home.resolve("old-copy"));
+    for (File held : Path.of(edge).toFile().listFiles(File::isFile)) {
+      Files.copy(held.toPath(), copy.resolve(held.getName()));
+    }
+    Files.writeString(copy.resolve("identity.pem"), before);
+    throng.ok("feed", "--dir", copy, Crowd.write(home, Crowd.rows(unfed, ++unfed)));
+    for (String name : List.of("edge", "operator", "proxy-1", "proxy-2", "proxy-3", "storage-1")) {
+      throng.ok("cert", "revoke", name, "--old", "--dir", DIR);
+    }
+    file = Crowd.write(home, Crowd.rows(unfed, ++unfed));
+    assertThat(throng.run("feed", "--dir", copy, file).code()).isNotZero();
     assertThat(throng.ok("feed", "--dir", edge, file).out()).contains("counted    40");
     throng.refused("cert", "revoke", "egde", "--dir", DIR);
     throng.ok("cert", "revoke", "edge", "--dir", DIR);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.cluster.folder.PlaceDefinition;
 import throng.index.area.GeoJson;
+import throng.model.Bounds;
+import throng.model.ClockSource;
+import throng.model.Parameters;
 
 /** Files of places as other programs write them. In the JSON here, ' stands for ". */
 class InputsTest {
@@ -34,7 +38,11 @@ class InputsTest {
   }
 
   private static Map<String, PlaceDefinition> places(Path file) throws IOException {
-    return Inputs.places(file, Duration.ofMinutes(1));
+    return PlaceFile.read(
+        file,
+        Duration.ofMinutes(1),
+        Parameters.defaults(new Bounds(9, 44, 11, 46), ClockSource.FEED),
+        List.of("Quay"));
   }
 
   private Map<String, PlaceDefinition> withProperties(String properties) throws IOException {
@@ -121,6 +129,46 @@ class InputsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> withProperties(properties))
         .withMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'type':'Polygon','coordinates':[]",
+        "'type':'MultiPolygon','coordinates':[[[]]]",
+        "'type':'Point','coordinates':[]",
+        "'type':'GeometryCollection','geometries':[{'type':'Polygon','coordinates':[]}]"
+      })
+  void anEmptyGeometryIsSkippedAsANullOneIs(String geometry) throws IOException {
+    Path file =
+        file(COLLECTION + HALL + "," + NOWHERE.replace("null}", "{" + geometry + "}}") + "]}");
+
+    assertThat(places(file)).containsOnlyKeys("Süd Hall");
+    assertThat(GeoJson.shape(Inputs.json(file), "area").getNumPoints()).isEqualTo(4);
+  }
+
+  @Test
+  void everyFaultIsListedAtOnce() {
+    String features =
+        String.join(
+            ",",
+            HALL,
+            EAST.replaceAll("'Polygon'.*]", "'Point','coordinates':[10,45]"),
+            EAST.replace("'name'", "'ref'"),
+            EAST.replace("10.3", "10.2001").replace("45.1", "45.0001"),
+            HALL,
+            HALL.replace("Süd Hall", "Quay"),
+            HALL.replace("Süd", "Far").replace("10.1", "12"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> places(file(COLLECTION + features + "]}")))
+        .withMessageContainingAll(
+            "features[1].geometry.type is Point",
+            "features[2].properties.name",
+            "features[3]: \"12\" covers",
+            "features[4]: two places are named 'Süd Hall': this, and features[0]",
+            "features[5]: two places are named 'Quay'",
+            "features[6]: \"Far Hall\" is not inside the service area");
   }
 
   @Test

@@ -149,7 +149,8 @@ abstract class MapPageChecks {
     browser.click("#map", 20, 0);
     browser.awaitText("#area-name", "Circle, radius");
     assertThat(
-            browser.awaitText("#moment", "Withheld", "may be withheld for privacy", "--holdback 0"))
+            browser.awaitText(
+                "#moment", "Withheld", "may be withheld for privacy", "a larger area"))
         .doesNotContain("present");
     browser.awaitText("#future", "Withheld");
     browser.click("#chart .u-over", 100, 0);

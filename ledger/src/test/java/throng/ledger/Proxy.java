@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import throng.ledger.ratis.RatisLedger;
 import throng.model.Catalog;
 import throng.model.Node;
+import throng.model.Revocations;
 import throng.net.Settings;
 import throng.net.tls.Credentials;
 
@@ -63,7 +64,7 @@ public final class Proxy {
   public void start() throws IOException {
     replica = new RecordingReplica();
     credentials = Credentials.load(home);
-    credentials.setRevoked(settings.catalog().revoked());
+    credentials.setRevoked(Revocations.of(settings.catalog()));
     ledger = RatisLedger.start(settings, credentials, folder(), replica);
   }
 

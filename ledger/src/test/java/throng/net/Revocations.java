@@ -1,6 +1,6 @@
 package throng.net;
 
-import java.util.List;
+import java.util.Set;
 import throng.net.tls.Credentials;
 
 /**
@@ -11,6 +11,6 @@ public final class Revocations {
   private Revocations() {}
 
   public static void revoke(Credentials credentials, String name) {
-    credentials.setRevoked(List.of(name));
+    credentials.setRevoked(new throng.model.Revocations(Set.of(name), Set.of()));
   }
 }

@@ -2,6 +2,7 @@ package throng.model;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A setting that a catalog may have. To add one, declare it here with a name that was never used,
@@ -18,7 +19,11 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<Integer> CLUSTER_VERSION =
       new CatalogPart<>("clusterVersion", new TypeReference<>() {}, 5);
 
-  private static final List<CatalogPart<?>> ALL = List.of(CLUSTER_VERSION);
+  /** For each name, the Unix second before which its certificates must not expire. */
+  public static final CatalogPart<Map<String, Long>> SUPERSEDED =
+      new CatalogPart<>("superseded", new TypeReference<>() {}, Map.of());
+
+  private static final List<CatalogPart<?>> ALL = List.of(CLUSTER_VERSION, SUPERSEDED);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {

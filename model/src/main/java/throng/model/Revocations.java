@@ -1,8 +1,12 @@
 package throng.model;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -11,8 +15,13 @@ import java.util.stream.Stream;
  *
  * @param names of certificates
  * @param keys the hashes of partners' keys
+ * @param superseded as {@link CatalogPart#SUPERSEDED}
  */
-public record Revocations(Set<String> names, Set<String> keys) {
+public record Revocations(Set<String> names, Set<String> keys, Map<String, Long> superseded) {
+  public Revocations(Set<String> names, Set<String> keys) {
+    this(names, keys, Map.of());
+  }
+
   public static Revocations of(Catalog catalog) {
     return new Revocations(Set.of(), Set.of()).plus(catalog);
   }
@@ -22,7 +31,20 @@ public record Revocations(Set<String> names, Set<String> keys) {
         catalog.keys().stream().filter(PartnerKey::revoked).map(PartnerKey::hash).toList();
     return new Revocations(
         ImmutableSet.<String>builder().addAll(names).addAll(catalog.revoked()).build(),
-        ImmutableSet.<String>builder().addAll(keys).addAll(hashes).build());
+        ImmutableSet.<String>builder().addAll(keys).addAll(hashes).build(),
+        supersededWith(catalog));
+  }
+
+  private Map<String, Long> supersededWith(Catalog catalog) {
+    Map<String, Long> all = new TreeMap<>(catalog.get(CatalogPart.SUPERSEDED));
+    superseded.forEach((name, second) -> all.merge(name, second, Math::max));
+    return ImmutableMap.copyOf(all);
+  }
+
+  /** Whether a certificate is revoked, by its name or as an old one. */
+  public boolean revokes(String name, Instant expiry) {
+    return names.contains(name)
+        || expiry.getEpochSecond() < superseded.getOrDefault(name, Long.MIN_VALUE);
   }
 
   /**
@@ -41,7 +63,7 @@ public record Revocations(Set<String> names, Set<String> keys) {
         Stream.concat(catalog.revoked().stream(), others).distinct().toList(),
         catalog.gaps(),
         catalog.changes(),
-        catalog.parts());
+        catalog.parts().with(CatalogPart.SUPERSEDED, supersededWith(catalog)));
   }
 
   /** Whether {@link #applyTo} changes a catalog. */
@@ -57,6 +79,7 @@ public record Revocations(Set<String> names, Set<String> keys) {
   /** Whether a catalog lets in none of these. */
   public boolean areKeptBy(Catalog catalog) {
     return catalog.revoked().containsAll(names)
+        && supersededWith(catalog).equals(catalog.get(CatalogPart.SUPERSEDED))
         && catalog.keys().stream().allMatch(key -> key.revoked() || !keys.contains(key.hash()));
   }
 }

@@ -8,13 +8,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.PartnerKey;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.DurableFiles;
 import throng.net.Settings;
@@ -91,10 +95,7 @@ public final class CertificateAdmin {
     CertificateAuthority authority = folder.authority();
     List<Issued> live = list().stream().filter(issued -> !issued.revoked()).toList();
     for (String name : names) {
-      if (live.stream().noneMatch(issued -> issued.name().equals(name))) {
-        throw new IllegalArgumentException(
-            folder.path() + " holds no certificate in use that is named '" + name + "'");
-      }
+      inUse(name);
     }
     List<Issued> renewed = new ArrayList<>();
     for (Issued old : live) {
@@ -138,13 +139,46 @@ public final class CertificateAdmin {
                 draft.revokeKeys(held);
                 return draft;
               });
-      List<String> unreached = admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
-      if (catalog.nodes(Role.PROXY).stream().anyMatch(proxy -> unreached.contains(proxy.name()))) {
-        Uninterruptibles.sleepUninterruptibly(UNTIL_CLOSED);
-      }
+      List<String> unreached = awaitCutOff(admin, catalog);
       return new Revoked(
           catalog.keys().stream().filter(held).map(PartnerKey::name).toList(), unreached);
     }
+  }
+
+  /**
+   * Cuts off every certificate of a name that is older than the one in this folder.
+   *
+   * @return the nodes that did not answer
+   */
+  public List<String> revokeOld(AdminClient admin, String name) throws IOException {
+    long second = inUse(name).expiry().getEpochSecond();
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              Revocations old = new Revocations(Set.of(), Set.of(), Map.of(name, second));
+              draft.set(CatalogPart.SUPERSEDED, old.plus(current.catalog()).superseded());
+              return draft;
+            });
+    return awaitCutOff(admin, catalog);
+  }
+
+  private Issued inUse(String name) throws IOException {
+    return list().stream()
+        .filter(issued -> !issued.revoked() && issued.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    folder.path() + " holds no certificate in use that is named '" + name + "'"));
+  }
+
+  private static List<String> awaitCutOff(AdminClient admin, Catalog catalog) throws IOException {
+    List<String> unreached = admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+    if (catalog.nodes(Role.PROXY).stream().anyMatch(proxy -> unreached.contains(proxy.name()))) {
+      Uninterruptibles.sleepUninterruptibly(UNTIL_CLOSED);
+    }
+    return unreached;
   }
 
   /** The key named after an operator, and the one in its folder, which may be another. */

@@ -45,9 +45,7 @@ function certainty(people) {
   return people.method === "visits" ? `At least ${whole(people.min)}` : `Bounds ${range(people)}`;
 }
 
-const WHY_WITHHELD =
-  "By default a region appears only with about 100 phones in it. " +
-  "For a trial with fewer, create the cluster with --holdback 0.";
+const WHY_WITHHELD = "Too few phones are here to show, so that none stands out. Try a larger area.";
 
 /** The API's time is that of the highest count, which need not be the highest estimate's. */
 function peakOf(answer, k) {

@@ -16,12 +16,14 @@ import com.nimbusds.jwt.SignedJWT;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster;
 import throng.gateway.GatewayCluster.Reply;
 import throng.model.ClockSource;
 import throng.model.PartnerKey;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.http.Request;
 
@@ -158,7 +160,10 @@ class TokenTest {
     String token = wrapped(key(), gateway.sign(inner(newToken()).getJWTClaimsSet()).serialize());
     assertThat(statusWith(token, COUNT)).isEqualTo(400);
 
-    cluster.credentials.values().forEach(held -> held.setRevoked(List.of("gone")));
+    cluster
+        .credentials
+        .values()
+        .forEach(held -> held.setRevoked(new Revocations(Set.of("gone"), Set.of())));
 
     assertThat(statusWith(token, COUNT)).isEqualTo(401);
   }

@@ -30,8 +30,12 @@ public final class GeoJson {
   private static final String NAME = "name";
   private static final Pattern MIN_STAY = Pattern.compile("(?i) *min[-_ ]?stay *");
 
-  /** A Feature that has a {@code name} property. */
-  public record Named(String name, Geometry shape, Optional<Duration> minStay) {}
+  /**
+   * A Feature that has a {@code name} property.
+   *
+   * @param path where it stands, such as {@code features[3]}
+   */
+  public record Named(String path, String name, Geometry shape, Optional<Duration> minStay) {}
 
   private GeoJson() {}
 
@@ -43,16 +47,22 @@ public final class GeoJson {
   /**
    * The named places in a Feature or a FeatureCollection, which may hold other collections.
    *
-   * @param skipped is told the path of each Feature whose geometry is null
+   * @param skipped is told the path of each Feature whose geometry is null or empty
+   * @param faults is told why each other one that is left out can't be read
    */
-  public static List<Named> places(JsonNode json, Consumer<String> skipped) {
+  public static List<Named> places(
+      JsonNode json, Consumer<String> skipped, Consumer<String> faults) {
     List<Named> places = new ArrayList<>();
-    addPlaces(json, "", places, skipped);
+    addPlaces(json, "", places, skipped, faults);
     return places;
   }
 
   private static void addPlaces(
-      JsonNode json, String path, List<Named> places, Consumer<String> skipped) {
+      JsonNode json,
+      String path,
+      List<Named> places,
+      Consumer<String> skipped,
+      Consumer<String> faults) {
     String field = path.isEmpty() ? "places" : path;
     GeoJsonShapeReader.checkCrs(json, field);
     JsonNode features = json.path("features");
@@ -60,17 +70,25 @@ public final class GeoJson {
       GeoJsonShapeReader.checkMembers(json, field);
       String prefix = path.isEmpty() ? "" : path + ".";
       for (int i = 0; i < features.size(); i++) {
-        addPlaces(features.get(i), prefix + "features[" + i + "]", places, skipped);
+        try {
+          addPlaces(features.get(i), prefix + "features[" + i + "]", places, skipped, faults);
+        } catch (AreaException e) {
+          faults.accept(String.valueOf(e.getMessage()));
+        }
       }
     } else if (!json.path("type").asText().equals("Feature") && !json.has("properties")) {
       throw AreaException.invalid(field, "must be a GeoJSON Feature or FeatureCollection");
-    } else if (json.path("geometry").isNull()) {
+    } else if (GeoJsonShapeReader.isEmpty(json.path("geometry"))) {
       skipped.accept(field);
     } else {
       String feature = path.isEmpty() ? "feature" : path;
       JsonNode properties = json.path("properties");
       places.add(
-          new Named(name(properties, feature), shape(json, feature), minStay(properties, feature)));
+          new Named(
+              feature,
+              name(properties, feature),
+              shape(json, feature),
+              minStay(properties, feature)));
     }
   }
 

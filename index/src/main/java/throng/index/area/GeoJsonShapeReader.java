@@ -86,6 +86,21 @@ final class GeoJsonShapeReader {
         field, projected ? cause + "; give WGS84 degrees, not projected metres" : cause);
   }
 
+  /**
+   * Whether a Feature's geometry is null, or has no position, which RFC 7946 lets stand for that.
+   */
+  static boolean isEmpty(JsonNode geometry) {
+    JsonNode content = geometry.path(geometry.has("geometries") ? "geometries" : "coordinates");
+    return geometry.isNull() || holdsNothing(content);
+  }
+
+  private static boolean holdsNothing(JsonNode content) {
+    return content.isArray()
+        && content
+            .valueStream()
+            .allMatch(part -> part.isObject() ? isEmpty(part) : holdsNothing(part));
+  }
+
   static void checkCrs(JsonNode json, String field) {
     if (json.hasNonNull("crs")) {
       JsonNode properties = json.path("crs").path("properties");
@@ -129,7 +144,7 @@ final class GeoJsonShapeReader {
     switch (type) {
       case "FeatureCollection" -> each(json.path("features"), field + ".features", this::member);
       case "Feature" -> {
-        if (!json.path("geometry").isNull()) {
+        if (!isEmpty(json.path("geometry"))) {
           member(json.path("geometry"), field + ".geometry");
         }
       }

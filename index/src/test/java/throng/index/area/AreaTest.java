@@ -9,6 +9,7 @@ import static throng.index.area.AreaException.Kind.OUTSIDE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -333,7 +334,9 @@ class AreaTest {
     String collection = "{'type':'FeatureCollection','features':[%s]}";
     List<GeoJson.Named> places =
         GeoJson.places(
-            json(collection.formatted(feature.formatted("'Quay Station'"))), skipped -> {});
+            json(collection.formatted(feature.formatted("'Quay Station'"))),
+            skipped -> {},
+            fault -> {});
     assertThat(places).extracting(GeoJson.Named::name).containsExactly("Quay Station");
 
     Place place = new Place(1, "Quay Station", places.get(0).shape().toText(), 0, 1);
@@ -341,8 +344,9 @@ class AreaTest {
     assertThat(Area.read(HALVERN, written, "area").encode()).isEqualTo(read(CLEAN).encode());
 
     JsonNode nameless = json(collection.formatted(feature.formatted("null")));
-    assertThatThrownBy(() -> GeoJson.places(nameless, skipped -> {}))
-        .hasMessageStartingWith("features[0].properties.name");
+    List<String> faults = new ArrayList<>();
+    assertThat(GeoJson.places(nameless, skipped -> {}, faults::add)).isEmpty();
+    assertThat(faults).singleElement().asString().startsWith("features[0].properties.name");
   }
 
   private static void assertRefused(String json, AreaException.Kind kind, String message) {

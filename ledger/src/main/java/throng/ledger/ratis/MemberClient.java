@@ -1,5 +1,6 @@
 package throng.ledger.ratis;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,6 +62,7 @@ public final class MemberClient implements AutoCloseable {
 
   private final Set<String> revoked = new HashSet<>();
   private Instant expiry;
+  private Map<String, Long> superseded = Map.of();
 
   private static final class Link {
     final ManagedChannel channel;
@@ -76,7 +78,14 @@ public final class MemberClient implements AutoCloseable {
     this.credentials = credentials;
     this.expiry = credentials.expiry();
     this.trust = credentials.trustManager(Set.of(Role.PROXY));
-    this.tls = new GrpcTlsConfig(credentials.keyManager(), trust, true);
+    // Unless it is told a provider, Ratis insists on BoringSSL.
+    this.tls =
+        GrpcTlsConfig.newBuilder()
+            .setKeyManager(credentials.keyManager())
+            .setTrustManager(trust)
+            .setMutualTls(true)
+            .setSslProvider(SslContext.defaultServerProvider())
+            .build();
     this.clientTls = GrpcUtil.buildSslContextForClient(tls);
     learn(MemberConfiguration.of(settings.catalog().nodes(Role.PROXY)));
   }
@@ -99,15 +108,19 @@ public final class MemberClient implements AutoCloseable {
   }
 
   /**
-   * Drops every connection, and says so, if since the last call a member has been revoked or this
-   * one's certificate renewed. A connection keeps the certificates of its handshake, and is refused
-   * once this member's has expired.
+   * Drops every connection, and says so, if since the last call a member or its old certificates
+   * have been revoked, or this one's certificate renewed. A connection keeps the certificates of
+   * its handshake, and is refused once this member's has expired.
    */
   boolean dropIfOutdated() {
     Instant shown = expiry;
     expiry = credentials.expiry();
+    Map<String, Long> before = superseded;
+    superseded =
+        Map.copyOf(Maps.filterKeys(credentials.revocations().superseded(), addresses::containsKey));
     if (!revoked.addAll(addresses.keySet().stream().filter(this::isRevoked).toList())
-        && shown.equals(expiry)) {
+        && shown.equals(expiry)
+        && before.equals(superseded)) {
       return false;
     }
     links.forEach(this::drop);

@@ -8,12 +8,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.ledger.LedgerCluster;
 import throng.ledger.Proxy;
 import throng.ledger.RecordingReplica;
 import throng.model.Node;
+import throng.model.Revocations;
 import throng.model.Role;
 
 /**
@@ -97,6 +99,8 @@ class RenewalTest {
             assertThat(proxy.credentials.expiry()).isAfter(old);
           });
     }
-    cluster.all().forEach(proxy -> proxy.credentials.setRevoked(List.of(OLD)));
+    cluster
+        .all()
+        .forEach(proxy -> proxy.credentials.setRevoked(new Revocations(Set.of(OLD), Set.of())));
   }
 }

@@ -3,6 +3,7 @@ package throng.net.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
+import throng.model.Revocations;
 import throng.net.Settings;
 import throng.net.loop.Loop;
 import throng.net.loop.NettyLoop;
@@ -22,7 +23,7 @@ public final class ClientEndpoint implements AutoCloseable {
   private ClientEndpoint(Settings settings, Credentials credentials) throws IOException {
     this.settings = settings;
     this.credentials = credentials;
-    credentials.setRevoked(settings.catalog().revoked());
+    credentials.setRevoked(Revocations.of(settings.catalog()));
     // The process belongs to the application, so it is not ours to stop.
     loop =
         new NettyLoop(

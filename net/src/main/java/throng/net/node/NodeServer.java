@@ -75,7 +75,6 @@ public final class NodeServer implements AutoCloseable {
   private final Routes routes = new Routes();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private @Nullable Service service;
-  private Revocations revocations;
   private volatile FileChannel lock;
   private volatile boolean stopping;
   private volatile boolean wrongSettings;
@@ -84,8 +83,7 @@ public final class NodeServer implements AutoCloseable {
     settings = Settings.read(folder);
     credentials = Credentials.load(folder);
     self = findSelf(settings, credentials);
-    revocations = Revocations.of(settings.catalog());
-    credentials.setRevoked(revocations.names());
+    credentials.setRevoked(Revocations.of(settings.catalog()));
     data = folder.resolve(DATA);
     parameters = ParameterCheck.ofNode(settings.parameters(), data, this::refused);
     lock = lock(data);
@@ -263,11 +261,12 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void cutOffRevoked(Catalog catalog) {
-    if (!revocations.names().containsAll(catalog.revoked())) {
-      revocations = revocations.plus(catalog);
-      credentials.setRevoked(revocations.names());
+    Revocations before = credentials.revocations();
+    Revocations now = before.plus(catalog);
+    if (!now.equals(before)) {
+      credentials.setRevoked(now);
       calls.prune();
-      client.dropRevoked();
+      client.dropRevoked(before);
     }
   }
 

@@ -13,9 +13,11 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
 import throng.model.Node;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.CallException.Code;
@@ -145,9 +147,13 @@ public final class NetworkClient implements Network {
     idle.forEach(peer -> peer.close("idle"));
   }
 
-  public void dropRevoked() {
+  /** A link to a name whose old certificates were just revoked may have been made with one. */
+  public void dropRevoked(Revocations before) {
+    Map<String, Long> superseded = credentials.revocations().superseded();
     for (PeerChannel peer : List.copyOf(peers.values())) {
-      if (credentials.isRevoked(peer.identity())) {
+      String name = peer.identity().name();
+      if (credentials.isRevoked(peer.identity())
+          || !Objects.equals(superseded.get(name), before.superseded().get(name))) {
         peer.close("revoked");
       }
     }

@@ -44,7 +44,7 @@ final class OutboundLink extends Link {
 
   @Override
   int onPeer(Identity found) {
-    if (!found.equals(peer.identity())) {
+    if (!found.isSameHolder(peer.identity())) {
       close("its address is held by " + found);
     }
     return Frames.maxBody(found.role(), self);

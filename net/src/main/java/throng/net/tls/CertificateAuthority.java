@@ -1,5 +1,6 @@
 package throng.net.tls;
 
+import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
@@ -81,7 +82,7 @@ public final class CertificateAuthority {
       X500Principal name =
           new X500Principal("CN=Throng authority " + HexFormat.of().formatHex(randomBytes(4)));
       X509v3CertificateBuilder draft =
-          draft(name, name, keys, AUTHORITY_LIFE)
+          draft(name, name, keys, Instant.now().plus(AUTHORITY_LIFE))
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       DurableFiles.writeSecret(home.resolve(KEY_FILE), privateHalf(keys));
@@ -105,7 +106,7 @@ public final class CertificateAuthority {
     int kind = InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName;
     GeneralNames hosts = host.isEmpty() ? null : new GeneralNames(new GeneralName(kind, host));
     try {
-      certify(folder, new Identity(name, role), hosts);
+      certify(folder, new Identity(name, role, Instant.now().plus(CERTIFICATE_LIFE)), hosts);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("can't issue a certificate for " + name, e);
     }
@@ -132,9 +133,13 @@ public final class CertificateAuthority {
     try {
       // Unchecked, a storage server could write itself a proxy's certificate and have it renewed.
       old.verify(certificate.getPublicKey());
+      Identity holder = Identity.of(old);
+      // A certificate's times are whole seconds, and this machine's clock may have gone back.
+      Instant expiry =
+          Comparators.max(Instant.now().plus(CERTIFICATE_LIFE), holder.expiry().plusSeconds(1));
       certify(
           folder,
-          Identity.of(old),
+          new Identity(holder.name(), holder.role(), expiry),
           GeneralNames.fromExtensions(
               new JcaX509CertificateHolder(old).getExtensions(), Extension.subjectAlternativeName));
     } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -150,7 +155,7 @@ public final class CertificateAuthority {
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
     X509v3CertificateBuilder draft =
-        draft(certificate.getSubjectX500Principal(), holder.subject(), keys, CERTIFICATE_LIFE)
+        draft(certificate.getSubjectX500Principal(), holder.subject(), keys, holder.expiry())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -172,14 +177,14 @@ public final class CertificateAuthority {
   }
 
   private static X509v3CertificateBuilder draft(
-      X500Principal issuer, X500Principal subject, KeyPair keys, Duration life)
+      X500Principal issuer, X500Principal subject, KeyPair keys, Instant expiry)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(1, randomBytes(16)),
             Date.from(now.minus(BACKDATING)),
-            Date.from(now.plus(life)),
+            Date.from(expiry),
             subject,
             keys.getPublic())
         .addExtension(

@@ -11,7 +11,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +22,7 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.Signed;
 
@@ -51,7 +51,7 @@ public final class Credentials {
   private final PublicKey publisherKey;
   private final @Nullable PrivateKey signingKey;
   private final byte @Nullable [] phoneKey;
-  private volatile Set<String> revoked = Set.of();
+  private volatile Revocations revoked = new Revocations(Set.of(), Set.of());
 
   private Credentials(Path folder) throws IOException, CertificateException {
     authority = new Pem(folder.resolve(AUTHORITY_FILE)).certificates().get(0);
@@ -177,12 +177,16 @@ public final class Credentials {
     return httpsKeys;
   }
 
-  public void setRevoked(Collection<String> names) {
-    revoked = Set.copyOf(names);
+  public void setRevoked(Revocations revocations) {
+    revoked = revocations;
   }
 
-  /** Whether the newest catalog that this node has seen revokes a name. */
+  public Revocations revocations() {
+    return revoked;
+  }
+
+  /** Whether the newest catalog that this node has seen revokes a certificate. */
   public boolean isRevoked(Identity peer) {
-    return revoked.contains(peer.name());
+    return revoked.revokes(peer.name(), peer.expiry());
   }
 }

@@ -2,6 +2,7 @@ package throng.net.tls;
 
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,10 +11,23 @@ import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
 import throng.model.Role;
 
-/** Who holds a certificate. Its subject is {@code CN=name,OU=role}. */
-public record Identity(String name, Role role) {
+/**
+ * Who holds a certificate. Its subject is {@code CN=name,OU=role}.
+ *
+ * @param expiry tells a name's certificates apart: each renewal has a later one
+ */
+public record Identity(String name, Role role, Instant expiry) {
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
   private static final Pattern SUBJECT = Pattern.compile("CN=(" + NAME + "),OU=([a-z]+)");
+
+  /** A holder, with whichever of its certificates is the newest. */
+  public Identity(String name, Role role) {
+    this(name, role, Instant.MAX);
+  }
+
+  public boolean isSameHolder(Identity other) {
+    return name.equals(other.name) && role == other.role;
+  }
 
   /** Who is at the other end of a session, if they showed a certificate. */
   public static Optional<Identity> ofPeer(SSLSession session) {
@@ -29,7 +43,7 @@ public record Identity(String name, Role role) {
     if (subject.matches()) {
       for (Role role : Role.values()) {
         if (role.toString().equals(subject.group(2))) {
-          return new Identity(subject.group(1), role);
+          return new Identity(subject.group(1), role, certificate.getNotAfter().toInstant());
         }
       }
     }

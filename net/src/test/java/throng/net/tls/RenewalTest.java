@@ -6,17 +6,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.model.Revocations;
 import throng.model.Role;
 
 class RenewalTest {
   @Test
-  @ExpectedToFail(
-      value = "leak-10: only a name can be revoked, not one of its certificates",
-      withExceptions = AssertionError.class)
-  void renewalWithdrawsTheOldCertificate(@TempDir Path home) throws IOException {
+  void aRenewedCertificatesOldCopyCanBeRevokedAlone(@TempDir Path home) throws IOException {
     CertificateAuthority authority = CertificateAuthority.create(home);
     Path feed = Files.createDirectory(home.resolve("feed"));
     authority.issue(feed, "feed", Role.FEED, "");
@@ -24,6 +23,15 @@ class RenewalTest {
 
     authority.renew(feed);
 
-    assertThat(Credentials.load(feed).identify(old)).isEmpty();
+    X509Certificate renewed =
+        new Pem(feed.resolve(Credentials.IDENTITY_FILE)).certificates().get(0);
+    Credentials judge = Credentials.load(feed);
+    assertThat(judge.identify(old)).isPresent();
+
+    judge.setRevoked(
+        new Revocations(Set.of(), Set.of(), Map.of("feed", judge.expiry().getEpochSecond())));
+
+    assertThat(judge.identify(old)).isEmpty();
+    assertThat(judge.identify(renewed)).isPresent();
   }
 }

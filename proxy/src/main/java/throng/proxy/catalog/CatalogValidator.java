@@ -109,6 +109,15 @@ public final class CatalogValidator {
     checkNew(parameters, List.copyOf(added.values()));
   }
 
+  /** Checks a place that is to be added, by itself. */
+  public static void checkOne(Parameters parameters, Place place) {
+    for (PlaceShapes.Shape shape : new PlaceShapes(List.of(place)).all()) {
+      requireServed(parameters.bounds(), shape);
+      checkAlone(parameters, place, shape.outline());
+    }
+    checkNew(parameters, List.of(place));
+  }
+
   private static boolean continues(Place old, Place place, long slot) {
     return place.equals(old)
         || (Math.min(old.untilSlot(), place.untilSlot()) > slot
