@@ -18,8 +18,13 @@
 A feed has at most four batches under way to a proxy. The sound proxies' four were waiting for copies to the thin one, so an urgent parcel went only through that. It may now be in a fifth to eighth.
 `SlowNodeTest.lastMomentReportsAreNotLostToAThinFollowerUnderLoad` has those six runs.
 
-**Left.** One of 36 such runs still loses 102 reports. The likely cause is that they came just before the feed saw the last second begin, and went one way. A thin link that answers a batch every 0.3 s is not given up, and can hold the fourth for longer than that second.
-`SlowNodeTest.norAreThoseThatComeJustTooEarlyToGoTwoWays` is expected to fail. The real run also stored one phone fewer than its model, which was not followed up.
+**The last 102.** One of 36 such runs still lost 102 reports. A trace of its batches showed why. They came in the first 100 ms after the epoch's end, and the feed's callers learn the time only at its next tick.
+So they went into a usual parcel, which went one way, over a thin link that answered just often enough not to be given up.
+
+The sender now decides, not the moment at which a row came. In the last second, each parcel that lacks a receipt and has a row too old for the next epoch goes two ways, once, even if it is already under way.
+`SlowNodeTest.norAreThoseThatComeJustTooEarlyToGoTwoWays` failed before. Thirty seeds at each of 10, 20 and 40 kB/s then lost nothing. It was not run on real processes.
+
+The real run also stored one phone fewer than its model, which was not followed up.
 
 | Option | Why not |
 |---|---|

@@ -21,8 +21,14 @@ final class PendingParcel {
   /** Whether it still lacks a receipt, and its epoch may be open. */
   boolean unreceipted = true;
 
-  /** Whether its rows can count in no later epoch, and have no time for a detour in this one. */
+  /** Whether its next send goes two ways, since there is no time for a detour. */
   boolean urgent;
+
+  /** Whether it has been urgent. That happens only once. */
+  boolean hurried;
+
+  /** The time of its oldest report, from its epoch's start. */
+  int oldestTime = Integer.MAX_VALUE;
 
   /** Whether it waits for a proxy to be sent to. */
   boolean queued;
@@ -56,6 +62,7 @@ final class PendingParcel {
     }
     rows.set(size, phone, latitude, longitude, speed, heading, time);
     tags[size++] = tag;
+    oldestTime = Rows.isNotice(time) ? oldestTime : Math.min(oldestTime, time);
   }
 
   int size() {

@@ -125,7 +125,7 @@ final class ReportAccumulator {
     if (!admits(phone, epoch)) {
       return Verdict.OVERLOADED;
     }
-    parcelOf(phone, epoch <= open.closing() && !carried(timeMillis, epoch + 1))
+    parcelOf(phone, isLastChance(timeMillis, epoch))
         .add(
             tag,
             phone,
@@ -213,6 +213,15 @@ final class ReportAccumulator {
     return !carried(epochs.startMillis(missed.epoch) + missed.rows().time(row), epochAfter(missed));
   }
 
+  synchronized boolean hasLastChanceRow(PendingParcel parcel) {
+    return isLastChance(epochs.startMillis(parcel.epoch) + parcel.oldestTime, parcel.epoch);
+  }
+
+  /** Whether a report can count in no later epoch, and has no time for a detour in this one. */
+  private boolean isLastChance(long timeMillis, long epoch) {
+    return epoch <= open.closing() && !carried(timeMillis, epoch + 1);
+  }
+
   private long epochAfter(PendingParcel missed) {
     return Math.max(firstOpen(), missed.epoch + 1);
   }
@@ -258,7 +267,6 @@ final class ReportAccumulator {
     PendingParcel parcel = lastFilling[slot];
     if (parcel == null || parcel.size() == Parcel.MAX_ROWS) {
       parcel = new PendingParcel(lastEpoch, shard, loop.wallMillis(), capacity);
-      parcel.urgent = urgent;
       lastFilling[slot] = parcel;
       enter(parcel);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import throng.client.VerdictTracker.Account;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
@@ -94,7 +95,24 @@ final class Sender {
         flight.parcels.forEach(this::enqueue);
       }
     }
+    hurry();
     dispatch();
+  }
+
+  /**
+   * Makes urgent each parcel that lacks a receipt and has a row on its last chance, however early
+   * it was made. A link that keeps answering is never given up, though it may be too slow for that.
+   */
+  private void hurry() {
+    Stream.concat(queue.stream(), flights.stream().flatMap(flight -> flight.parcels.stream()))
+        .filter(parcel -> !parcel.hurried && accumulator.hasLastChanceRow(parcel))
+        .toList()
+        .forEach(
+            parcel -> {
+              parcel.hurried = true;
+              parcel.urgent = true;
+              enqueue(parcel);
+            });
   }
 
   /** A receipt means two copies, so it takes two restarts to lose a parcel. */

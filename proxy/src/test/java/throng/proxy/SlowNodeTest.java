@@ -265,9 +265,6 @@ class SlowNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-38: a thin link that keeps answering holds a batch for longer than a detour",
-      withExceptions = AssertionError.class)
   void norAreThoseThatComeJustTooEarlyToGoTwoWays() {
     assertThat(withLastMomentReports(1, 20_000)).containsOnly(Verdict.COUNTED);
   }
