@@ -142,7 +142,7 @@ public final class ProxyService implements Service {
     ledgerClient = new LedgerClient(context, ledger, this::onDecided);
     storage = new StorageClient(context, ledgerClient);
     clock = ClusterClock.of(context, storage);
-    shedder = new LoadShedder(epochs, capacity, clock.hasDeadlines());
+    shedder = new LoadShedder(epochs, capacity, clock.hasDeadlines(), loop::elapsedMillis);
     peers = new PeerClient(context, clock, shedder, this::heldMillis, this::onTime);
     sources = new SourceTracker(epochs, clock);
     closings = new ClosingRecorder(context, sources, ledgerClient);
@@ -186,9 +186,7 @@ public final class ProxyService implements Service {
     metrics.gauge(
         "throng_admitted", "The share of phones that the newest epoch took", this::admitted);
     metrics.gauge(
-        "throng_capacity_reports",
-        "Reports of one epoch that this proxy can take",
-        capacity::reports);
+        "throng_capacity_reports", "Reports of one epoch that this proxy can take", shedder::limit);
     metrics.gauge("throng_held_reports", "Reports in this proxy's memory", holder::rows);
     metrics.gauge(
         "throng_ledger_leader", "1 on the leader", () -> ledgerClient.ledger().leading() ? 1 : 0);
@@ -287,7 +285,7 @@ public final class ProxyService implements Service {
     closings.tick();
     leaderCheck.tick();
     if (clock.nowMillis() != ClusterClock.NO_TIME) {
-      shedder.tick(clock.nowMillis());
+      shedder.tick(clock.nowMillis(), peers.apart().stream().map(Node::name).toList());
     }
     holder.expireThrough(Sealer.expired(clock, KEEP_MILLIS));
     if (clock.untilNextClose() < TICK_MILLIS) {

@@ -134,12 +134,33 @@ public final class ProxyCluster {
         seed, "   ", small(10_000, ClockSource.WALL).withHoldback(0.05), bytes, Long.MAX_VALUE);
   }
 
+  /** As {@link #inRacks}, with proxies whose cores are their only limit, however few the phones. */
+  static ProxyCluster limitedByCores(long seed, String racks) {
+    return new ProxyCluster(
+        seed,
+        racks,
+        small(10_000, ClockSource.WALL).withHoldback(0.05),
+        1 << 26,
+        Long.MAX_VALUE,
+        1);
+  }
+
   private static Parameters small(long epochMillis, ClockSource clock) {
     return new Parameters(BOUNDS, K, 100, 400, List.of(1.4), epochMillis, 1000, 3_600_000, clock);
   }
 
   private ProxyCluster(
       long seed, String racks, Parameters parameters, long maxHeldBytes, long maxReports) {
+    this(seed, racks, parameters, maxHeldBytes, maxReports, Long.MAX_VALUE);
+  }
+
+  private ProxyCluster(
+      long seed,
+      String racks,
+      Parameters parameters,
+      long maxHeldBytes,
+      long maxReports,
+      long fewReports) {
     int proxyCount = racks.length();
     this.parameters = parameters;
     List<Node> nodes = new ArrayList<>();
@@ -162,7 +183,7 @@ public final class ProxyCluster {
                     new ProxyService(
                         context,
                         world.signingKey(),
-                        new Capacity(maxHeldBytes, maxReports),
+                        new Capacity(maxHeldBytes, maxReports, fewReports),
                         replica -> ledger.join(node.name(), replica))));
       }
     }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -30,6 +31,7 @@ final class SimLoop implements Loop {
   private boolean paused;
   private boolean dead;
   private int workSlowdown = 1;
+  private BiConsumer<Object, Runnable> core = (result, done) -> done.run();
 
   private final class Scheduled implements Timer, Runnable {
     private final long delayMillis;
@@ -127,7 +129,7 @@ final class SimLoop implements Loop {
           try {
             T value = work.call();
             if (!disk.touchedHungFile()) {
-              after(workMicros(), () -> result.complete(value));
+              core.accept(value, () -> after(workMicros(), () -> result.complete(value)));
             }
           } catch (Exception e) {
             after(workMicros(), () -> result.completeExceptionally(e));
@@ -138,6 +140,10 @@ final class SimLoop implements Loop {
 
   void slowWork(int times) {
     workSlowdown = times;
+  }
+
+  void workOn(SimCore shared) {
+    core = shared::spend;
   }
 
   boolean isDead() {

@@ -139,6 +139,11 @@ public final class SimMachine<S extends Service> {
     running().process.loop().slowWork(times);
   }
 
+  /** Makes the work that this process offloads also wait for its time on a core. */
+  public void workOn(SimCore core) {
+    running().process.loop().workOn(core);
+  }
+
   /** Does nothing unless the process is paused. */
   public void resume() {
     if (isPaused()) {

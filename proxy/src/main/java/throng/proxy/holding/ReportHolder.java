@@ -341,14 +341,7 @@ public final class ReportHolder {
     return tallier
         .reports()
         .unite(task)
-        .thenCompose(
-            unreached -> {
-              long start = loop.elapsedMillis();
-              return tallier
-                  .tally(task, unreached)
-                  .whenComplete(
-                      (tallied, failure) -> shedder.tallied(epoch, loop.elapsedMillis() - start));
-            });
+        .thenCompose(unreached -> shedder.timing(epoch, () -> tallier.tally(task, unreached)));
   }
 
   private Tallier existing(long epoch) {

@@ -402,7 +402,7 @@ public final class PeerClient {
               peer.saysSlow = slow.contains(heartbeat.proxy());
             });
     clock.heard(heartbeat, fresh);
-    shedder.heard(heartbeat.admitted());
+    shedder.heard(heartbeat.proxy(), heartbeat.admitted(), heartbeat.pace());
     onTime.run();
     return own();
   }
@@ -424,6 +424,7 @@ public final class PeerClient {
         Sets.union(slow(peer -> peer.slowness.remembered()), itself).immutableCopy(),
         down().size(),
         shedder.shares(),
+        shedder.pace(),
         true);
   }
 

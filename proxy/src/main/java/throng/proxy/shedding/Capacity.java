@@ -1,26 +1,14 @@
 package throng.proxy.shedding;
 
-import com.google.common.collect.EvictingQueue;
-import java.util.Collections;
-import java.util.Queue;
 import java.util.stream.LongStream;
 
-/**
- * How many reports of one epoch a proxy can take, second copies included: as many as fit its
- * memory, and as it can tally in time.
- */
+/** How many reports of one epoch a proxy has room for, second copies included. */
 public final class Capacity {
   /**
    * A phone's entry in its table is 32 bytes and its row 24. The first epoch of a twofold overload
    * brings nearly two rows for each phone that is kept.
    */
   private static final int BYTES_PER_REPORT = 80;
-
-  /** Of the 4 s between an epoch's close and the 15 s promise, the tally may take this. */
-  private static final long TALLY_MILLIS = 2000;
-
-  /** A fault or a cold start slows one or two tallies. Only this many in a row show a limit. */
-  private static final int SLOW_EPOCHS = 3;
 
   /** A tally of so few is not slow because of its size, and shedding would not speed it up. */
   private static final long FEW_REPORTS = 1_000_000;
@@ -30,13 +18,18 @@ public final class Capacity {
 
   private final long maxBytes;
   private final long maxReports;
-  private final Queue<Long> inTime = EvictingQueue.create(SLOW_EPOCHS);
+  private final long fewReports;
 
   /** {@code maxReports} is the operator's limit, as for a network that is slower than the rest. */
   public Capacity(long maxBytes, long maxReports) {
+    this(maxBytes, maxReports, FEW_REPORTS);
+  }
+
+  /** However slow its tallies are, it takes {@code fewReports}. */
+  public Capacity(long maxBytes, long maxReports, long fewReports) {
+    this.fewReports = fewReports;
     this.maxBytes = maxBytes;
     this.maxReports = Math.max(1, Math.min(maxReports, maxBytes / BYTES_PER_REPORT));
-    inTime.add(Long.MAX_VALUE);
   }
 
   /** The memory for rows and tables. */
@@ -61,15 +54,11 @@ public final class Capacity {
         && LongStream.of(shardBytes).allMatch(bytes -> bytes <= SHARD_VISITOR_BYTES);
   }
 
-  public long reports() {
-    return Math.min(maxReports, Collections.max(inTime));
+  long reports() {
+    return maxReports;
   }
 
-  /** Learns from an epoch. A quick tally is mostly overhead, and says nothing about the limit. */
-  void tallied(long reports, long millis) {
-    inTime.add(
-        millis < TALLY_MILLIS / 2
-            ? Long.MAX_VALUE
-            : Math.max(FEW_REPORTS, reports * TALLY_MILLIS / millis));
+  long fewReports() {
+    return fewReports;
   }
 }

@@ -1,9 +1,16 @@
 package throng.proxy.shedding;
 
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Parcel;
@@ -18,6 +25,10 @@ import throng.model.Epochs;
  * they have heard, and the epoch is tallied with the least of all. A smaller share is part of every
  * larger one, so whatever a feed was told, it has sent all that is tallied. That needs no vote. See
  * {@code journal/shedding.md}.
+ *
+ * <p>A proxy lowers a share for want of memory, or because its {@link Pace} is too slow. The second
+ * holds only as far as a proxy in another site is no faster, since otherwise that one wins the race
+ * for its tallies.
  */
 public final class LoadShedder {
   /** No epoch takes under 1%. Past that, holders refuse what they have no room for. */
@@ -26,40 +37,38 @@ public final class LoadShedder {
   /** The next epoch's share is set this long before it, so that feeds hear of it in time. */
   private static final long NOTICE_MILLIS = FeedProtocol.WATCH_MILLIS + 600;
 
+  /** As many as the default carry reaches. */
+  private static final int RECENT_EPOCHS = 3;
+
   private static final int MAX_EPOCHS = 128;
   private static final int UNSHED_RESERVE_PART = 64;
 
   private final Epochs epochs;
   private final Capacity capacity;
+  private final LongSupplier elapsedMillis;
+  private final Pace pace;
+  private final Map<String, Long> paces = new HashMap<>();
   private final TableShare tables;
   private final boolean enabled;
-  private final NavigableMap<Long, Load> loads = new TreeMap<>();
+  private final NavigableMap<Long, EpochLoad> loads = new TreeMap<>();
   private long decided = Epochs.NONE;
+  private long decidedAt = Long.MIN_VALUE / 2;
   private long planned = Epochs.NONE;
 
-  /** The last decided epoch's. */
-  private Load previous = new Load();
+  /** The last decided epochs', newest first. */
+  private final Deque<EpochLoad> recent = new ArrayDeque<>(List.of(new EpochLoad()));
 
-  private static final class Load {
-    int share = Shedding.ALL;
-
-    /** The least that another proxy has given. */
-    int heardShare = Shedding.ALL;
-
-    /** The reports that would have come here, had no feed shed any. */
-    double offered;
-
-    /** The same, when the next epoch's share was set. */
-    double offeredAtNotice;
-
-    long tallyMillis;
-  }
+  private long limit;
 
   /** It is not {@code enabled} under the feed clock, where feeds wait for room instead. */
-  public LoadShedder(Epochs epochs, Capacity capacity, boolean enabled) {
+  public LoadShedder(
+      Epochs epochs, Capacity capacity, boolean enabled, LongSupplier elapsedMillis) {
+    this.elapsedMillis = elapsedMillis;
+    pace = new Pace(capacity.fewReports(), epochs.lengthMillis());
     this.epochs = epochs;
     this.capacity = capacity;
     this.enabled = enabled;
+    limit = capacity.reports();
     tables = new TableShare(capacity.phones());
   }
 
@@ -91,7 +100,7 @@ public final class LoadShedder {
 
   /** An undecided epoch's share, of {@link Shedding#ALL}. */
   public int admitted(long epoch) {
-    Load load = loads.get(epoch);
+    EpochLoad load = loads.get(epoch);
     return load == null ? Shedding.ALL : load.share;
   }
 
@@ -107,18 +116,32 @@ public final class LoadShedder {
     return shares(load -> load.heardShare);
   }
 
-  private Map<Long, Integer> shares(ToIntFunction<Load> shareOf) {
+  private Map<Long, Integer> shares(ToIntFunction<EpochLoad> shareOf) {
     Map<Long, Integer> shares = new HashMap<>();
     loads.forEach((epoch, load) -> shares.put(epoch, shareOf.applyAsInt(load)));
     shares.values().removeIf(share -> share == Shedding.ALL);
     return shares;
   }
 
-  /** Takes another proxy's {@link #shares}. */
-  public void heard(Map<Long, Integer> shares) {
+  /** How many reports of an epoch this proxy can tally in time, or {@link Long#MAX_VALUE}. */
+  public long pace() {
+    return pace.reports(
+        loads.isEmpty()
+            ? Pace.Tally.NONE
+            : loads.firstEntry().getValue().tally(elapsedMillis.getAsLong(), recent));
+  }
+
+  /** How many reports of an epoch this proxy takes before it sheds. */
+  public long limit() {
+    return limit;
+  }
+
+  /** Takes another proxy's {@link #shares} and {@link #pace}. */
+  public void heard(String proxy, Map<Long, Integer> shares, long itsPace) {
+    paces.put(proxy, itsPace);
     shares.forEach(
         (epoch, share) -> {
-          Load load = load(epoch);
+          EpochLoad load = load(epoch);
           lower(load, share);
           load.heardShare = Math.min(load.heardShare, Math.max(load.share, share));
         });
@@ -126,7 +149,7 @@ public final class LoadShedder {
 
   /** Notes a parcel that this proxy did not have before. */
   public void held(long epoch, Parcel parcel) {
-    Load load = load(epoch);
+    EpochLoad load = load(epoch);
     Rows rows = new Rows(parcel.rows());
     int admitted = rows.size();
     if (load.share < Shedding.ALL) {
@@ -136,56 +159,77 @@ public final class LoadShedder {
       }
     }
     load.offered += (double) admitted * Shedding.ALL / load.share;
-    fit(load, load.offered);
+    fit(load);
   }
 
-  /** Notes how long one of an epoch's tallies took. They all start together. */
-  public void tallied(long epoch, long millis) {
-    Load load = load(epoch);
-    load.tallyMillis = Math.max(load.tallyMillis, millis);
+  /** Runs one of an epoch's tallies, and notes how long it takes. */
+  public <T> CompletableFuture<T> timing(long epoch, Supplier<CompletableFuture<T>> tally) {
+    EpochLoad load = load(epoch);
+    CompletableFuture<T> running = tally.get();
+    load.tallyBegan(elapsedMillis.getAsLong());
+    return running.whenComplete((result, failure) -> load.tallyEnded(elapsedMillis.getAsLong()));
   }
 
-  /** To be called several times a second, with the cluster's time. */
-  public void tick(long nowMillis) {
+  /**
+   * To be called several times a second, with the cluster's time and the proxies that are up in
+   * other sites.
+   */
+  public void tick(long nowMillis, Collection<String> apart) {
+    paces.keySet().retainAll(apart);
+    long slowest = paces.values().stream().reduce(Pace.UNLIMITED, Math::min);
+    limit = Math.min(capacity.reports(), Math.max(pace(), slowest));
+    plan(nowMillis);
+    // A new share for the epoch in hand would have its tallies made all over again.
+    long inHand = loads.isEmpty() ? decided : Math.min(loads.firstKey(), epochs.at(nowMillis) - 1);
+    loads.tailMap(inHand, false).values().forEach(this::fit);
+  }
+
+  private void plan(long nowMillis) {
     long next = epochs.at(nowMillis + Math.min(NOTICE_MILLIS, epochs.lengthMillis() / 2));
     if (next <= planned) {
       return;
     }
     planned = next;
-    Load current = load(next - 1);
-    Load before = loads.getOrDefault(next - 2, previous);
+    EpochLoad current = load(next - 1);
+    EpochLoad before = loads.getOrDefault(next - 2, recent.getFirst());
     current.offeredAtNotice = current.offered;
     // The current epoch will end as the one before did, or with less if the load has fallen.
     double fall =
         before.offeredAtNotice > current.offered ? current.offered / before.offeredAtNotice : 1;
-    fit(load(next), current.offered + fall * (before.offered - before.offeredAtNotice));
+    load(next).forecast = current.offered + fall * (before.offered - before.offeredAtNotice);
   }
 
   /** Forgets the epochs up to one that is decided, or never will be. */
   public void forgetThrough(long epoch) {
     decided = Math.max(decided, epoch);
     while (!loads.isEmpty() && loads.firstKey() <= decided) {
-      previous = loads.pollFirstEntry().getValue();
-      capacity.tallied(
-          (long) (previous.offered * previous.share / Shedding.ALL), previous.tallyMillis);
+      EpochLoad load = loads.pollFirstEntry().getValue();
+      long now = elapsedMillis.getAsLong();
+      pace.add(load.tally(now, recent), load.begunAt - decidedAt);
+      decidedAt = now;
+      recent.addFirst(load);
+      if (recent.size() > RECENT_EPOCHS) {
+        recent.removeLast();
+      }
     }
   }
 
-  private void fit(Load load, double offered) {
+  private void fit(EpochLoad load) {
     lower(load, tables.share());
-    if (offered > capacity.reports()) {
-      lower(load, (int) (Shedding.ALL * (capacity.reports() / offered)));
+    double expected = Math.max(load.offered, load.forecast);
+    if (expected > limit) {
+      lower(load, (int) (Shedding.ALL * (limit / expected)));
     }
   }
 
-  private void lower(Load load, int share) {
+  private void lower(EpochLoad load, int share) {
     load.share = Math.min(load.share, Math.max(LEAST_SHARE, share));
   }
 
   /** What is noted of an epoch that can't be shed is thrown away. */
-  private Load load(long epoch) {
+  private EpochLoad load(long epoch) {
     boolean kept =
         enabled && epoch > decided && (loads.size() < MAX_EPOCHS || loads.containsKey(epoch));
-    return kept ? loads.computeIfAbsent(epoch, unused -> new Load()) : new Load();
+    return kept ? loads.computeIfAbsent(epoch, unused -> new EpochLoad()) : new EpochLoad();
   }
 }

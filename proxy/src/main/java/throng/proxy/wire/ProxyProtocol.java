@@ -41,6 +41,7 @@ public final class ProxyProtocol {
    *     just stood aside for being so; an older release does not say
    * @param down how many of the others it can't reach
    * @param admitted the share of phones that each epoch takes, where that is not all
+   * @param pace how many reports of an epoch it can tally in time
    * @param fine whether it reads manifests of version 4; an older release does not say
    */
   public record Heartbeat(
@@ -53,6 +54,7 @@ public final class ProxyProtocol {
       @Nullable Set<String> slow,
       int down,
       Map<Long, Integer> admitted,
+      long pace,
       boolean fine) {}
 
   public static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =

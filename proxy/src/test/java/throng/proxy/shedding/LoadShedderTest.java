@@ -2,6 +2,7 @@ package throng.proxy.shedding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,7 @@ class LoadShedderTest {
 
   private final Epochs epochs = new Epochs(10_000);
   private final LoadShedder shedder =
-      new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY), true);
+      new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY), true, () -> 0);
   private final Random random = new Random(1);
   private long epoch = 1000;
 
@@ -52,24 +53,12 @@ class LoadShedderTest {
 
   @Test
   void anotherProxyCanLowerAShareButNotRaiseIt() {
-    shedder.heard(Map.of(epoch, 4000));
-    shedder.heard(Map.of(epoch, 6000, epoch + 1, -1));
+    shedder.heard("other", Map.of(epoch, 4000), Pace.UNLIMITED);
+    shedder.heard("other", Map.of(epoch, 6000, epoch + 1, -1), Pace.UNLIMITED);
     assertThat(shedder.shares()).isEqualTo(Map.of(epoch, 4000, epoch + 1, 100));
     shedder.forgetThrough(epoch + 1);
-    shedder.heard(Map.of(epoch, 4000));
+    shedder.heard("other", Map.of(epoch, 4000), Pace.UNLIMITED);
     assertThat(shedder.shares()).isEmpty();
-  }
-
-  @Test
-  void onlyThreeSlowTalliesInARowLowerTheCapacityAndOneQuickOneRestoresIt() {
-    Capacity capacity = new Capacity(80L * 100_000_000, Long.MAX_VALUE);
-    capacity.tallied(40_000_000, 8000);
-    capacity.tallied(40_000_000, 4000);
-    assertThat(capacity.reports()).isEqualTo(100_000_000);
-    capacity.tallied(40_000_000, 5000);
-    assertThat(capacity.reports()).isEqualTo(20_000_000);
-    capacity.tallied(20_000_000, 500);
-    assertThat(capacity.reports()).isEqualTo(100_000_000);
   }
 
   /** Offers an epoch some multiple of the capacity. Feeds hear of its share once a second. */
@@ -77,7 +66,7 @@ class LoadShedderTest {
     int known = Shedding.ALL;
     long held = 0;
     for (int step = 0; step < STEPS; step++) {
-      shedder.tick(epochs.startMillis(epoch) + step * 100);
+      shedder.tick(epochs.startMillis(epoch) + step * 100, List.of());
       if (step % 10 == 0 && feedsShed) {
         known = shedder.admitted(epoch);
       }

@@ -1,0 +1,90 @@
+package throng.proxy.shedding;
+
+import com.google.common.collect.EvictingQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * How many reports of one epoch a proxy can tally in time, going by its last tallies. Faults and
+ * cold code only ever slow a tally down, so the best of them tells the most. See {@code
+ * journal/overload.md}.
+ */
+final class Pace {
+  static final long UNLIMITED = Long.MAX_VALUE;
+
+  /** Of the 4 s between an epoch's close and the 15 s promise, the tally may take this. */
+  private static final long IN_TIME_MILLIS = 2000;
+
+  /** A fault or a cold start slows one or two tallies. */
+  private static final int REMEMBERED = 3;
+
+  private final long fewReports;
+  private final long inTimeMillis;
+
+  /** Each shard is scanned twice, so with tallies of half an epoch the work piles up. */
+  private final long overrunMillis;
+
+  private final Queue<Tally> last = EvictingQueue.create(REMEMBERED);
+
+  /** An epoch's reports on this proxy, and for how long it was busy tallying them. */
+  record Tally(long reports, long millis, boolean shed) {
+    static final Tally NONE = new Tally(0, 0, false);
+  }
+
+  /** A tally of {@code fewReports} is not slow because of its size, so the pace is never less. */
+  Pace(long fewReports, long epochMillis) {
+    this.fewReports = fewReports;
+    overrunMillis = epochMillis / 2;
+    inTimeMillis = Math.min(IN_TIME_MILLIS, overrunMillis / 2);
+    last.add(Tally.NONE);
+  }
+
+  /**
+   * Takes a decided epoch's tally, and how long after the decision before it began. In a backlog it
+   * shares the cores with that epoch's second scans, so it tells nothing unless it overran.
+   */
+  void add(Tally tally, long restMillis) {
+    if (tally.millis > 0 && (restMillis >= overrunMillis || overran(tally))) {
+      last.add(tally);
+    }
+  }
+
+  /**
+   * There is no limit while some tally was easy, unless one has overrun since. The tally in hand
+   * counts as soon as it overruns, since it may not end until the load falls.
+   */
+  long reports(Tally inHand) {
+    List<Tally> tallies = new ArrayList<>(last);
+    if (overran(inHand)) {
+      tallies.add(inHand);
+    }
+    List<Tally> believed = new ArrayList<>();
+    boolean easy = false;
+    for (Tally tally : tallies) {
+      if (overran(tally)) {
+        believed.removeIf(earlier -> reportsInTime(earlier) >= tally.reports);
+      }
+      believed.add(tally);
+      easy = easy(tally) || (easy && !overran(tally));
+    }
+    return easy
+        ? UNLIMITED
+        : believed.stream().mapToLong(this::reportsInTime).reduce(fewReports, Math::max);
+  }
+
+  /** More reports also take longer to come in, so past twice as many it rises with care. */
+  private long reportsInTime(Tally tally) {
+    double room = (double) inTimeMillis / Math.max(1, tally.millis);
+    return (long) (tally.reports * Math.min(room, Math.sqrt(2 * room)));
+  }
+
+  /** A quick tally is mostly overhead, and says nothing about the limit. */
+  private boolean easy(Tally tally) {
+    return !tally.shed && tally.millis < inTimeMillis / 2;
+  }
+
+  private boolean overran(Tally tally) {
+    return tally.millis >= overrunMillis;
+  }
+}

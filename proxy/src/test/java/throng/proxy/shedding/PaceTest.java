@@ -1,0 +1,54 @@
+package throng.proxy.shedding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import throng.proxy.shedding.Pace.Tally;
+
+class PaceTest {
+  private static final long RESTED = 8000;
+
+  private final Pace pace = new Pace(1000, 10_000);
+
+  @Test
+  void onlyThreeSlowTalliesInARowSetALimitAndOneEasyOneLiftsIt() {
+    whole(40_000, 4500);
+    whole(40_000, 4000);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(Pace.UNLIMITED);
+    whole(40_000, 4900);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(20_000);
+    whole(20_000, 500);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(Pace.UNLIMITED);
+  }
+
+  @Test
+  void oneThatIsQuickForBeingShedOnlyRaisesIt() {
+    whole(40_000, 40_000);
+    pace.add(new Tally(2000, 250, true), RESTED);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(8000);
+  }
+
+  @Test
+  void anOverrunCountsWhileItLastsAndFallsBackOnWhatWasDoneBefore() {
+    whole(4000, 250);
+    assertThat(pace.reports(new Tally(100_000, 4999, false))).isEqualTo(Pace.UNLIMITED);
+    assertThat(pace.reports(new Tally(100_000, 5000, false))).isEqualTo(40_000);
+    assertThat(pace.reports(new Tally(100_000, 50_000, false))).isEqualTo(16_000);
+  }
+
+  @Test
+  void butNotOnATallyThatItProvesWrong() {
+    whole(10_000, 250);
+    assertThat(pace.reports(new Tally(10_000, 10_000, false))).isEqualTo(2000);
+  }
+
+  @Test
+  void fewReportsAreNeverShedForBeingSlow() {
+    whole(500, 60_000);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(1000);
+  }
+
+  private void whole(long reports, long millis) {
+    pace.add(new Tally(reports, millis, false), RESTED);
+  }
+}
