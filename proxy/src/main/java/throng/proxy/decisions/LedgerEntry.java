@@ -1,7 +1,6 @@
 package throng.proxy.decisions;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Set;
@@ -12,14 +11,14 @@ import throng.proxy.decisions.legacy.LegacyLedger;
 /** An entry of the ledger. Applying one twice, or too late, changes nothing. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 @JsonSubTypes({
-  @Type(name = "release", value = LedgerEntry.Release.class),
-  @Type(name = "published", value = LedgerEntry.Published.class),
-  @Type(name = "change", value = LedgerEntry.Change.class),
-  @Type(name = "timelyChange", value = LedgerEntry.TimelyChange.class),
-  @Type(name = "resume", value = LedgerEntry.Resume.class),
-  @Type(name = "closed", value = LedgerEntry.Closed.class),
-  @Type(name = "nothingLost", value = LedgerEntry.NothingLost.class),
-  @Type(name = "startOver", value = LedgerEntry.StartOver.class)
+  @JsonSubTypes.Type(name = "release", value = LedgerEntry.Release.class),
+  @JsonSubTypes.Type(name = "published", value = LedgerEntry.Published.class),
+  @JsonSubTypes.Type(name = "change", value = LedgerEntry.Change.class),
+  @JsonSubTypes.Type(name = "timelyChange", value = LedgerEntry.TimelyChange.class),
+  @JsonSubTypes.Type(name = "resume", value = LedgerEntry.Resume.class),
+  @JsonSubTypes.Type(name = "closed", value = LedgerEntry.Closed.class),
+  @JsonSubTypes.Type(name = "nothingLost", value = LedgerEntry.NothingLost.class),
+  @JsonSubTypes.Type(name = "startOver", value = LedgerEntry.StartOver.class)
 })
 public sealed interface LedgerEntry {
   /**
