@@ -62,7 +62,7 @@ final class PendingParcel {
     }
     rows.set(size, phone, latitude, longitude, speed, heading, time);
     tags[size++] = tag;
-    oldestTime = Rows.isNotice(time) ? oldestTime : Math.min(oldestTime, time);
+    oldestTime = Math.min(oldestTime, time);
   }
 
   int size() {
