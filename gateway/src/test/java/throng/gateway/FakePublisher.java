@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import throng.model.BlockId;
 import throng.model.Box;
 import throng.model.Catalog;
+import throng.model.CatalogStamp;
 import throng.model.CloakedObjects;
 import throng.model.Digest;
 import throng.model.EpochCoverage;
@@ -22,6 +23,7 @@ import throng.model.Gap;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.ManifestPart;
 import throng.model.Motions;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -73,6 +75,9 @@ public final class FakePublisher {
   public boolean fine;
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
+
+  /** Whether manifests name their catalog, as they do from version 5. */
+  boolean stamps = true;
 
   /** The blocks of places for an epoch of version 2. */
   LongFunction<List<PlaceBlock>> placeBlocks = epoch -> List.of();
@@ -242,12 +247,12 @@ public final class FakePublisher {
     EpochCoverage coverage =
         new EpochCoverage(admitted, EpochCoverage.WHOLE * wholeShards / SHARDS, districts, fine);
     int weight = rest == null ? 0 : rest.weight();
-    return Manifest.of(
-        epoch,
-        head(),
-        blocks,
-        new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage),
-        expiredBefore);
+    EpochTotals.V2 totals = new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage);
+    if (stamps) {
+      totals =
+          totals.with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch));
+    }
+    return Manifest.of(epoch, head(), blocks, totals, expiredBefore);
   }
 
   private void announce(Manifest manifest) {

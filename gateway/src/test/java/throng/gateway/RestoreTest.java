@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
@@ -254,9 +254,10 @@ class RestoreTest {
     assertThat(cluster.servers).filteredOn(at -> at.service().status().catalog() == 9).hasSize(1);
   }
 
-  @ParameterizedTest(name = "the old disk is server {0}")
-  @ValueSource(ints = {0, 1, 2, 3})
-  void aStartingGatewayTakesNoChangeOfClosedEpochsFromOneOldDisk(int server) {
+  @ParameterizedTest(name = "the old disk is server {0}, manifests name their catalog: {1}")
+  @CsvSource({"0,true", "3,true", "0,false", "1,false", "2,false", "3,false"})
+  void aStartingGatewayTakesNoChangeOfClosedEpochsFromOneOldDisk(int server, boolean stamps) {
+    publisher.stamps = stamps;
     publisher.publish(FIRST, FORK);
     cluster.world.runFor(10_000);
     String before = cluster.get("/v1/places").text();
@@ -272,9 +273,10 @@ class RestoreTest {
     check(cluster.count(series(FORK)), FORK);
   }
 
-  @ParameterizedTest(name = "a catalog has been published: {0}")
-  @ValueSource(booleans = {true, false})
-  void norFromItsOwnSettings(boolean published) {
+  @ParameterizedTest(name = "a catalog has been published: {0}, manifests name it: {1}")
+  @CsvSource({"true,true", "false,true", "true,false", "false,false"})
+  void norFromItsOwnSettings(boolean published, boolean stamps) {
+    publisher.stamps = stamps;
     Catalog first = cluster.world.catalog();
     if (published) {
       publisher.change(first.places(), first.keys());
@@ -291,9 +293,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-26: until proxies publish it again, a catalog that all have lost is not missed",
-      withExceptions = AssertionError.class)
   void aStartingGatewayDoesNotGoBackToTheFirstPlacesIfEveryCatalogIsGone() throws IOException {
     publisher.change(backdated().places(), backdated().keys());
     publisher.publish(FIRST, FORK);
@@ -307,8 +306,27 @@ class RestoreTest {
     cluster.gateways.get(0).restart();
     cluster.world.runFor(10_000);
 
-    var after = cluster.get("/v1/places");
-    assertThat(after.status() == 503 ? before : after.text()).isEqualTo(before);
+    assertThat(cluster.get("/v1/places").status()).isEqualTo(503);
+
+    publisher.change(backdated().places(), backdated().keys());
+    cluster.world.runFor(10_000);
+    assertThat(cluster.get("/v1/places").text()).isEqualTo(before);
+  }
+
+  @Test
+  void norToAKeyThatTheLostCatalogHadRevoked() throws IOException {
+    Catalog first = cluster.world.catalog();
+    publisher.change(first.places(), List.of(first.keys().get(0).asRevoked()));
+    publisher.publish(FIRST, FORK);
+    for (SimMachine<StorageService> server : cluster.servers) {
+      Files.delete(server.context().data().resolve("catalog"));
+    }
+    cluster.servers.forEach(SimMachine::restart);
+
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.count(series(FORK)).status()).isEqualTo(503);
   }
 
   @Test

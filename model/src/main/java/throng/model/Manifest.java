@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -107,6 +108,21 @@ public record Manifest(
   /** Whether no report at all reached this epoch. That is missing data, not an empty city. */
   public boolean gap() {
     return blocks.isEmpty();
+  }
+
+  /** The catalog that the epoch was made under; nothing before version 5. */
+  public Optional<CatalogStamp> stamp() {
+    return totals.parts().get(ManifestPart.CATALOG);
+  }
+
+  /**
+   * Whether a catalog gives the epochs up to this one the places and parameters that they were made
+   * under. Every catalog fits a manifest that has no stamp.
+   */
+  public boolean fits(Catalog catalog, Epochs epochs) {
+    return stamp()
+        .map(own -> own.digest().equals(CatalogStamp.of(catalog, epochs, epoch).digest()))
+        .orElse(true);
   }
 
   public Rules rules(Parameters parameters) {

@@ -3,6 +3,7 @@ package throng.proxy;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.security.PrivateKey;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,8 +14,10 @@ import java.util.TreeMap;
 import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.Digest;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.model.ManifestPart;
 import throng.model.Partitions;
 import throng.model.PlaceBlock;
 import throng.model.Placement;
@@ -129,6 +132,28 @@ public final class FakeStorage {
   /** Has every server lack the blocks of places so far. */
   public void losePlaceBlocks() {
     blocks.keySet().removeIf(key -> Partitions.holdsPlaces(key.partition));
+  }
+
+  /** Makes the newest manifest one that does not name its catalog, as before version 5. */
+  public void dropStamp(PrivateKey key) {
+    Stored stamped = manifests.lastEntry().getValue();
+    Manifest was = Manifest.decode(stamped.bytes);
+    EpochTotals.V2 stated = (EpochTotals.V2) was.totals();
+    EpochTotals.V2 totals =
+        new EpochTotals.V2(
+            stated.rules(),
+            stated.secretVersion(),
+            stated.restWeight(),
+            stated.releasingTiles(),
+            stated.coverage(),
+            stated.parts().without(ManifestPart.CATALOG));
+    Stored bare =
+        new Stored(
+            Manifest.of(was.epoch(), was.parent(), was.blocks(), totals, was.expiredBefore())
+                .encode());
+    bare.servers.addAll(stamped.servers);
+    manifests.put(was.epoch(), bare);
+    stamped.servers.forEach(server -> tips.put(server, Signed.sign(bare.bytes, key)));
   }
 
   public void forgetManifests(String server) {

@@ -54,7 +54,7 @@ public final class ManifestFollower {
   private final List<Consumer<Manifest>> listeners = new ArrayList<>();
   private final List<Runnable> caches = new ArrayList<>();
   private final ReferenceFrames frames;
-  private final FirstCatalog firstCatalog;
+  private final CatalogChooser catalogs;
   private volatile ReferenceFrame frame;
   private Lineage lineage;
   private int history;
@@ -77,7 +77,7 @@ public final class ManifestFollower {
     catalog = context.settings().catalog();
     frames = new ReferenceFrames(context.settings().parameters());
     frame = frames.of(frames.parameters().initialRules());
-    firstCatalog = new FirstCatalog(catalog, frames.epochs());
+    catalogs = new CatalogChooser(catalog, frames.epochs());
     catalogSeen = catalog.version();
     revocations = Revocations.of(catalog);
     declared = catalog.gapEpochs();
@@ -211,9 +211,11 @@ public final class ManifestFollower {
       throw new IllegalStateException(server.name() + " holds another history");
     }
     Catalog sent = news.catalog() == null ? null : takeCatalog(server, news.catalog());
-    if (range.isEmpty()) {
-      firstCatalog.note(server, sent, news.head().epoch());
-      begin(server, news);
+    catalogs.note(server, sent, news.head().epoch());
+    if (range.isEmpty()
+        && !lineage.mayFollow(server, news.head(), catalog.nodes(Role.STORAGE))
+        && news.manifest() != null) {
+      throw new IllegalStateException("most servers have yet to show which history they hold");
     }
     if (news.oldest() != Epochs.NONE
         && (range.first() == Epochs.NONE || news.oldest() < range.first())) {
@@ -228,16 +230,9 @@ public final class ManifestFollower {
     return news.head().epoch() <= range.newest();
   }
 
-  /** Throws unless it is settled which history to follow, and with which catalog. */
-  private void begin(Node server, ReadProtocol.News news) {
-    boolean known = lineage.mayFollow(server, news.head(), catalog.nodes(Role.STORAGE));
-    if (news.manifest() == null) {
-      return;
-    }
-    if (!known) {
-      throw new IllegalStateException("most servers have yet to show which history they hold");
-    }
-    Optional<Catalog> chosen = firstCatalog.choose(catalog.nodes(Role.STORAGE));
+  /** Goes by a catalog that a manifest was made under, or throws while none is known. */
+  private void chooseCatalog(Node server, Manifest manifest) {
+    Optional<Catalog> chosen = catalogs.choose(catalog.nodes(Role.STORAGE), manifest);
     if (chosen.isEmpty()) {
       // It may give its catalog up for one of a lower version.
       catalogsShown.remove(server);
@@ -253,7 +248,7 @@ public final class ManifestFollower {
     range = StoredRange.EMPTY;
     catalogSeen = -1;
     catalogsShown.clear();
-    firstCatalog.clear();
+    catalogs.clear();
     propagation.clear();
     majority.forget();
     forgetReads();
@@ -318,6 +313,9 @@ public final class ManifestFollower {
         return;
       }
       verify(signed);
+      if (range.isEmpty() || !catalogs.stillFits(catalog, manifest)) {
+        chooseCatalog(server, manifest);
+      }
       lineage.add(manifest);
       highest = Math.max(highest, manifest.epoch());
       range = new StoredRange(manifest.epoch(), range.first(), manifest.expiredBefore());

@@ -47,7 +47,7 @@ public final class LedgerClient {
 
               @Override
               public void apply(byte[] entry) {
-                show(applied.apply(LedgerEntry.decode(entry)));
+                show(applied.apply(LedgerEntry.decode(entry), epochs));
               }
 
               @Override

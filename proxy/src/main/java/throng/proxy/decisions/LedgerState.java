@@ -84,13 +84,14 @@ public record LedgerState(
         .findFirst();
   }
 
-  LedgerState apply(LedgerEntry entry) {
+  LedgerState apply(LedgerEntry entry, Epochs epochs) {
     if (entry instanceof Release release) {
       Manifest manifest = release.decision().manifest();
       // A release may have been drafted before a recovery, and so cloak a lost epoch again.
       if (manifest.previous() == lastEpoch()
           && manifest.epoch() > lastEpoch()
-          && (manifest.gap() || !recovered)) {
+          && (manifest.gap() || !recovered)
+          && !isOvertaken(manifest, epochs)) {
         List<Decision> kept =
             recent.stream()
                 .skip(recent.size() < RECENT ? 0 : 1)
@@ -110,7 +111,7 @@ public record LedgerState(
     } else if (entry instanceof NothingLost nothing && nothing.epoch() == lastEpoch()) {
       return new LedgerState(catalog, last, recent, unpublished, false);
     } else if (entry instanceof TimelyChange timely && lastEpoch() <= timely.latest()) {
-      return apply(timely.change());
+      return apply(timely.change(), epochs);
     } else if (entry instanceof Change change) {
       if (catalog == null || change.catalog().version() > catalog.version()) {
         return new LedgerState(change.catalog(), last, recent, unpublished, recovered);
@@ -123,6 +124,13 @@ public record LedgerState(
       return new LedgerState(catalog, null, List.of(), List.of(), true);
     }
     return this;
+  }
+
+  /** Whether a change that takes effect by a release's epoch was decided since it was drafted. */
+  private boolean isOvertaken(Manifest manifest, Epochs epochs) {
+    return catalog != null
+        && manifest.stamp().filter(stamp -> stamp.version() < catalog.version()).isPresent()
+        && !manifest.fits(catalog, epochs);
   }
 
   /** Whether a manifest comes after all that this ledger has published, and is not its own. */

@@ -30,6 +30,7 @@ import throng.proxy.decisions.LedgerEntry.NothingLost;
 import throng.proxy.decisions.LedgerEntry.Resume;
 import throng.proxy.decisions.LedgerEntry.StartOver;
 import throng.proxy.decisions.LedgerState;
+import throng.proxy.publishing.CatalogArbiter.Question;
 import throng.proxy.storage.StorageClient;
 import throng.proxy.storage.StorageHighWatermark;
 
@@ -172,6 +173,10 @@ public final class LedgerReconciler {
           read(server),
           shown -> {
             asking.remove(server.name());
+            if (awaitsOperator()) {
+              // Nothing has been decided yet, so a server that brings later epochs is followed.
+              learn(shown);
+            }
             boolean behind = shown.newest() < published;
             if ((behind || !clock.hasDeadlines()) && ledgerClient.ledger().leading()) {
               onBehind.accept(server);
@@ -201,7 +206,7 @@ public final class LedgerReconciler {
 
   /** Why it can't be told which catalog is the live one, and what the operator has to do. */
   public Optional<String> dispute() {
-    return catalogs.rule(ledgerClient.catalog(), ledgerClient.now()).dispute();
+    return ruling().dispute();
   }
 
   /** Whether the ledger, or most of storage, has lately had the chance to say who is revoked. */
@@ -308,7 +313,11 @@ public final class LedgerReconciler {
   }
 
   private Optional<Catalog> lostCatalog() {
-    return catalogs.rule(ledgerClient.catalog(), ledgerClient.now()).change();
+    return ruling().change();
+  }
+
+  private CatalogArbiter.Ruling ruling() {
+    return catalogs.rule(Question.of(ledgerClient.catalog(), ledgerClient.now(), newest));
   }
 
   /** The ledger records the catalog that it seals by, which may be only in the settings. */

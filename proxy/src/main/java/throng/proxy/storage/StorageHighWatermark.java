@@ -29,6 +29,10 @@ public record StorageHighWatermark(
         genuine(tip.notice(), key, Notice::decode).map(Notice::epoch).orElse(Epochs.NONE));
   }
 
+  public StorageHighWatermark with(Optional<Catalog> other) {
+    return new StorageHighWatermark(manifest, other, lostCatalog, noticed);
+  }
+
   /** The manifest's epoch, or {@link Epochs#NONE}. */
   public long newest() {
     return manifest.map(Manifest::epoch).orElse(Epochs.NONE);

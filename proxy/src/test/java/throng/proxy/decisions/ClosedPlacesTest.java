@@ -5,16 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.proxy.ProxyCluster.SQUARE;
 import static throng.proxy.decisions.ReconcilingTest.EPOCH;
 import static throng.proxy.decisions.ReconcilingTest.assertCounts;
-import static throng.proxy.decisions.ReconcilingTest.loseTheLedger;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Catalog;
+import throng.model.CatalogStamp;
 import throng.model.ClockSource;
+import throng.model.EpochTotals;
+import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.ManifestId;
+import throng.model.ManifestPart;
 import throng.model.Node;
 import throng.model.Place;
 import throng.model.Role;
@@ -29,8 +37,12 @@ import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
 
 /** Whatever catalogs a restore leaves, closed epochs keep the places that they were made with. */
+@ParameterizedClass(name = "manifests name their catalog: {0}")
+@ValueSource(booleans = {true, false})
 class ClosedPlacesTest {
   private static final long LATER = EPOCH + 60;
+
+  @Parameter boolean stamps;
 
   private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
   private final Network operator = cluster.world.client("operator", Role.OPERATOR).network();
@@ -79,7 +91,7 @@ class ClosedPlacesTest {
   @Test
   void settingsWhoseChangesBeginAfterTheStoredEpochsAreTaken() {
     assertCounts(cluster, EPOCH * 10_000);
-    loseTheLedger(cluster);
+    loseTheLedger();
     cluster.world.setCatalog(catalog(3, retired));
 
     cluster.proxies.forEach(SimMachine::start);
@@ -138,7 +150,7 @@ class ClosedPlacesTest {
   @Test
   void aFollowerLeavesItToTheLeaderToRecordTheFirstCatalog() {
     cluster.world.runFor(5000);
-    loseTheLedger(cluster);
+    loseTheLedger();
     cluster.storage.forEach(SimMachine::crash);
     cluster.proxies.forEach(SimMachine::start);
     cluster.world.runFor(5000);
@@ -179,13 +191,19 @@ class ClosedPlacesTest {
 
   @ParameterizedTest(name = "the others start: {0}")
   @ValueSource(booleans = {true, false})
-  void aLedgerThatCannotTellWhichCatalogIsLiveWaitsAndSaysForWhat(boolean othersStart) {
+  void anOldDiskAmongFewServersIsToldByTheStampOrElseTheLedgerWaitsAndSaysForWhat(
+      boolean othersStart) {
     countAndLoseTheLedger(true);
     claim(0, tip(0).manifest(), catalog(5, retired, "edge"));
     List<? extends SimMachine<?>> down = cluster.storage.subList(3, 5);
     down.forEach(SimMachine::crash);
+    cluster.archive.losePlaceBlocks();
     cluster.proxies.forEach(SimMachine::start);
-    cluster.world.runFor(20_000);
+    cluster.world.runFor(30_000);
+    if (stamps) {
+      assertEverywhere(catalog(6, SQUARE, "edge"));
+      return;
+    }
 
     assertThat(cluster.proxies)
         .allSatisfy(
@@ -219,7 +237,7 @@ class ClosedPlacesTest {
       propose(catalog(2, SQUARE));
     }
     assertCounts(cluster, LATER * 10_000);
-    loseTheLedger(cluster);
+    loseTheLedger();
   }
 
   @Test
@@ -235,7 +253,7 @@ class ClosedPlacesTest {
 
   private void assertAnOldDiskMisleadsNoEmptyLedger() {
     assertCounts(cluster, LATER * 10_000);
-    loseTheLedger(cluster);
+    loseTheLedger();
     claim(0, tip(0).manifest(), catalog(5, retired));
 
     cluster.proxies.forEach(SimMachine::start);
@@ -247,7 +265,7 @@ class ClosedPlacesTest {
   @Test
   void placesCannotBeChangedWhileAServerMayYetBringLaterEpochs() {
     assertCounts(cluster, EPOCH * 10_000);
-    loseTheLedger(cluster);
+    loseTheLedger();
     cluster.proxies.forEach(SimMachine::start);
     cluster.world.runFor(10_000);
 
@@ -260,7 +278,7 @@ class ClosedPlacesTest {
   @Test
   void norWhileAnEmptyLedgerHasYetToHearMostOfStorage() {
     assertCounts(cluster, LATER * 10_000);
-    loseTheLedger(cluster);
+    loseTheLedger();
     cluster.storage.stream().limit(3).forEach(SimMachine::crash);
     cluster.proxies.forEach(SimMachine::start);
     cluster.world.runFor(10_000);
@@ -275,8 +293,8 @@ class ClosedPlacesTest {
     Signed backedUp = tip(0).manifest();
     propose(catalog(2, retired));
     assertCounts(cluster, LATER * 10_000);
+    loseTheLedger();
     Tip kept = tip(0);
-    loseTheLedger(cluster);
     cluster.storage.get(0).crash();
     for (int i = 1; i < ProxyCluster.STORAGE; i++) {
       claim(i, backedUp, catalog(3, SQUARE, "edge"));
@@ -311,6 +329,35 @@ class ClosedPlacesTest {
     cluster.world.runFor(20_000);
 
     assertEverywhere(first);
+  }
+
+  @Test
+  void norIsAReleaseThatWasDraftedBeforeAChangeOfItsEpoch() {
+    Epochs epochs = cluster.parameters.epochs();
+    LedgerState changed = new LedgerState(catalog(2, retired), null, List.of(), List.of(), false);
+
+    assertThat(List.of(EPOCH, LATER))
+        .map(epoch -> changed.apply(draftedUnder(first, epoch), epochs).lastEpoch())
+        .containsExactly(EPOCH, Epochs.NONE);
+    assertThat(changed.apply(draftedUnder(catalog(2, retired), LATER), epochs).lastEpoch())
+        .isEqualTo(LATER);
+  }
+
+  private LedgerEntry draftedUnder(Catalog catalog, long epoch) {
+    EpochTotals.V2 totals =
+        EpochTotals.V2
+            .ofGap(cluster.parameters.initialRules())
+            .with(
+                ManifestPart.CATALOG, CatalogStamp.of(catalog, cluster.parameters.epochs(), epoch));
+    Manifest manifest = Manifest.of(epoch, ManifestId.NONE, Map.of(), totals, Epochs.NONE);
+    return new LedgerEntry.Release(Decision.gap(manifest, LedgerState.NOTHING, null), List.of());
+  }
+
+  private void loseTheLedger() {
+    ReconcilingTest.loseTheLedger(cluster);
+    if (!stamps && !cluster.archive.manifests().isEmpty()) {
+      cluster.archive.dropStamp(cluster.world.signingKey());
+    }
   }
 
   private Tip tip(int server) {

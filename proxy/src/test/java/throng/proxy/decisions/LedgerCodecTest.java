@@ -62,8 +62,8 @@ class LedgerCodecTest {
 
   @Test
   void aStateComesBack() {
-    LedgerState full = LedgerState.NOTHING.apply(new Change(CATALOG)).apply(RELEASE);
-    assertThat(full.unpublished()).hasSize(1);
+    LedgerState full =
+        new LedgerState(CATALOG, MANIFEST, List.of(RELEASE.decision()), List.of(RELEASE), false);
     for (LedgerState state : List.of(LedgerState.NOTHING, full.afterDisaster())) {
       assertThat(LedgerState.decode(state.encode()))
           .usingRecursiveComparison()

@@ -8,10 +8,11 @@ import static throng.proxy.decisions.ReconcilingTest.loseTheLedger;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -27,8 +28,12 @@ import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
 
 /** An empty ledger, and servers that have epochs but no catalog: never changed, or all lost? */
+@ParameterizedClass(name = "manifests name their catalog: {0}")
+@ValueSource(booleans = {true, false})
 class LostCatalogTest {
   private static final long LATER = EPOCH + 120;
+
+  @Parameter boolean stamps;
 
   private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
   private final Network operator = cluster.world.client("operator", Role.OPERATOR).network();
@@ -76,12 +81,16 @@ class LostCatalogTest {
 
   @ParameterizedTest(name = "there was such a place: {0}")
   @ValueSource(booleans = {true, false})
-  void whereTheyDoNotTellTheLedgerWaitsUntilAllSettingsAgree(boolean changed) {
+  void aPlaceThatCameAndWentIsToldByTheStampOrElseWaitsUntilAllSettingsAgree(boolean changed) {
     Catalog cameAndWent = catalog(3, SQUARE, added.retiredAt(slot + 1));
     count(changed ? List.of(catalog(2, SQUARE, added), cameAndWent) : List.of());
     showNoCatalog(1);
 
     startProxiesWith(cameAndWent);
+    if (stamps) {
+      assertEverywhere(changed ? cameAndWent : catalog(4, SQUARE));
+      return;
+    }
     assertAllWait();
 
     showNoCatalog(changed ? ProxyCluster.STORAGE : 0);
@@ -103,18 +112,16 @@ class LostCatalogTest {
     assertCounts(cluster, (LATER + 10) * 10_000);
   }
 
+  /** Without a stamp this is the same input as the test above, with another truth. */
   @Test
-  @ExpectedToFail(
-      value = "ops-26: with no blocks to tell by, old settings on every node are believed",
-      withExceptions = AssertionError.class)
-  void oldSettingsOnEveryNodeAreNotTakenIfTheBlocksAreLost() {
+  void onlyAStampTellsOldSettingsOnEveryNodeIfTheBlocksAreLost() {
     count(List.of());
     showNoCatalog(ProxyCluster.STORAGE);
     cluster.archive.losePlaceBlocks();
 
     startProxiesWith(redrawn);
 
-    assertAllWait();
+    assertEverywhere(stamps ? catalog(3, SQUARE) : redrawn);
   }
 
   private void count(List<Catalog> changes) {
@@ -126,6 +133,9 @@ class LostCatalogTest {
     }
     assertCounts(cluster, LATER * 10_000);
     loseTheLedger(cluster);
+    if (!stamps) {
+      cluster.archive.dropStamp(cluster.world.signingKey());
+    }
   }
 
   /** The first so many servers have later settings than the first, and say so. */

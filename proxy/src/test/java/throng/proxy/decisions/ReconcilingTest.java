@@ -374,8 +374,8 @@ class ReconcilingTest {
         new LedgerEntry.Release(
             Decision.gap(manifest, LedgerState.NOTHING, CoverageMemory.NONE), List.of());
 
-    assertThat(LedgerState.NOTHING.apply(release).lastEpoch()).isEqualTo(EPOCH);
-    assertThat(LedgerState.NOTHING.afterDisaster().apply(release).lastEpoch())
+    assertThat(LedgerState.NOTHING.apply(release, new Epochs(10_000)).lastEpoch()).isEqualTo(EPOCH);
+    assertThat(LedgerState.NOTHING.afterDisaster().apply(release, new Epochs(10_000)).lastEpoch())
         .isEqualTo(Epochs.NONE);
   }
 

@@ -32,9 +32,9 @@ class CatalogArbiterTest {
   @Test
   void aChangeIsNoLongerWantedOnceAnEpochThatItWouldAlterIsPublished() {
     show(0, EPOCH, catalog(2, retired));
-    assertThat(arbiter.rule(first, published(EPOCH)).change()).contains(catalog(2, retired));
+    assertThat(rule(first, published(EPOCH)).change()).contains(catalog(2, retired));
 
-    assertThat(arbiter.rule(first, published(EPOCH + 60)).change()).contains(catalog(3, SQUARE));
+    assertThat(rule(first, published(EPOCH + 60)).change()).contains(catalog(3, SQUARE));
   }
 
   @Test
@@ -42,10 +42,18 @@ class CatalogArbiterTest {
     Catalog live = catalog(3, retired);
     show(0, EPOCH + 60, catalog(2, SQUARE));
     show(1, EPOCH + 60, live);
-    assertThat(arbiter.rule(live, LedgerState.NOTHING).dispute()).isPresent();
+    assertThat(
+            arbiter
+                .rule(new CatalogArbiter.Question(live, null, manifest(EPOCH + 60), false))
+                .dispute())
+        .isPresent();
 
-    LedgerState recorded = new LedgerState(live, null, List.of(), List.of(), false);
-    assertThat(arbiter.rule(live, recorded).dispute()).isEmpty();
+    LedgerState recorded = new LedgerState(live, manifest(EPOCH + 60), List.of(), List.of(), false);
+    assertThat(rule(live, recorded).dispute()).isEmpty();
+  }
+
+  private CatalogArbiter.Ruling rule(Catalog ledgers, LedgerState state) {
+    return arbiter.rule(CatalogArbiter.Question.of(ledgers, state, null));
   }
 
   private void show(int server, long epoch, Catalog catalog) {

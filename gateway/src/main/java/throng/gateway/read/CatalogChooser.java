@@ -1,5 +1,7 @@
 package throng.gateway.read;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,19 +9,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
+import throng.model.CatalogStamp;
 import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Quorum;
 
 /**
- * Chooses the catalog with which a gateway begins to follow a history. The highest may be from
- * before a restore, and the gateway has read no epoch to tell by. The servers have: one that holds
- * an epoch was given each change that came before it.
+ * Chooses the catalog by which a gateway follows a history. The highest may be from before a
+ * restore, so it must fit the newest manifest's stamp. For a manifest of release 0.4.0 or before,
+ * the servers tell: one that holds an epoch was given each change that came before it.
  */
-final class FirstCatalog {
+final class CatalogChooser {
+  /** If the server has sent no catalog, it stands for the first. */
   private record Witness(Catalog catalog, long newest) {}
+
+  private record Fit(Catalog catalog, Optional<CatalogStamp> stamp, long slot) {}
 
   private final Map<String, Witness> witnesses = new HashMap<>();
   private final Catalog settings;
@@ -28,8 +36,9 @@ final class FirstCatalog {
   private final Catalog created;
 
   private final Epochs epochs;
+  private @Nullable Fit lastFit;
 
-  FirstCatalog(Catalog settings, Epochs epochs) {
+  CatalogChooser(Catalog settings, Epochs epochs) {
     this.settings = settings;
     this.epochs = epochs;
     created = settings.asCreated();
@@ -48,18 +57,43 @@ final class FirstCatalog {
     witnesses.put(server.name(), new Witness(shared, newest));
   }
 
+  /** As {@link Manifest#fits}, which takes long with many places, but mostly once a slot. */
+  boolean stillFits(Catalog catalog, Manifest manifest) {
+    Fit fit = new Fit(catalog, manifest.stamp(), epochs.slot(manifest.epoch()));
+    if (fit.equals(lastFit) || manifest.fits(catalog, epochs)) {
+      lastFit = fit;
+      return true;
+    }
+    return false;
+  }
+
   void clear() {
     witnesses.clear();
   }
 
-  /** Nothing while too few servers have spoken to settle a dispute. */
-  Optional<Catalog> choose(List<Node> servers) {
+  /** Nothing while none fits, or too few servers have spoken to settle a dispute. */
+  Optional<Catalog> choose(List<Node> servers, Manifest newest) {
     List<Witness> heard = new ArrayList<>();
     for (String name : Lists.transform(servers, Node::name)) {
       Optional.ofNullable(witnesses.get(name)).ifPresent(heard::add);
     }
     boolean settingsFit =
-        !Quorum.blocked(heard.stream().filter(at -> alters(settings, at)).count(), servers.size());
+        newest.stamp().isPresent()
+            ? fitsUnsigned(settings, newest)
+            : !Quorum.blocked(
+                heard.stream().filter(at -> alters(settings, at)).count(), servers.size());
+    Set<Catalog> unfit =
+        heard.stream()
+            .map(Witness::catalog)
+            .distinct()
+            .filter(
+                each ->
+                    each.equals(created) ? !fitsUnsigned(each, newest) : !newest.fits(each, epochs))
+            .collect(toSet());
+    heard.removeIf(at -> unfit.contains(at.catalog));
+    if (heard.isEmpty()) {
+      return Optional.of(settings).filter(own -> settingsFit);
+    }
     heard.sort(Comparator.comparingLong(at -> -at.catalog.version()));
     while (!heard.isEmpty()) {
       Catalog highest = heard.get(0).catalog;
@@ -78,6 +112,12 @@ final class FirstCatalog {
       heard.removeIf(at -> at.catalog.equals(highest));
     }
     return Optional.empty();
+  }
+
+  /** One that no proxy signed is not believed over a later version, which may revoke its keys. */
+  private boolean fitsUnsigned(Catalog catalog, Manifest newest) {
+    return catalog.version() >= newest.stamp().map(CatalogStamp::version).orElse(0L)
+        && newest.fits(catalog, epochs);
   }
 
   private boolean alters(Catalog catalog, Witness witness) {
