@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import throng.model.BlockId;
 import throng.model.Box;
 import throng.model.Catalog;
+import throng.model.CatalogStamp;
 import throng.model.CloakedObjects;
 import throng.model.Completeness;
 import throng.model.Digest;
@@ -23,6 +24,7 @@ import throng.model.Gap;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.ManifestPart;
 import throng.model.Motions;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -40,6 +42,7 @@ import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.PublishProtocol;
+import throng.testkit.VersionFour;
 import throng.testkit.VersionOne;
 import throng.testkit.World;
 
@@ -73,11 +76,14 @@ public final class FakePublisher {
   public List<EpochCoverage.District> districts = List.of();
   public boolean fine;
 
-  /** If it is null, epochs have the coverage of release 0.4.0, from the fields above. */
+  /** If it is null, no source says how many rows it received. */
   public Completeness completeness;
 
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
+
+  /** If not, or if shards or districts are missing, manifests are as release 0.4.0 wrote them. */
+  boolean stamps = true;
 
   /** The blocks of places for an epoch of version 2. */
   LongFunction<List<PlaceBlock>> placeBlocks = epoch -> List.of();
@@ -247,14 +253,24 @@ public final class FakePublisher {
     EpochCoverage coverage =
         new EpochCoverage(admitted, EpochCoverage.WHOLE * wholeShards / SHARDS, districts, fine);
     int weight = rest == null ? 0 : rest.weight();
-    return Manifest.of(
-        epoch,
-        head(),
-        blocks,
-        completeness == null || blocks.isEmpty()
-            ? new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage)
-            : EpochTotals.V2.of(rules, 0, weight, releasingTiles, completeness),
-        expiredBefore);
+    if (!stamps || wholeShards != SHARDS || !districts.isEmpty()) {
+      EpochTotals.V2 old = new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage);
+      return VersionFour.manifest(epoch, head(), blocks, old, expiredBefore);
+    }
+    EpochTotals.V2 totals =
+        blocks.isEmpty()
+            ? EpochTotals.V2.ofGap(rules)
+            : EpochTotals.V2.of(rules, 0, weight, releasingTiles, statedCompleteness());
+    totals =
+        totals.with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch));
+    return Manifest.of(epoch, head(), blocks, totals, expiredBefore);
+  }
+
+  private Completeness statedCompleteness() {
+    Completeness.Patch whole = new Completeness.Patch(0, 0, 0, Completeness.State.UNDECLARED);
+    return completeness != null
+        ? completeness
+        : new Completeness(admitted, Completeness.WHOLE, whole, List.of(), List.of(), List.of());
   }
 
   private void announce(Manifest manifest) {

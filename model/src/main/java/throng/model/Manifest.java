@@ -1,10 +1,12 @@
 package throng.model;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -28,7 +30,6 @@ public record Manifest(
     SortedMap<Integer, Digest> blocks,
     EpochTotals totals,
     long expiredBefore,
-    Headcount headcount,
     Encoding encoding) {
   private static final Format FORMAT = new Format("manifest", "THMA", 1, 5);
 
@@ -62,37 +63,23 @@ public record Manifest(
     blocks = ImmutableSortedMap.copyOf(blocks);
   }
 
+  /** A new manifest, whose totals are from {@link EpochTotals.V2#of} or those of a gap. */
   public static Manifest of(
       long epoch,
       ManifestId parent,
       Map<Integer, Digest> blocks,
       EpochTotals.V2 totals,
       long expiredBefore) {
-    return of(epoch, parent, blocks, totals, expiredBefore, Headcount.NONE);
-  }
-
-  public static Manifest of(
-      long epoch,
-      ManifestId parent,
-      Map<Integer, Digest> blocks,
-      EpochTotals.V2 totals,
-      long expiredBefore,
-      Headcount headcount) {
     Output out = new Output().signed(epoch);
     parent.write(out);
-    out.unsigned(blocks.size());
-    int last = -1;
-    for (Map.Entry<Integer, Digest> block : ImmutableSortedMap.copyOf(blocks).entrySet()) {
-      block.getValue().write(out.unsigned(block.getKey() - last - 1L));
-      last = block.getKey();
-    }
+    writeBlocks(blocks, out);
     totals.rules().write(out);
     out.unsigned(totals.secretVersion()).unsigned(totals.restWeight());
-    out.unsigned(totals.releasingTiles()).unsigned(totals.coverage().fine() ? 1 : 0);
-    totals.coverage().write(out);
-    totals.parts().write(out, ManifestParts.NONE);
-    headcount.write(out.signed(expiredBefore));
-    return decode(FORMAT.wrap(out.toByteArray()));
+    totals.parts().write(out.unsigned(totals.releasingTiles()), ManifestParts.NONE);
+    Manifest manifest = decode(FORMAT.wrap(out.signed(expiredBefore).toByteArray()));
+    Preconditions.checkArgument(
+        manifest.totals.equals(totals), "only earlier versions can hold such a coverage");
+    return manifest;
   }
 
   public ManifestId id() {
@@ -107,6 +94,21 @@ public record Manifest(
   /** Whether no report at all reached this epoch. That is missing data, not an empty city. */
   public boolean gap() {
     return blocks.isEmpty();
+  }
+
+  /** The catalog that the epoch was made under; nothing before version 5. */
+  public Optional<CatalogStamp> stamp() {
+    return totals.parts().get(ManifestPart.CATALOG);
+  }
+
+  /**
+   * Whether a catalog gives the epochs up to this one the places and parameters that they were made
+   * under. Every catalog fits a manifest that has no stamp.
+   */
+  public boolean fits(Catalog catalog, Epochs epochs) {
+    return stamp()
+        .map(own -> own.digest().equals(CatalogStamp.of(catalog, epochs, epoch).digest()))
+        .orElse(true);
   }
 
   public Rules rules(Parameters parameters) {
@@ -144,22 +146,24 @@ public record Manifest(
     ManifestId parent = ManifestId.read(in);
     SortedMap<Integer, Digest> blocks = readBlocks(in);
     EpochTotals totals =
-        new EpochTotals.V2(
+        EpochTotals.V2.of(
             Rules.read(in),
             in.count(),
             in.count(),
             in.count(),
-            EpochCoverage.read(in, in.upTo(1) == 1),
             ManifestParts.read(in, ManifestParts.NONE));
     return new Manifest(
-        epoch,
-        parent.epoch(),
-        parent.digest(),
-        blocks,
-        totals,
-        in.signed(),
-        Headcount.read(in),
-        encoding);
+        epoch, parent.epoch(), parent.digest(), blocks, totals, in.signed(), encoding);
+  }
+
+  /** As {@link #readBlocks} reads them. */
+  public static void writeBlocks(Map<Integer, Digest> blocks, Output out) {
+    out.unsigned(blocks.size());
+    int last = -1;
+    for (Map.Entry<Integer, Digest> block : ImmutableSortedMap.copyOf(blocks).entrySet()) {
+      block.getValue().write(out.unsigned(block.getKey() - last - 1L));
+      last = block.getKey();
+    }
   }
 
   /** The blocks' digests, as they are laid out from version 2. */

@@ -26,32 +26,24 @@ final class FormatSamples {
   static Manifest manifest(RandomGenerator random) {
     Map<Integer, Digest> blocks = new HashMap<>();
     random.ints(random.nextInt(20), 16, 1100).forEach(each -> blocks.put(each, digest(random)));
-    List<EpochCoverage.District> districts =
-        random
-            .ints(random.nextInt(4), 0, 50_000)
-            .distinct()
-            .mapToObj(
-                each ->
-                    new EpochCoverage.District(
-                        each,
-                        number(random),
-                        number(random),
-                        random
-                            .longs(random.nextInt(3), 0, 2 * Grid.INNER_PATCHES)
-                            .mapToObj(patch -> new EpochCoverage.Patch(patch, number(random)))
-                            .toList()))
-            .toList();
+    Completeness completeness =
+        new Completeness(
+            random.nextInt(10_001),
+            random.nextInt(10_001),
+            patch(0, random),
+            patches(random),
+            patches(random),
+            patches(random));
     EpochTotals.V2 totals =
-        new EpochTotals.V2(
+        EpochTotals.V2.of(
             new Rules(random.nextInt(2, 4), bounds(random), K, random.nextDouble(), number(random)),
             random.nextInt(3),
             number(random),
             number(random),
-            new EpochCoverage(
-                random.nextInt(10_001), random.nextInt(10_001), districts, random.nextBoolean()),
             random.nextBoolean()
                 ? ManifestParts.NONE
                 : ManifestParts.NONE
+                    .with(ManifestPart.COMPLETENESS, completeness)
                     .with(ManifestPart.ESTIMATOR, number(random))
                     .with(ManifestPart.CATALOG, new CatalogStamp(number(random), digest(random))));
     Manifest manifest =
@@ -64,6 +56,20 @@ final class FormatSamples {
     assertThat(manifest.blocks()).isEqualTo(blocks);
     assertThat(manifest.totals()).isEqualTo(totals);
     return manifest;
+  }
+
+  private static List<Completeness.Patch> patches(RandomGenerator random) {
+    return random
+        .ints(random.nextInt(4), 0, 50_000)
+        .distinct()
+        .mapToObj(id -> patch(id, random))
+        .toList();
+  }
+
+  private static Completeness.Patch patch(int id, RandomGenerator random) {
+    Completeness.State[] states = Completeness.State.values();
+    return new Completeness.Patch(
+        id, number(random), number(random), states[random.nextInt(states.length)]);
   }
 
   private static Bounds bounds(RandomGenerator random) {

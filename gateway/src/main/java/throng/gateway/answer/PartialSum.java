@@ -99,7 +99,7 @@ final class PartialSum {
 
   /** Of a window of so many epochs. Nobody knows who was there in a gap, so that is never true. */
   @Nullable Boolean complete(long epochs) {
-    return present == epochs || coverage.isIncomplete() ? coverage.complete() : null;
+    return (present == epochs || coverage.isIncomplete()) ? coverage.complete() : null;
   }
 
   @Nullable Long withheldAtMost() {

@@ -6,7 +6,6 @@ import throng.model.Box;
 import throng.model.Digest;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
-import throng.model.Headcount;
 import throng.model.Input;
 import throng.model.Manifest;
 import throng.model.PlaceCount;
@@ -29,7 +28,6 @@ public final class LegacyManifests {
     SortedMap<Integer, Digest> blocks = version == 1 ? readEveryBlock(in) : Manifest.readBlocks(in);
     EpochTotals totals;
     long expiredBefore;
-    Headcount headcount;
     if (version == 1) {
       int weight = in.count();
       Rest rest = weight == 0 ? null : new Rest(Box.read(in), weight);
@@ -37,7 +35,6 @@ public final class LegacyManifests {
       int shards = in.count();
       expiredBefore = in.signed();
       totals = new EpochTotals.V1(rest, wholeShards, shards, PlaceCount.readAll(in));
-      headcount = Headcount.NONE;
     } else {
       totals =
           new EpochTotals.V2(
@@ -47,10 +44,11 @@ public final class LegacyManifests {
               in.count(),
               EpochCoverage.read(in, version >= FINE));
       expiredBefore = in.signed();
-      headcount = Headcount.read(in);
+      // The epoch and the number of a headcount, which nothing needs any more.
+      in.signed();
+      in.signed();
     }
-    return new Manifest(
-        epoch, previous, previousDigest, blocks, totals, expiredBefore, headcount, encoding);
+    return new Manifest(epoch, previous, previousDigest, blocks, totals, expiredBefore, encoding);
   }
 
   /** Version 1 lists a block for each partition from 0. */
