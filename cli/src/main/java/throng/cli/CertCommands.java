@@ -71,7 +71,7 @@ final class CertCommands {
       OutputOption.noteUnreached(revoked.unreached());
       System.out.println("Revoked " + name);
       revoked.keys().forEach(key -> System.out.println("Revoked its partner key, " + key));
-      revoked.sources().forEach(source -> System.out.println("Retired its source, " + source));
+      revoked.sources().forEach(source -> System.out.println("Ended its source, " + source));
       if (!ClusterFolder.exists(dir()) && revoked.keys().isEmpty() && revoked.sources().isEmpty()) {
         OutputOption.note(
             "Check the spelling: only the cluster's folder knows which feeds there are.");

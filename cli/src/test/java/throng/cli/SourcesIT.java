@@ -45,13 +45,12 @@ class SourcesIT {
 
     throng.ok("source", "retire", "west", "--dir", DIR);
     assertThat(throng.refused("source", "retire", "west", "--dir", DIR)).contains("no source");
-    throng.ok("source", "set", "feed", "--dir", DIR);
     fed = feed(everyThreeMinutes(20, 80), "rare");
     assertThat(fed.code()).isOne();
     assertThat(fed.err()).contains("most phones could not be counted", "throng set carry=");
 
     assertThat(throng.ok("cert", "revoke", "feed", "--dir", DIR).out())
-        .contains("Retired its source, feed");
+        .contains("Ended its source, rare");
   }
 
   /** Each epoch has another eighteenth of the phones. */

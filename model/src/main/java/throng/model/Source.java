@@ -26,6 +26,15 @@ public record Source(
     return new Source(name, certificate, DEFAULT_MAX_DELAY_MILLIS, 0, null);
   }
 
+  /** Whether its certificate is revoked. Its limits are kept for a successor of its name. */
+  public boolean endedIn(Catalog catalog) {
+    return certificate != null && catalog.revoked().contains(certificate);
+  }
+
+  public Source withoutCertificate() {
+    return new Source(name, null, maxDelayMillis, minPhones, area);
+  }
+
   public Source withMaxDelay(long millis) {
     return new Source(name, certificate, millis, minPhones, area);
   }

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.Source;
 import throng.model.SourceRule;
@@ -52,6 +55,22 @@ class SourceReportingTest {
     cluster.world.runFor(20_000);
     assertThat(sources()).isEmpty();
     assertThat(gauge("throng_source_failing")).isEmpty();
+  }
+
+  @Test
+  void aRevokedCertificateEndsItsSourceAndASuccessorKeepsItsLimits() {
+    change(catalog -> catalog.withSource(WEST.withMaxDelay(15_000)));
+    Feed feed = cluster.feed("edge", FeedSource.named("west"));
+    send(feed, 60, 0);
+    cluster.finish(feed);
+    change(catalog -> new Revocations(Set.of("edge"), Set.of(), Map.of()).applyTo(catalog));
+    cluster.world.runFor(20_000);
+    assertThat(sources()).isEmpty();
+
+    send(cluster.feed("new-edge", FeedSource.named("west")), 60, 0);
+    assertThat(sources())
+        .singleElement()
+        .matches(one -> Boolean.TRUE.equals(one.complete()) && one.maxDelayMillis() == 15_000);
   }
 
   @Test

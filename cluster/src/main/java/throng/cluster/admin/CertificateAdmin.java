@@ -43,7 +43,7 @@ public final class CertificateAdmin {
    * What went with a certificate.
    *
    * @param keys the names of the partner keys that its holder had
-   * @param sources the names of those that ended with it
+   * @param sources the names of those that last used it, and so end
    * @param unreached the nodes that did not answer
    */
   public record Revoked(List<String> keys, List<String> sources, List<String> unreached) {}
@@ -121,7 +121,6 @@ public final class CertificateAdmin {
       if (admin.name().equals(name)) {
         throw new IllegalArgumentException(name + " can't revoke itself; add another operator");
       }
-      List<String> ended = new ArrayList<>();
       Catalog catalog =
           admin.change(
               current -> {
@@ -140,25 +139,17 @@ public final class CertificateAdmin {
                   draft.revoked().add(name);
                 }
                 draft.revokeKeys(held);
-                List<Source> sources = new ArrayList<>(current.catalog().sources());
-                ended.clear();
-                sources.stream()
-                    .filter(each -> uses(each, name))
-                    .map(Source::name)
-                    .forEach(ended::add);
-                sources.removeIf(each -> uses(each, name));
-                draft.set(CatalogPart.SOURCES, List.copyOf(sources));
                 return draft;
               });
       List<String> unreached = awaitCutOff(admin, catalog);
+      List<String> ended =
+          catalog.sources().stream()
+              .filter(source -> name.equals(source.certificate()))
+              .map(Source::name)
+              .toList();
       return new Revoked(
           catalog.keys().stream().filter(held).map(PartnerKey::name).toList(), ended, unreached);
     }
-  }
-
-  /** A source that has yet to report would use the certificate that it is named after. */
-  private static boolean uses(Source source, String certificate) {
-    return certificate.equals(source.certificate() == null ? source.name() : source.certificate());
   }
 
   /**

@@ -36,7 +36,9 @@ public final class SourceAdmin {
     return admin.call(best.node(), AdminProtocol.SOURCES, Empty.VALUE).sources();
   }
 
-  /** Changes a source, or adds one by changing the defaults. */
+  /**
+   * Changes a source, or adds one by changing the defaults. One that has ended is expected again.
+   */
   public Source set(String name, UnaryOperator<Source> edit) throws IOException {
     SourceNames.check(name);
     Catalog catalog =
@@ -44,7 +46,8 @@ public final class SourceAdmin {
             current -> {
               Catalog now = current.catalog();
               Source old = now.source(name).orElseGet(() -> Source.named(name, null));
-              return CatalogDraft.after(now.withSource(edit.apply(old)));
+              return CatalogDraft.after(
+                  now.withSource(edit.apply(old.endedIn(now) ? old.withoutCertificate() : old)));
             });
     admin.awaitSpread(catalog, List.of(Role.PROXY));
     return catalog.source(name).orElseThrow();

@@ -27,10 +27,13 @@ public final class SourceDirectory {
     return List.copyOf(byName().values());
   }
 
-  /** A source that nobody knows has the default limits. */
+  /** A source that is not listed may still have limits, if it has ended. */
   public SourceStatus of(String name) {
     SourceStatus status = byName().get(name);
-    return status == null ? SourceStatus.unjudged(Source.named(name, null)) : status;
+    return status == null
+        ? SourceStatus.unjudged(
+            ledger.catalog().source(name).orElseGet(() -> Source.named(name, null)))
+        : status;
   }
 
   @SuppressWarnings("ReferenceEquality") // A state is large, and never changes.
@@ -40,7 +43,9 @@ public final class SourceDirectory {
     Listing known = listing;
     if (known.state != state || known.catalog != catalog.version()) {
       Map<String, SourceStatus> byName = new TreeMap<>();
-      catalog.sources().forEach(source -> byName.put(source.name(), SourceStatus.unjudged(source)));
+      catalog.sources().stream()
+          .filter(source -> !source.endedIn(catalog))
+          .forEach(source -> byName.put(source.name(), SourceStatus.unjudged(source)));
       SourceStatuses.of(state.sources(), state.lastEpoch(), catalog)
           .forEach(each -> byName.put(each.name(), each));
       known = new Listing(state, catalog.version(), byName);
