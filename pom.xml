@@ -21,6 +21,7 @@
     <module>gateway</module>
     <module>city</module>
     <module>cluster</module>
+    <module>openapi</module>
     <module>bench</module>
     <module>rivals</module>
     <module>checker</module>

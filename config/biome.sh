@@ -1,5 +1,5 @@
 #!/bin/sh
-# Checks the format and lint of the map page's files. With --write, fixes what it can.
+# Checks the format and lint of the map page's files, and the TypeScript test. With --write, fixes what it can.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -8,4 +8,4 @@ if ! command -v npx >/dev/null && [ "${CI:-}" != true ]; then
   exit 0
 fi
 exec npx --yes @biomejs/biome@2.6.12 check --config-path=config/biome.json --error-on-warnings \
-  "$@" gateway/src/main/resources/throng/gateway/map
+  "$@" gateway/src/main/resources/throng/gateway/map openapi/src/test/typescript/ask.mts

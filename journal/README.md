@@ -13,6 +13,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Counting named places by their own outline](named-places.md)
 - [The forecast](forecast.md)
 - [Measuring a region against an area](area-shares.md)
+- [Clients that are generated from the OpenAPI document](generated-clients.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)
 
 ## The trusted side

@@ -1,0 +1,204 @@
+package throng.openapi;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openapitools.client.ApiClient;
+import org.openapitools.client.ApiException;
+import org.openapitools.client.JSON;
+import org.openapitools.client.api.DefaultApi;
+import org.openapitools.client.model.DensityQuestion;
+import org.openapitools.client.model.DensityQuestionV1;
+import org.openapitools.client.model.DeviceCountQuestion;
+import org.openapitools.client.model.GridQuestion;
+import org.openapitools.client.model.Question;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.cluster.LocalCluster;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.PlaceDefinition;
+import throng.model.ClockSource;
+import throng.model.Json;
+import throng.model.Parameters;
+
+/**
+ * Each question of {@code questions.json} goes through a generated client's own types, and so does
+ * its answer. Both must be left as they are when they are sent by hand.
+ */
+class GeneratedClientsTest {
+  private static final Path QUESTIONS = Path.of("src/test/typescript/questions.json");
+  private static final long START = Instant.parse("2027-01-05T17:00:00Z").toEpochMilli();
+  private static final String QUAY =
+      "POLYGON ((10 45, 10.003 45, 10.003 45.002, 10 45.002, 10 45))";
+
+  @TempDir static Path home;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void feedACrowd() throws IOException {
+    Parameters parameters = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
+    cluster =
+        LocalCluster.create(
+            home.resolve("c"),
+            ClusterSpec.of(parameters).withPlaces(Map.of("Quay", new PlaceDefinition(QUAY, 0))));
+    cluster.tether();
+    cluster.start(progress -> {});
+    try (Feed feed = Feed.connect(cluster.feedFolder(), (tag, epoch, verdict, sent, at) -> {})) {
+      for (long time = START; time < START + 120_000; time += 10_000) {
+        feed.advanceTo(parameters.epochs().at(time));
+        for (int phone = 0; phone < 500; phone++) {
+          feed.send(phone, new Report("p" + phone, time + 3000, 45.001, 10.001, 0, 0));
+        }
+      }
+    }
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.stop();
+    cluster.close();
+  }
+
+  @Test
+  void theJavaClientLosesNothing() throws Exception {
+    ApiClient client = new ApiClient().setBasePath(cluster.partner().url().toString());
+    client.setBearerToken(cluster.partnerKey());
+    DefaultApi api = new DefaultApi(client.setReadTimeout(60_000));
+
+    for (JsonNode question : questions()) {
+      Object answer = ask(api, question.get("path").asText(), question.get("body").toString());
+      assertSame(question, Json.MAPPER.readTree(JSON.getGson().toJson(answer)));
+    }
+    assertOutline(Json.MAPPER.readTree(api.places().toJson()));
+    assertThat(api.info().getK()).isEqualTo(Parameters.DEFAULT_K);
+  }
+
+  private static Object ask(DefaultApi api, String path, String body)
+      throws ApiException, IOException {
+    return switch (path) {
+      case "/v1/count" -> api.count(Question.fromJson(body), null);
+      case "/v1/grid" -> api.grid(GridQuestion.fromJson(body));
+      case "/region-device-count/v0.2/count" ->
+          api.countDevices(DeviceCountQuestion.fromJson(body), null);
+      case "/population-density-data/v0.3/retrieve" ->
+          api.retrievePopulationDensity(DensityQuestion.fromJson(body), null);
+      case "/population-density-data/v1/retrieve" ->
+          api.retrievePopulationDensityV1(DensityQuestionV1.fromJson(body), null);
+      default -> throw new IllegalArgumentException(path);
+    };
+  }
+
+  @Test
+  void theTypeScriptClientLosesNothing() throws Exception {
+    Path folder = Path.of("target/typescript");
+    Files.copy(
+        Path.of("src/test/typescript/ask.mts"),
+        folder.resolve("ask.mts"),
+        StandardCopyOption.REPLACE_EXISTING);
+    run(
+        folder,
+        List.of(
+            "npx",
+            "--yes",
+            "--package=typescript@5.9.3",
+            "tsc",
+            "--strict",
+            "--target",
+            "es2022",
+            "--module",
+            "node16",
+            "--outDir",
+            "js",
+            "ask.mts"));
+
+    JsonNode answers =
+        Json.MAPPER.readTree(
+            run(
+                folder,
+                List.of(
+                    "node",
+                    "js/ask.mjs",
+                    cluster.partner().url().toString(),
+                    cluster.partnerKey(),
+                    questions().toString())));
+
+    for (int i = 0; i < questions().size(); i++) {
+      assertSame(questions().get(i), answers.get("answers").get(i));
+    }
+    assertOutline(answers.get("places"));
+  }
+
+  private static String run(Path folder, List<String> command) throws Exception {
+    Process process;
+    try {
+      process =
+          new ProcessBuilder(command)
+              .directory(folder.toFile())
+              .redirectError(home.resolve("errors").toFile())
+              .start();
+    } catch (IOException e) {
+      assertThat(System.getenv("CI")).as(e.toString()).isNotEqualTo("true");
+      return abort("the TypeScript client needs Node.js");
+    }
+    String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(out + Files.readString(home.resolve("errors"))).isZero();
+    return out;
+  }
+
+  private static JsonNode questions() throws IOException {
+    return Json.MAPPER.readTree(QUESTIONS.toFile());
+  }
+
+  private static void assertSame(JsonNode question, JsonNode answer) throws IOException {
+    var reply = cluster.partner().post(question.get("path").asText(), question.get("body")).join();
+    assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+    assertThat(
+            withoutNulls(answer).equals(GeneratedClientsTest::compare, withoutNulls(reply.json())))
+        .as("%s%ngot %s%nfor %s", question, answer, reply.body())
+        .isTrue();
+  }
+
+  private static void assertOutline(JsonNode places) {
+    assertThat(places.at("/features/0/geometry/coordinates/0"))
+        .hasSize(5)
+        .anyMatch(
+            corner -> corner.get(0).asDouble() == 10.003 && corner.get(1).asDouble() == 45.002);
+  }
+
+  /** A client may write 1.0 for 1, and a time with its milliseconds. */
+  private static int compare(JsonNode one, JsonNode other) {
+    return one.isNumber() && other.isNumber()
+        ? Double.compare(one.asDouble(), other.asDouble())
+        : Comparator.comparing((JsonNode value) -> value.toString().replace(".000Z", "Z"))
+            .compare(one, other);
+  }
+
+  /**
+   * A client may leave out a member that is null, and give an empty list for one that is absent.
+   */
+  private static JsonNode withoutNulls(JsonNode json) {
+    json.forEach(GeneratedClientsTest::withoutNulls);
+    if (json.isObject()) {
+      json.properties()
+          .removeIf(
+              member ->
+                  member.getValue().isNull()
+                      || (member.getValue().isArray() && member.getValue().isEmpty()));
+    }
+    return json;
+  }
+}

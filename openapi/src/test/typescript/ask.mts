@@ -1,0 +1,38 @@
+// Asks each question through the generated client's own types, and prints the answers as JSON.
+import * as throng from "./client/index.js";
+
+declare const process: { argv: string[] };
+
+const [basePath, key, questions] = process.argv.slice(2);
+// For an OAuth scheme, the client sends what it is given as the whole header.
+const accessToken = (scheme?: string) => (scheme === "token" ? `Bearer ${key}` : key);
+const api = new throng.DefaultApi(new throng.Configuration({ basePath, accessToken }));
+
+async function ask(path: string, body: unknown) {
+  switch (path) {
+    case "/v1/count":
+      return throng.AnswerToJSON(await api.count({ question: throng.QuestionFromJSON(body) }));
+    case "/v1/grid":
+      return throng.GridToJSON(await api.grid({ gridQuestion: throng.GridQuestionFromJSON(body) }));
+    case "/region-device-count/v0.2/count":
+      return api.countDevices({ deviceCountQuestion: throng.DeviceCountQuestionFromJSON(body) });
+    case "/population-density-data/v0.3/retrieve":
+      return api.retrievePopulationDensity({
+        densityQuestion: throng.DensityQuestionFromJSON(body),
+      });
+    default:
+      return api.retrievePopulationDensityV1({
+        densityQuestionV1: throng.DensityQuestionV1FromJSON(body),
+      });
+  }
+}
+
+const answers = [];
+for (const { path, body } of JSON.parse(questions)) {
+  answers.push(
+    await ask(path, body).catch(async (error) => {
+      throw new Error(`${JSON.stringify(body)}: ${await error.response?.text()}`, { cause: error });
+    }),
+  );
+}
+console.log(JSON.stringify({ answers, places: await api.places() }));
