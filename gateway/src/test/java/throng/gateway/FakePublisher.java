@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import throng.model.BlockId;
 import throng.model.Box;
 import throng.model.Catalog;
+import throng.model.CatalogStamp;
 import throng.model.CloakedObjects;
 import throng.model.Completeness;
 import throng.model.Digest;
@@ -23,6 +24,7 @@ import throng.model.Gap;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.ManifestPart;
 import throng.model.Motions;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -78,6 +80,9 @@ public final class FakePublisher {
 
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
+
+  /** Whether manifests name their catalog, as they do from version 5. */
+  boolean stamps = true;
 
   /** The blocks of places for an epoch of version 2. */
   LongFunction<List<PlaceBlock>> placeBlocks = epoch -> List.of();
@@ -247,14 +252,15 @@ public final class FakePublisher {
     EpochCoverage coverage =
         new EpochCoverage(admitted, EpochCoverage.WHOLE * wholeShards / SHARDS, districts, fine);
     int weight = rest == null ? 0 : rest.weight();
-    return Manifest.of(
-        epoch,
-        head(),
-        blocks,
+    EpochTotals.V2 totals =
         completeness == null || blocks.isEmpty()
             ? new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage)
-            : EpochTotals.V2.of(rules, 0, weight, releasingTiles, completeness),
-        expiredBefore);
+            : EpochTotals.V2.of(rules, 0, weight, releasingTiles, completeness);
+    if (stamps) {
+      totals =
+          totals.with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch));
+    }
+    return Manifest.of(epoch, head(), blocks, totals, expiredBefore);
   }
 
   private void announce(Manifest manifest) {
