@@ -1,5 +1,7 @@
 package throng.cluster.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +56,7 @@ public record CatalogDraft(
   }
 
   Catalog build() {
-    return new Catalog(version, nodes, places, keys, revoked, gaps, changes, parts.get());
+    return new Catalog(
+        version, nodes, places, keys, revoked, gaps, changes, requireNonNull(parts.get()));
   }
 }
