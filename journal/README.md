@@ -13,6 +13,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Counting named places by their own outline](named-places.md)
 - [The forecast](forecast.md)
 - [Measuring a region against an area](area-shares.md)
+- [Clients that are generated from the OpenAPI document](generated-clients.md)
+- [CAMARA's hours, and its release 1.0.0](camara-hours.md)
 
 ## The trusted side
 
@@ -22,6 +24,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knows what it lacks](coverage.md)
 - [What a feed declares, and how](declarations.md)
+- [Checking `complete` from the clients' record](checking-complete.md)
 - [What a proxy spends its time on](proxy-cost.md)
 - [Why 100 million phones lost half an epoch](large-epochs.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)

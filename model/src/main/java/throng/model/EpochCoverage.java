@@ -7,7 +7,8 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.LongToDoubleFunction;
 
 /**
- * How many phones a fault or overload kept out of an epoch, and where.
+ * How many phones a fault or overload kept out of an epoch, and where, as manifests of versions 2
+ * to 4 say it. Its arithmetic is frozen. Later epochs have their {@link Completeness}.
  *
  * @param admitted the share of phones that were not shed, of {@link #WHOLE}
  * @param reached {@link #WHOLE}, or 0 if the coverage is unknown. Older epochs may have a share
@@ -20,6 +21,8 @@ import java.util.function.LongToDoubleFunction;
 public record EpochCoverage(int admitted, int reached, List<District> districts, boolean fine) {
   public static final int WHOLE = 10_000;
   public static final EpochCoverage FULL = new EpochCoverage(WHOLE, WHOLE, List.of());
+
+  public static final EpochCoverage UNKNOWN = new EpochCoverage(WHOLE, 0, List.of());
 
   /** Splitting tiles adds so many patches to an epoch at most. */
   public static final int MAX_BY_SPLITS = 1024;
@@ -82,11 +85,6 @@ public record EpochCoverage(int admitted, int reached, List<District> districts,
       // ratio.
       return (share * Math.max(1, all - listed) + inside) / Math.max(1, all);
     }
-  }
-
-  /** Of an epoch whose proxies could not tell who was missing. */
-  public static EpochCoverage unknown(int admitted) {
-    return new EpochCoverage(admitted, 0, List.of());
   }
 
   public boolean known() {

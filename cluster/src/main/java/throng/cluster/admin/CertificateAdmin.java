@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterFolder;
@@ -16,6 +18,7 @@ import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.PartnerKey;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.Source;
 import throng.net.DurableFiles;
@@ -40,7 +43,7 @@ public final class CertificateAdmin {
    * What went with a certificate.
    *
    * @param keys the names of the partner keys that its holder had
-   * @param sources the names of those that ended with it
+   * @param sources the names of those that last used it, and so end
    * @param unreached the nodes that did not answer
    */
   public record Revoked(List<String> keys, List<String> sources, List<String> unreached) {}
@@ -94,10 +97,7 @@ public final class CertificateAdmin {
     CertificateAuthority authority = folder.authority();
     List<Issued> live = list().stream().filter(issued -> !issued.revoked()).toList();
     for (String name : names) {
-      if (live.stream().noneMatch(issued -> issued.name().equals(name))) {
-        throw new IllegalArgumentException(
-            folder.path() + " holds no certificate in use that is named '" + name + "'");
-      }
+      inUse(name);
     }
     List<Issued> renewed = new ArrayList<>();
     for (Issued old : live) {
@@ -121,7 +121,6 @@ public final class CertificateAdmin {
       if (admin.name().equals(name)) {
         throw new IllegalArgumentException(name + " can't revoke itself; add another operator");
       }
-      List<String> ended = new ArrayList<>();
       Catalog catalog =
           admin.change(
               current -> {
@@ -140,28 +139,53 @@ public final class CertificateAdmin {
                   draft.revoked().add(name);
                 }
                 draft.revokeKeys(held);
-                List<Source> sources = new ArrayList<>(current.catalog().sources());
-                ended.clear();
-                sources.stream()
-                    .filter(each -> uses(each, name))
-                    .map(Source::name)
-                    .forEach(ended::add);
-                sources.removeIf(each -> uses(each, name));
-                draft.set(CatalogPart.SOURCES, List.copyOf(sources));
                 return draft;
               });
-      List<String> unreached = admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
-      if (catalog.nodes(Role.PROXY).stream().anyMatch(proxy -> unreached.contains(proxy.name()))) {
-        Uninterruptibles.sleepUninterruptibly(UNTIL_CLOSED);
-      }
+      List<String> unreached = awaitCutOff(admin, catalog);
+      List<String> ended =
+          catalog.sources().stream()
+              .filter(source -> name.equals(source.certificate()))
+              .map(Source::name)
+              .toList();
       return new Revoked(
           catalog.keys().stream().filter(held).map(PartnerKey::name).toList(), ended, unreached);
     }
   }
 
-  /** A source that has yet to report would use the certificate that it is named after. */
-  private static boolean uses(Source source, String certificate) {
-    return certificate.equals(source.certificate() == null ? source.name() : source.certificate());
+  /**
+   * Cuts off every certificate of a name that is older than the one in this folder.
+   *
+   * @return the nodes that did not answer
+   */
+  public List<String> revokeOld(AdminClient admin, String name) throws IOException {
+    long second = inUse(name).expiry().getEpochSecond();
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              Revocations old = new Revocations(Set.of(), Set.of(), Map.of(name, second));
+              draft.set(CatalogPart.SUPERSEDED, old.plus(current.catalog()).superseded());
+              return draft;
+            });
+    return awaitCutOff(admin, catalog);
+  }
+
+  private Issued inUse(String name) throws IOException {
+    return list().stream()
+        .filter(issued -> !issued.revoked() && issued.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    folder.path() + " holds no certificate in use that is named '" + name + "'"));
+  }
+
+  private static List<String> awaitCutOff(AdminClient admin, Catalog catalog) throws IOException {
+    List<String> unreached = admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+    if (catalog.nodes(Role.PROXY).stream().anyMatch(proxy -> unreached.contains(proxy.name()))) {
+      Uninterruptibles.sleepUninterruptibly(UNTIL_CLOSED);
+    }
+    return unreached;
   }
 
   /** The key named after an operator, and the one in its folder, which may be another. */

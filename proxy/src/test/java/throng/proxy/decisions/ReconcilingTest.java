@@ -375,8 +375,8 @@ class ReconcilingTest {
         new LedgerEntry.Release(
             Decision.gap(manifest, LedgerState.NOTHING, SourceMemory.NONE), List.of());
 
-    assertThat(LedgerState.NOTHING.apply(release).lastEpoch()).isEqualTo(EPOCH);
-    assertThat(LedgerState.NOTHING.afterDisaster().apply(release).lastEpoch())
+    assertThat(LedgerState.NOTHING.apply(release, new Epochs(10_000)).lastEpoch()).isEqualTo(EPOCH);
+    assertThat(LedgerState.NOTHING.afterDisaster().apply(release, new Epochs(10_000)).lastEpoch())
         .isEqualTo(Epochs.NONE);
   }
 

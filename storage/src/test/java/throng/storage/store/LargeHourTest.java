@@ -6,10 +6,11 @@ import static throng.storage.StorageCluster.SPAN;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.storage.StorageCluster;
 import throng.storage.StorageService;
 import throng.storage.disk.StorageFiles;
@@ -29,14 +30,19 @@ class LargeHourTest {
   void publishTheHour() throws IOException {
     cluster.skip((int) (cluster.placement().firstEpoch(span) - FIRST));
     cluster.releases.setCoverage(
-        new EpochCoverage(
-            EpochCoverage.WHOLE,
-            EpochCoverage.WHOLE,
+        new Completeness(
+            Completeness.WHOLE,
+            Completeness.WHOLE,
+            Completeness.COMPLETE.whole(),
             IntStream.range(0, DISTRICTS)
-                .mapToObj(district -> new EpochCoverage.District(district, 50_000, 50_000))
-                .toList()));
+                .mapToObj(
+                    district ->
+                        new Completeness.Patch(district, 50_000, 50_000, Completeness.State.SHORT))
+                .toList(),
+            List.of(),
+            List.of()));
     cluster.publish(SPAN);
-    cluster.releases.setCoverage(EpochCoverage.FULL);
+    cluster.releases.setCoverage(Completeness.COMPLETE);
     cluster.publish(2);
     cluster.world.runFor(20_000);
     assertThat(Files.size(folder.manifests(span))).isGreaterThan(ONE_CALL_BYTES);
