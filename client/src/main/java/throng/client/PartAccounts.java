@@ -24,6 +24,9 @@ import throng.model.Source;
 final class PartAccounts {
   static final long NEVER = Long.MIN_VALUE;
 
+  /** Rows come out of order, so among a run's first the newest time jumps with no hole. */
+  private static final int FIRST_ROWS = 50;
+
   private final int part;
   private final Parameters parameters;
   private final Epochs epochs;
@@ -38,6 +41,7 @@ final class PartAccounts {
   private long lastFrom = Long.MAX_VALUE;
   private long lastUntil = NEVER;
   private long newestTime = NEVER;
+  private long timedRows;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
   private Rules rules;
   private @Nullable Grid grid;
@@ -192,7 +196,9 @@ final class PartAccounts {
     }
     if (timeMillis != NEVER) {
       long time = arrivalMillis == NEVER ? timeMillis : Math.min(timeMillis, arrivalMillis);
-      entry.holeMillis = Math.max(entry.holeMillis, jump(newestTime, time));
+      if (++timedRows > FIRST_ROWS) {
+        entry.holeMillis = Math.max(entry.holeMillis, jump(newestTime, time));
+      }
       entry.times.add(time);
       newestTime = Math.max(newestTime, time);
     }

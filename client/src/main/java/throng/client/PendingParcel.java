@@ -24,6 +24,9 @@ final class PendingParcel {
   /** Whether its next send goes two ways, since there is no time for a detour. */
   boolean urgent;
 
+  /** Its rows have missed an earlier epoch. */
+  boolean again;
+
   /** Whether it has been urgent. That happens only once. */
   boolean hurried;
 

@@ -223,6 +223,7 @@ final class ReportAccumulator {
         // A parcel of their own, so that they keep the time at which they were first sent.
         if (parcel == null) {
           parcel = new PendingParcel(epoch, missed.shard, missed.sentMillis, missed.size());
+          parcel.again = true;
           enter(parcel);
         }
         parcel.add(

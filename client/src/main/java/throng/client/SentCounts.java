@@ -8,7 +8,7 @@ import throng.model.Epochs;
 
 /** How many of this feed's rows each recent epoch should tally. Only the feed can know that. */
 final class SentCounts {
-  private final TreeMap<Long, Long> counts = new TreeMap<>();
+  private final TreeMap<Long, Due> counts = new TreeMap<>();
 
   /** Under the wall clock, the current epoch. */
   private long open = Epochs.NONE;
@@ -21,7 +21,9 @@ final class SentCounts {
   void enter(PendingParcel parcel) {
     if (!parcel.due) {
       parcel.due = true;
-      counts.merge(parcel.epoch, (long) parcel.size(), Long::sum);
+      counts.put(
+          parcel.epoch,
+          plus(counts.getOrDefault(parcel.epoch, new Due(parcel.epoch, 0, 0)), parcel, 1));
     }
   }
 
@@ -29,7 +31,7 @@ final class SentCounts {
   void withdraw(PendingParcel parcel) {
     if (parcel.due) {
       parcel.due = false;
-      counts.computeIfPresent(parcel.epoch, (epoch, rows) -> rows - parcel.size());
+      counts.computeIfPresent(parcel.epoch, (epoch, due) -> plus(due, parcel, -1));
     }
   }
 
@@ -43,8 +45,11 @@ final class SentCounts {
     while (!counts.isEmpty() && (counts.firstKey() < from || counts.size() > Progress.MAX_EPOCHS)) {
       counts.pollFirstEntry();
     }
-    return counts.headMap(until).entrySet().stream()
-        .map(each -> new Due(each.getKey(), each.getValue()))
-        .toList();
+    return List.copyOf(counts.headMap(until).values());
+  }
+
+  private static Due plus(Due due, PendingParcel parcel, int sign) {
+    long rows = (long) sign * parcel.size();
+    return new Due(due.epoch(), due.rows() + rows, due.again() + (parcel.again ? rows : 0));
   }
 }

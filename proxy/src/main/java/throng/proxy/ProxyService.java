@@ -31,6 +31,7 @@ import throng.protocol.AdminProtocol;
 import throng.proxy.catalog.CatalogHandler;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.catalog.SourceDirectory;
+import throng.proxy.catalog.SourceLog;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.DiskProbe;
@@ -89,6 +90,8 @@ public final class ProxyService implements Service {
   private final ReportHolder holder;
   private final ReportIntake intake;
   private final LedgerClient ledgerClient;
+  private final SourceDirectory directory;
+  private final SourceLog sourceLog = new SourceLog();
   private final StorageClient storage;
   private final LedgerReconciler reconciler;
   private final LeaderCheck leaderCheck;
@@ -162,7 +165,7 @@ public final class ProxyService implements Service {
         new Sealer(
             context, clock, peers, ledgerClient, reconciler, leaderCheck, geographies, secret);
     publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
-    SourceDirectory directory = new SourceDirectory(ledgerClient);
+    directory = new SourceDirectory(ledgerClient);
     context
         .router()
         .answer(AdminProtocol.SOURCES, empty -> new AdminProtocol.Sources(directory.all()));
@@ -327,6 +330,7 @@ public final class ProxyService implements Service {
   private void onDecided() {
     adopt(ledgerClient.catalog());
     holder.onDecided(ledgerClient.now());
+    sourceLog.note(directory.all());
     onTime();
     publisher.poll();
   }

@@ -9,7 +9,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -36,7 +35,7 @@ class CarryTest {
     cluster.finish(feed);
 
     assertThat(weights(cluster)).containsExactly(500, 500, 500, 500, 100, 100);
-    assertThat(released(cluster)).allMatch(manifest -> manifest.coverage() == 1);
+    assertThat(incomplete(cluster)).containsExactly(true, true, true, false, false, false);
     StorageAudit.check(cluster);
   }
 
@@ -64,7 +63,7 @@ class CarryTest {
   }
 
   @Test
-  void anEpochWithoutReportsIsAGapOnceEarlierEpochsPhonesRunOut() {
+  void anEpochWithoutReportsIsAGapOnceTheLastReportsMayHaveRunOut() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.feed("a");
     cluster.world.runFor(11_000 - cluster.world.nowMillis() % 10_000);
@@ -74,33 +73,21 @@ class CarryTest {
     cluster.finish(feed);
     cluster.world.runFor(60_000);
 
-    assertThat(weights(cluster)).containsExactly(100, 100, 100);
+    assertThat(weights(cluster)).containsExactly(100, 100, 100, 60);
+    assertThat(incomplete(cluster)).containsOnly(true);
   }
 
   @Test
   void batchesWhosePhonesSwitchOffNeverShowThemAsMissingBetweenBatches() {
-    assertThat(released(afterShrinkingBatches())).allMatch(manifest -> manifest.coverage() == 1);
+    ProxyCluster cluster = afterBatches(1000, 1000, 1000, 1000, 970, 940, 910);
+
+    assertThat(released(cluster).subList(5, 13)).allMatch(manifest -> manifest.coverage() == 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-19: an epoch between batches is a gap if over 1% of the phones run out in it",
-      withExceptions = AssertionError.class)
   void batchesWhosePhonesSwitchOffLeaveNoGap() {
-    assertThat(weights(afterShrinkingBatches()))
+    assertThat(weights(afterBatches(1000, 970, 940, 910)))
         .containsExactly(1000, 1000, 1000, 970, 970, 940, 940);
-  }
-
-  /** Until the third batch, the proxies have just what they have when those phones switch off. */
-  @Test
-  void phonesThatMissOneBatchAreNeverLeftOutUnseen() {
-    ProxyCluster cluster = afterBatches(1000, 970, 1000);
-
-    assertThat(released(cluster))
-        .filteredOn(manifest -> manifest.coverage() == 1)
-        .extracting(cluster.archive::weight)
-        .isNotEmpty()
-        .containsOnly(1000);
   }
 
   @Test
@@ -113,7 +100,8 @@ class CarryTest {
       cluster.world.runFor(10_000);
     }
 
-    assertThat(weights(cluster)).hasSize(6).containsOnly(1000);
+    assertThat(weights(cluster)).containsExactly(1000, 1000, 1000, 1000, 1000, 1000, 970, 970);
+    assertThat(incomplete(cluster)).endsWith(false, false, false, true, true);
   }
 
   @Test
@@ -129,7 +117,8 @@ class CarryTest {
       cluster.world.runFor(30_000);
     }
 
-    assertThat(weights(cluster)).isNotEmpty().containsOnly(PHONES);
+    assertThat(weights(cluster)).anyMatch(weight -> weight < PHONES);
+    assertThat(incomplete(cluster)).containsOnly(true);
   }
 
   @ParameterizedTest
@@ -175,10 +164,6 @@ class CarryTest {
     assertThat(weights(cluster)).containsExactly(1000, 1000);
   }
 
-  private static ProxyCluster afterShrinkingBatches() {
-    return afterBatches(1000, 970, 940, 910);
-  }
-
   /** A batch of so many phones every 20 s, as by JSON. */
   private static ProxyCluster afterBatches(int... phones) {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
@@ -206,7 +191,7 @@ class CarryTest {
     assertThat(released(cluster))
         .extracting(manifest -> (int) (manifest.epoch() - start))
         .containsExactly(0, 1, 2, 3, 4, 5, 9);
-    assertThat(released(cluster)).allMatch(manifest -> manifest.coverage() == 1);
+    assertThat(incomplete(cluster)).endsWith(true);
     StorageAudit.check(cluster);
   }
 
@@ -257,26 +242,6 @@ class CarryTest {
             });
   }
 
-  @Test
-  void coverageIsUnknownForACarryAfterTheTablesAreLost() {
-    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
-    Feed feed = cluster.feed("a");
-    cluster.sendCrowd(feed, PHONES, cluster.world.nowMillis());
-    cluster.world.runFor(12_000);
-    cluster.proxies.forEach(SimMachine::restart);
-    cluster.awaitReady();
-    for (int phones : List.of(600, 900, PHONES)) {
-      cluster.sendCrowd(feed, phones, cluster.world.nowMillis());
-      cluster.world.runFor(10_000);
-    }
-    cluster.finish(feed);
-
-    assertThat(weights(cluster)).containsExactly(PHONES, 600, 900, PHONES);
-    assertThat(released(cluster))
-        .extracting(Manifest::coverage)
-        .containsExactly(1.0, Double.NaN, Double.NaN, Double.NaN);
-  }
-
   /**
    * Reports come 1 to 7 s late, through either feed, and one in eight is lost. Returns their end.
    */
@@ -301,6 +266,10 @@ class CarryTest {
 
   private static List<Manifest> released(ProxyCluster cluster) {
     return cluster.archive.manifests().stream().filter(each -> !each.gap()).toList();
+  }
+
+  private static List<Boolean> incomplete(ProxyCluster cluster) {
+    return released(cluster).stream().map(each -> each.totals().overall().isIncomplete()).toList();
   }
 
   private static List<Integer> weights(ProxyCluster cluster) {

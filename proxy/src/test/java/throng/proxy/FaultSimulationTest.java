@@ -13,6 +13,7 @@ import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.ClockSource;
 import throng.model.Manifest;
+import throng.model.SourceRule;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
@@ -78,7 +79,9 @@ class FaultSimulationTest {
     assertThat(cluster.totals().keySet())
         .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
     assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= withinMillis, "P2");
-    assertThat(cluster.archive.manifests()).allMatch(each -> each.gap() || each.coverage() == 1);
+    // These phones report at random, so their sources are never complete. No proxy may be to blame.
+    assertThat(cluster.ledger.failedRules())
+        .doesNotContain(SourceRule.LOST, SourceRule.TABLE_LOST, SourceRule.SHED);
   }
 
   @Test

@@ -22,7 +22,7 @@ class FeedEndingsTest {
   private static final long EPOCH = 179_916_840;
 
   @Test
-  void thePhonesOfAnAbandonedFeedAreMissingAndThoseOfAClosedOneAreNot() {
+  void thePhonesOfALiveFeedAreMissingWhetherItIsAbandonedOrClosed() {
     for (boolean abandoned : List.of(false, true)) {
       ProxyCluster cluster = new ProxyCluster(1, 3, EPOCH_MILLIS, ClockSource.WALL);
       Feed ending = cluster.feed("ending");
@@ -50,7 +50,7 @@ class FeedEndingsTest {
       assertThat(cluster.archive.manifests())
           .filteredOn(manifest -> manifest.epoch() == lastEpoch)
           .singleElement()
-          .matches(manifest -> abandoned ? manifest.coverage() < 0.51 : manifest.coverage() == 1);
+          .matches(manifest -> manifest.coverage() == 0.5);
     }
   }
 

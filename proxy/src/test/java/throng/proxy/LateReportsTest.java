@@ -130,7 +130,7 @@ class LateReportsTest {
   }
 
   @Test
-  void thePhonesOfAFeedThatClosedWithItsFirstReportsAreNotMissing() {
+  void thePhonesOfAFeedThatClosedWithItsFirstReportsAreNotWaitedFor() {
     Feed brief = cluster.feed("brief");
     Feed lasting = cluster.feed("lasting");
     cluster.sendCrowd(brief, 10 * CROWD, cluster.world.nowMillis());
@@ -141,7 +141,7 @@ class LateReportsTest {
     }
     cluster.finish(lasting);
 
-    assertThat(released()).hasSize(7).allMatch(each -> each.coverage() == 1);
+    assertThat(released()).hasSize(7).last().matches(each -> each.coverage() == 1);
   }
 
   @Test
@@ -174,11 +174,11 @@ class LateReportsTest {
   void thePhonesOfAJsonClientThatIsTurnedAwayAreMissing() {
     JsonIntake json = intake(cluster.proxies.get(0));
     List<CompletableFuture<Response>> responses = new ArrayList<>();
-    for (int epoch = 0; epoch < 6; epoch++) {
+    for (int epoch = 0; epoch < 10; epoch++) {
       runTo(START + epoch * 10_000L + 2000);
       responses.add(json.handle(request("x", "a", cluster.world.nowMillis())));
       Request second = request("x", "b", cluster.world.nowMillis());
-      if (epoch == 0) {
+      if (epoch < 5) {
         responses.add(json.handle(second));
       } else {
         json.refuse(second, 429, "no room");
@@ -186,7 +186,7 @@ class LateReportsTest {
     }
     responses.forEach(cluster.world::await);
 
-    assertThat(released().subList(3, 6)).allMatch(each -> Math.abs(each.coverage() - 0.5) < 0.02);
+    assertThat(released().subList(7, 10)).allMatch(each -> Math.abs(each.coverage() - 0.5) < 0.02);
   }
 
   static JsonIntake intake(SimMachine<ProxyService> proxy) {

@@ -1,6 +1,7 @@
 package throng.proxy;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +10,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import throng.ledger.Ledger;
+import throng.model.Epochs;
 import throng.model.Node;
+import throng.model.SourceRule;
+import throng.proxy.decisions.LedgerEntry;
+import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.sources.SourceState;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
@@ -66,6 +72,22 @@ public final class ModelLedger {
 
   public boolean isEmpty() {
     return log.isEmpty();
+  }
+
+  /** Every rule that some source has failed in some decided epoch. */
+  public Set<SourceRule> failedRules() {
+    Set<SourceRule> rules = EnumSet.noneOf(SourceRule.class);
+    long decided = Epochs.NONE;
+    for (byte[] entry : log) {
+      if (LedgerEntry.decode(entry) instanceof Release release
+          && release.decision().manifest().previous() == decided) {
+        decided = release.decision().epoch();
+        for (SourceState source : release.decision().memory().sources()) {
+          source.failures().forEach(failure -> rules.add(failure.rule()));
+        }
+      }
+    }
+    return rules;
   }
 
   /** Loses the whole log. Every proxy must be down. */

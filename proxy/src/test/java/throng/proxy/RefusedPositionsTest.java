@@ -71,12 +71,12 @@ class RefusedPositionsTest {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     Feed rural = cluster.feed("rural");
     Feed other = cluster.feed("other");
-    for (int epoch = 0; epoch < 10; epoch++) {
-      for (int phone = 0; epoch < 3 && phone < 18; phone++) {
+    for (int epoch = 0; epoch < 14; epoch++) {
+      for (int phone = 0; epoch < 7 && phone < 18; phone++) {
         send(cluster, rural, "p" + phone, 45.0005 + phone % 3 * 0.004, 10.0005 + phone / 6 * 0.007);
       }
       send(cluster, other, "steady", 45.0005, 10.0005);
-      if (epoch == 2) {
+      if (epoch == 6) {
         cluster.world.runFor(3000);
         cluster.world.machine("rural").crash();
       }
@@ -87,6 +87,8 @@ class RefusedPositionsTest {
 
     assertThat(cluster.archive.manifests())
         .filteredOn(manifest -> !manifest.gap())
-        .allSatisfy(manifest -> assertThat(ProxyCluster.coverage(manifest).districts()).isEmpty());
+        .allSatisfy(
+            manifest ->
+                assertThat(manifest.totals().completeness().orElseThrow().districts()).isEmpty());
   }
 }

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.ClockSource;
@@ -59,27 +57,6 @@ class SealingTest {
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED, Verdict.UNAVAILABLE);
     assertThat(cluster.totals().get(Verdict.COUNTED) / 2000.0).isLessThan(0.95);
     assertThat(manifest.coverage()).isNaN();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 1.0", "3, NaN"})
-  void withoutSentCountsCoverageIsUnknownIfEveryHolderStandsStillThroughAnEpochsEnd(
-      int paused, double coverage) {
-    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
-    Feed feed = cluster.mute("a");
-    long epoch = cluster.sendCrowd(feed, 1000, cluster.world.nowMillis()).get(0).epoch;
-    CompletableFuture<Void> endsWithItsFirstRows = feed.finish();
-    cluster.world.runFor(1000);
-    for (SimMachine<?> proxy : cluster.proxies.subList(0, paused)) {
-      proxy.pause();
-      cluster.world.schedule(15_000, proxy::resume);
-    }
-    cluster.world.await(endsWithItsFirstRows);
-
-    assertThat(cluster.archive.manifests())
-        .filteredOn(manifest -> manifest.epoch() == epoch)
-        .extracting(Manifest::coverage)
-        .containsExactly(coverage);
   }
 
   @Test

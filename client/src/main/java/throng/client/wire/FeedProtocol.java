@@ -75,8 +75,12 @@ public final class FeedProtocol {
 
   public static final RpcMethod<Watch, View> WATCH = cbor(101, "watch", Watch.class, View.class);
 
-  /** How many of a run's rows an epoch should tally, for all its parts together. */
-  public record Due(long epoch, long rows) {}
+  /**
+   * How many of a feed's rows an epoch should count.
+   *
+   * @param again those of them that missed an earlier epoch
+   */
+  public record Due(long epoch, long rows, long again) {}
 
   /**
    * All that a run declares. It goes to every proxy, as it passes an epoch and once a second, so it

@@ -167,9 +167,15 @@ final class ShardScan {
       }
       if (reports[at + RANK] == rank) {
         noteReturn(rank, phone);
-      }
-      for (; reports[at + RANK] == rank; at += WORDS) {
-        take(phone, reports, at);
+        int from = phone.source;
+        boolean followed = phone.stood || phone.fixTime == SILENT;
+        for (; reports[at + RANK] == rank; at += WORDS) {
+          take(phone, reports, at);
+        }
+        if (followed && phone.source != from) {
+          sources.of(from).moved++;
+          sources.of(phone.source).moved--;
+        }
       }
       settle(rank, phone);
     }
@@ -214,7 +220,8 @@ final class ShardScan {
       next.add(rank, inside ? phone.position : LEFT, motion, pack(phone.fixTime, phone.heardTime));
     } else if (phone.heardTime >= window.oldest() && (phone.stood || phone.reported())) {
       long rough = roughPosition(phone);
-      count(rank, phone).unplaced.addTo(nearestTile(rough), 1);
+      int tile = nearestTile(rough);
+      count(rank, phone, tile).unplaced.addTo(tile, 1);
       next.add(rank, rough, motion, pack(NO_FIX, phone.heardTime));
     } else {
       runOut(rank, phone);
@@ -247,10 +254,7 @@ final class ShardScan {
         cell = movedCell;
       }
     }
-    SourceCounts.Counts counts = count(rank, phone);
-    if (context.terms().census()) {
-      counts.census.addTo(grid.tileOfCell(cell), 1);
-    }
+    count(rank, phone, grid.tileOfCell(cell));
     if (row != NO_ROW) {
       outcomes.place(row, grid.tileOfCell(cell));
     }
@@ -262,10 +266,13 @@ final class ShardScan {
   }
 
   /** Adds a phone to the epoch's total, and to its source's. */
-  private SourceCounts.Counts count(long rank, Phone phone) {
+  private SourceCounts.Counts count(long rank, Phone phone, int tile) {
     phones++;
     SourceCounts.Counts counts = sources.of(phone.source);
     counts.phones++;
+    if (context.terms().census()) {
+      counts.census.addTo(tile, 1);
+    }
     counts.neverShed += window.neverShed(rank) ? 1 : 0;
     if (phone.reported()) {
       counts.reporting++;

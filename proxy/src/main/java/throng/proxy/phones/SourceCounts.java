@@ -25,6 +25,7 @@ final class SourceCounts {
     long newcomers;
     long lateEpochs;
     long ranOut;
+    long moved;
     long absentEpochs;
   }
 
@@ -54,6 +55,7 @@ final class SourceCounts {
                   counts.newcomers,
                   counts.lateEpochs,
                   counts.ranOut,
+                  counts.moved,
                   counts.absentEpochs,
                   TileCounts.of(counts.census),
                   TileCounts.of(counts.absent),

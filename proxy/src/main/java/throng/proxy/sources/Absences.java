@@ -38,6 +38,12 @@ public record Absences(long carryMillis, List<Minute> minutes) {
     return new Absences(carryMillis, all);
   }
 
+  /** Only the last whole minute, and what there is of the next. */
+  Absences newest() {
+    return new Absences(
+        carryMillis, minutes.subList(Math.max(0, minutes.size() - 2), minutes.size()));
+  }
+
   /** The phones that were out in the mean epoch. */
   double out() {
     return minutes.stream().mapToLong(Minute::out).sum() / epochs();

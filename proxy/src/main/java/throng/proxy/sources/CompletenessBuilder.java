@@ -41,7 +41,10 @@ final class CompletenessBuilder {
     this.shortfall = shortfall;
     this.patches = patches;
     this.plain = plain;
-    present = patches.shown(Kind.PRESENT, Shortfall.ALL_SOURCES, patches.sum(TileCounts.of(tiles)));
+    present =
+        patches
+            .hold(Kind.PRESENT, Shortfall.ALL_SOURCES, patches.sum(TileCounts.of(tiles)))
+            .shown();
     present.put(Patches.WHOLE, (double) stored);
   }
 
@@ -80,23 +83,25 @@ final class CompletenessBuilder {
    * share of those that are there now is taken to be missing.
    */
   private void addLosses() {
+    double admitted =
+        (double) plain.admitted() * plain.reached() / Completeness.WHOLE / Completeness.WHOLE;
     Map<Key, Double> lost = new HashMap<>();
     Map<Key, Double> then = new HashMap<>();
     for (Loss loss : shortfall.losses) {
       patches
-          .spread(loss.missing(), present)
-          .forEach((key, phones) -> lost.merge(key, phones, Double::sum));
+          .spread(loss.own(), present)
+          .forEach((key, phones) -> lost.merge(key, loss.share() * phones, Double::sum));
+      patches.spread(loss.found(), present).forEach((key, phones) -> add(key, admitted * phones));
       loss.everybody().forEach((key, phones) -> then.merge(key, phones, Math::max));
     }
-    double admitted =
-        (double) plain.admitted() * plain.reached() / Completeness.WHOLE / Completeness.WHOLE;
     lost.forEach(
         (key, phones) -> {
           add(key, admitted * phones);
           double left = then.getOrDefault(key, 0.0) - phones;
           if (key.level() == Level.TILE
               && left > Math.max(LEAST_LEFT * (left + phones), 2 * patches.noise().floor())) {
-            double change = phones * (present.getOrDefault(key, 0.0) / left - admitted);
+            double now = present.getOrDefault(key, 0.0) + shortfall.unplaced.of(key);
+            double change = phones * (now / left - admitted);
             patches.upFrom(key).forEach(each -> add(each, change));
           }
         });

@@ -95,7 +95,7 @@ final class Declarations {
 
   /** The rows that runs packed for the undecided epochs. */
   long due() {
-    return runs.stream().mapToLong(this::due).reduce(0, LongMath::saturatedAdd);
+    return runs.stream().mapToLong(run -> sum(run, Due::rows)).reduce(0, LongMath::saturatedAdd);
   }
 
   /** Those of them that were not tallied. */
@@ -103,8 +103,15 @@ final class Declarations {
     SourceCount.Run none = new SourceCount.Run(0, 0);
     return runs.stream()
         .mapToLong(
-            run -> Math.max(0, due(run) - count.runs().getOrDefault(run.feed(), none).rows()))
+            run ->
+                Math.max(
+                    0, sum(run, Due::rows) - count.runs().getOrDefault(run.feed(), none).rows()))
         .reduce(0, LongMath::saturatedAdd);
+  }
+
+  /** Those of them that had missed an earlier epoch. */
+  long sentAgain() {
+    return runs.stream().mapToLong(run -> sum(run, Due::again)).reduce(0, LongMath::saturatedAdd);
   }
 
   boolean turnedAway() {
@@ -128,11 +135,11 @@ final class Declarations {
     return byPart.values();
   }
 
-  /** The share of all its rows of the last carry that was refused or skipped. */
+  /** The share of its rows since the last decision that was refused or skipped. */
   double refusedShare() {
-    Collection<Refusals> all = refusals();
-    return all.stream().mapToDouble(Refusals::refused).sum()
-        / Math.max(1, all.stream().mapToDouble(Refusals::received).sum());
+    double refused =
+        (double) Entry.sum(all(), Account::refused) + Entry.sum(all(), Account::skipped);
+    return refused / Math.max(1, Entry.sum(all(), Account::received));
   }
 
   private boolean over(Progress run) {
@@ -141,10 +148,10 @@ final class Declarations {
             .noneMatch(each -> each.epoch() > facts.epoch() && each.arrivals() != null);
   }
 
-  private long due(Progress run) {
+  private long sum(Progress run, ToLongFunction<Due> rows) {
     return run.due().stream()
         .filter(each -> undecided(each.epoch()))
-        .mapToLong(Due::rows)
+        .mapToLong(rows)
         .reduce(0, LongMath::saturatedAdd);
   }
 

@@ -1,6 +1,7 @@
 package throng.proxy.sources;
 
 import org.jspecify.annotations.Nullable;
+import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 
 /**
@@ -22,6 +23,11 @@ public record Interruption(Failure cause, long through, long phones, long ranOut
         Math.max(through, other.through),
         Math.min(phones, other.phones),
         Math.max(ranOut, other.ranOut));
+  }
+
+  /** Whether every phone has had time to report since. Only a hole is known to be over. */
+  boolean endedBefore(long epoch) {
+    return cause.rule() == SourceRule.HOLE && through < epoch;
   }
 
   Interruption plus(long moreRanOut) {

@@ -1,22 +1,27 @@
 package throng.proxy.sources;
 
 import com.google.common.collect.Maps;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import throng.model.SourceRule;
-import throng.model.SourceStatus.Failure;
 import throng.proxy.sources.Patches.Key;
 import throng.proxy.sources.Patches.Level;
 import throng.proxy.sources.Shares.Share;
 
 /**
- * An estimate of the phones that an incomplete source lacks, by patch, as if none were shed.
+ * An estimate of the phones that an incomplete source lacks, as if none were shed. They are a share
+ * of one layer, and all of another.
  *
- * @param everybody the phones of all sources, when this one was complete; none if the loss was
- *     found where it is, and not spread by shares
+ * @param own its phones, when it was complete
+ * @param everybody the phones of all sources, then
+ * @param found missing phones that the tables know the last places of
  */
-record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
+record Loss(double share, Layer own, Map<Key, Double> everybody, Layer found) {
+  /** Until then, missing phones are still about where they last were. */
+  private static final long FRESH_MILLIS = 180_000;
+
   /** By then, people's own coming and going outweighs what is left of a source. */
   private static final long PARTIAL_MILLIS = 15 * 60_000;
 
@@ -28,6 +33,8 @@ record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
 
   private static final double DEVIATIONS = 2.5;
 
+  private static final Loss NONE = new Loss(0, Layer.NONE, Map.of(), Layer.NONE);
+
   /**
    * Nothing if the loss can't be told.
    *
@@ -35,29 +42,35 @@ record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
    */
   static Optional<Loss> of(Subject subject, SourceState state, Patches patches, double others) {
     Baseline then = state.baseline();
+    EpochFacts facts = subject.facts();
     if (then == null || then.shares() == null || !comparable(subject, state, then)) {
       return Optional.empty();
     }
-    Map<Key, Double> taken = then.shares().on(patches, subject.facts(), Share::own);
+    double lost = then.phones() - then.moved() - state.phones();
+    if (lost <= 0) {
+      return Optional.of(NONE);
+    }
+    Map<Key, Double> taken = then.shares().on(patches, facts, Share::own);
+    Map<Key, Double> beside = then.shares().on(patches, facts, Share::others);
+    double gained = others - beside.getOrDefault(Patches.WHOLE, 0.0) - then.moved();
+    if (!then.traced() && lost > patches.noise().floor() && gained > lost / 2) {
+      // Its phones may be coming through another source, and no table can tell.
+      return Optional.empty();
+    }
     double growth =
         then.phones() / Math.max(1, taken.getOrDefault(Patches.WHOLE, (double) then.phones()));
     Map<Key, Double> own = new HashMap<>(Maps.transformValues(taken, phones -> phones * growth));
     own.put(Patches.WHOLE, (double) then.phones());
     Map<Key, Double> everybody = new HashMap<>(own);
-    Map<Key, Double> beside = then.shares().on(patches, subject.facts(), Share::others);
     beside.forEach((key, phones) -> everybody.merge(key, phones * growth, Double::sum));
+    Loss even =
+        new Loss(lost / Math.max(1, then.phones()), new Layer(own, null), everybody, Layer.NONE);
+    boolean fresh = facts.millisSince(then.epoch()) <= FRESH_MILLIS;
+    return Optional.of(then.traced() ? even.locate(subject.absent(patches), patches, fresh) : even);
+  }
 
-    double lost = Math.max(0, then.phones() - then.moved() - state.phones());
-    double gained = others - beside.getOrDefault(Patches.WHOLE, 0.0);
-    if (!then.traced() && lost > patches.noise().floor() && gained > lost / 2) {
-      // Its phones may be coming through another source, and no table can tell.
-      return Optional.empty();
-    }
-    double share = lost / Math.max(1, then.phones());
-    Map<Key, Double> even = Maps.transformValues(own, phones -> phones * share);
-    Loss spread = new Loss(lost > 0 ? Map.copyOf(even) : Map.of(), everybody);
-    return Optional.of(
-        then.traced() && lost > 0 ? spread.locate(subject, patches, own, share) : spread);
+  boolean isEmpty() {
+    return share == 0 && found.isEmpty();
   }
 
   /** Whether the difference between the source's phones then and now is what it lacks. */
@@ -66,65 +79,51 @@ record Loss(Map<Key, Double> missing, Map<Key, Double> everybody) {
     if (state.phones() == 0) {
       return true;
     }
+    if (state.fails(SourceRule.CARRY_TOO_SHORT)
+        || facts.millisSince(then.epoch()) > PARTIAL_MILLIS) {
+      return false;
+    }
+    boolean settled = facts.epoch() - then.epoch() > facts.carryEpochs();
     // A surge that is shed loses nobody else, though its phones are new.
     if (facts.shed()
         && !state.failing()
         && facts.epoch() - then.epoch() <= facts.carryEpochs() + 1) {
-      return !state.fails(SourceRule.CARRY_TOO_SHORT);
+      return true;
     }
-    double left = (double) state.phones() / Math.max(1, then.phones());
-    boolean grown = state.phones() > (1 + TOLERANCE) * then.phones() + subject.noise().floor();
+    double left = (double) (state.phones() + then.moved()) / Math.max(1, then.phones());
+    boolean grown = (left - 1 - TOLERANCE) * then.phones() > subject.noise().floor();
     // Refused rows that no loss accounts for are copies, or of phones that were never counted.
     boolean unexplained =
-        facts.epoch() - then.epoch() > facts.carryEpochs()
+        settled
             && state.fails(SourceRule.REFUSED)
             && subject.declared().refusedShare() > 1 - left + TOLERANCE;
-    boolean unplaceable = !then.traced() && state.failures().stream().anyMatch(Loss::mayBeLocal);
-    return !grown
-        && !unexplained
-        && !unplaceable
-        && !state.fails(SourceRule.CARRY_TOO_SHORT)
-        && facts.millisSince(then.epoch()) <= PARTIAL_MILLIS;
-  }
-
-  /** What the proxies lose, they lose by the phones' hashes, and so evenly. */
-  private static boolean mayBeLocal(Failure failure) {
-    return switch (failure.rule()) {
-      case REFUSED, DELAYED, SILENT, HOLE, MIN_PHONES -> true;
-      default -> false;
-    };
+    return !grown && !unexplained && (then.traced() || then.even());
   }
 
   /**
-   * This even spread, unless the phones that ran out were clearly elsewhere. An even loss is better
-   * told by shares, which stay right as crowds move.
+   * Goes by where the phones ran out, if that was lately, or if their loss is clearly uneven. An
+   * even one is otherwise better told by shares, which stay right as crowds move.
    */
-  private Loss locate(Subject subject, Patches patches, Map<Key, Double> own, double share) {
-    Map<Key, Double> absent = subject.absent(patches);
-    double lost = missing.getOrDefault(Patches.WHOLE, 0.0);
+  private Loss locate(Layer absent, Patches patches, boolean fresh) {
+    double lost = share * own.of(Patches.WHOLE);
     // Those beyond the loss have switched off, as they do everywhere.
-    double off =
-        Math.max(0, absent.getOrDefault(Patches.WHOLE, 0.0) - lost)
-            / Math.max(1, own.getOrDefault(Patches.WHOLE, 0.0));
-    Map<Key, Double> found =
-        new HashMap<>(
-            Maps.transformEntries(
-                absent, (key, phones) -> Math.max(0, phones - off * own.getOrDefault(key, 0.0))));
-    found.put(Patches.WHOLE, lost);
-    Map<Level, Double> excess = new HashMap<>();
+    double off = Math.max(0, absent.of(Patches.WHOLE) - lost) / Math.max(1, own.of(Patches.WHOLE));
+    Layer where = absent.less(key -> off * own.of(key));
+    Map<Level, Double> excess = new EnumMap<>(Level.class);
     double noise = DEVIATIONS * patches.noise().patchSd();
-    found.forEach(
-        (key, phones) ->
-            excess.merge(
-                key.level(),
-                Math.max(0, phones - missing.getOrDefault(key, 0.0) - noise),
-                Double::sum));
-    boolean uneven = excess.values().stream().anyMatch(each -> each > UNEVEN * lost * (1 - share));
-    if (uneven && share < 1) {
-      return new Loss(found, Map.of());
+    where
+        .shown()
+        .forEach(
+            (key, phones) ->
+                excess.merge(
+                    key.level(), Math.max(0, phones - share * own.of(key) - noise), Double::sum));
+    double contrast = lost * (1 - share);
+    if (fresh
+        || (contrast > 0 && excess.values().stream().anyMatch(each -> each > UNEVEN * contrast))) {
+      return new Loss(0, Layer.NONE, Map.of(), where);
     }
-    // Its shares lack the ground that its phones have come to since.
-    found.putAll(missing);
-    return new Loss(found, everybody);
+    // Its shares lack the ground that its phones had come to since they were taken.
+    Map<Key, Double> strayed = Maps.filterKeys(where.shown(), key -> !own.shown().containsKey(key));
+    return new Loss(share, own, everybody, new Layer(Map.copyOf(strayed), null));
   }
 }

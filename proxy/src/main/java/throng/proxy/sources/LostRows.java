@@ -1,15 +1,23 @@
 package throng.proxy.sources;
 
 /**
- * A source's rows that were sent, and those of them that were not tallied, as sums that fade over a
- * carry. A failover may push a few rows into the next epoch, which keeps nobody out.
+ * A source's rows that were sent, and those of them that were neither tallied nor sent again, as
+ * sums that fade over a carry. A failover may push some rows into the next epoch, which keeps
+ * nobody out.
+ *
+ * @param through the last epoch in which a phone can be out for want of one
  */
-public record LostRows(double due, double lost) {
-  static final LostRows NONE = new LostRows(0, 0);
+public record LostRows(double due, double lost, long through) {
+  static final LostRows NONE = new LostRows(0, 0, Long.MIN_VALUE);
 
-  LostRows plus(EpochFacts facts, long moreDue, long moreLost) {
+  LostRows plus(EpochFacts facts, long moreDue, long moreLost, long sentAgain) {
     double left = 1 - 1.0 / facts.carryEpochs();
-    return new LostRows(left * due + moreDue, left * lost + moreLost);
+    return new LostRows(
+        left * due + moreDue, left * Math.max(0, lost - sentAgain) + moreLost, through);
+  }
+
+  LostRows lastingThrough(long epoch) {
+    return new LostRows(due, lost, epoch);
   }
 
   double share() {

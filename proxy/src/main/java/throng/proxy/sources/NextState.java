@@ -3,12 +3,12 @@ package throng.proxy.sources;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.sources.EpochFacts.Tally;
-import throng.proxy.sources.SourceNoise.Kind;
 import throng.proxy.sources.SourceState.Marks;
 import throng.proxy.wire.SourceCount;
 
@@ -137,7 +137,7 @@ final class NextState {
     if (sound && (judge.interruption == null || last == null || last.shares() == null)) {
       boolean counted = facts.census() && facts.leastAdmitted() == facts.admitted();
       Shares kept = last == null ? null : last.shares();
-      return new Baseline(facts.epoch(), phones, 0, true, counted ? shares.get() : kept);
+      return new Baseline(facts.epoch(), phones, 0, true, true, counted ? shares.get() : kept);
     }
     if (last == null) {
       return null;
@@ -148,11 +148,24 @@ final class NextState {
             && facts.tally() != Tally.TABLE_LOST
             && !facts.shed()
             && facts.millisSince(last.epoch()) < PhoneTable.MISSING_MILLIS;
-    long moved = last.moved();
-    if (traced && !facts.gap()) {
-      long accounted = subject.count().phones() + subject.count().absent().total();
-      moved = subject.noise().shown(Kind.MOVED, subject.number(), last.phones() - accounted);
-    }
-    return new Baseline(last.epoch(), last.phones(), moved, traced, last.shares());
+    Stream<Failure> causes =
+        Stream.concat(
+            failures.stream(), Stream.ofNullable(judge.interruption).map(Interruption::cause));
+    return new Baseline(
+        last.epoch(),
+        last.phones(),
+        last.moved() + subject.count().moved(),
+        traced,
+        last.even() && causes.noneMatch(this::mayBeLocal),
+        last.shares());
+  }
+
+  /** What the proxies lose, they lose by the phones' hashes. One part of several may be a town. */
+  private boolean mayBeLocal(Failure failure) {
+    return switch (failure.rule()) {
+      case REFUSED, DELAYED, MIN_PHONES -> true;
+      case SILENT, HOLE -> before.parts().size() > 1;
+      default -> false;
+    };
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import throng.model.Box;
 import throng.model.Grid;
@@ -73,15 +74,31 @@ public record Patches(Grid grid, SourceNoise noise) {
     };
   }
 
-  /** The patch that holds the ground which a patch of another service area had. */
-  Key moved(Key key, Patches from) {
-    Box box = from.box(key);
-    double x = grid.x(from.grid.longitude(box.west() / 2.0 + box.east() / 2.0));
-    double y = grid.y(from.grid.latitude(box.south() / 2.0 + box.north() / 2.0));
-    return upFrom(tile(grid.nearestTile(x, y)))
-        .filter(each -> each.level == key.level)
-        .findFirst()
-        .orElseThrow();
+  /**
+   * The patches that have the ground of one of another service area, each with its share of that.
+   */
+  Map<Key, Double> moved(Key key, Patches from) {
+    Box old = from.box(key);
+    double west = grid.x(from.grid.longitude(old.west()));
+    double east = grid.x(from.grid.longitude(old.east()));
+    double south = grid.y(from.grid.latitude(old.south()));
+    double north = grid.y(from.grid.latitude(old.north()));
+    Map<Key, Double> shares = new HashMap<>();
+    // A tile at the edge has a strip joined to it, which a wider area gives to the next.
+    for (double x : new double[] {west + 1, east - 1}) {
+      for (double y : new double[] {south + 1, north - 1}) {
+        Key now =
+            upFrom(tile(grid.nearestTile(x, y)))
+                .filter(each -> each.level == key.level)
+                .findFirst()
+                .orElseThrow();
+        Box box = box(now);
+        double width = Math.min(east, box.east()) - Math.max(west, box.west());
+        double height = Math.min(north, box.north()) - Math.max(south, box.south());
+        shares.put(now, Math.max(1, width) * Math.max(1, height) / (east - west) / (north - south));
+      }
+    }
+    return shares;
   }
 
   /** Exact sums. Phones that are in no tile are only in the whole. */
@@ -99,18 +116,20 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   /** Held back. A patch is left out if it does not show, or its parent does not. */
-  Map<Key, Double> shown(Kind kind, int source, Map<Key, Double> exact) {
+  Layer hold(Kind kind, int source, Map<Key, Double> exact) {
+    ToDoubleFunction<Key> noisy =
+        key -> noise.noisyIn(kind, source, key.level, ground(key), exact.getOrDefault(key, 0.0));
     Map<Key, Double> shown = new HashMap<>();
     exact.forEach(
         (key, count) -> {
-          long noisy = noise.shownIn(kind, source, key.level, ground(key), count);
-          if (noisy > 0) {
-            shown.put(key, (double) noisy);
+          double phones = noisy.applyAsDouble(key);
+          if (noise.shows(count, phones)) {
+            shown.put(key, phones);
           }
         });
     Set<Key> all = Set.copyOf(shown.keySet());
     shown.keySet().removeIf(key -> !upFrom(key).allMatch(all::contains));
-    return shown;
+    return new Layer(shown, noisy);
   }
 
   /**
@@ -127,14 +146,14 @@ public record Patches(Grid grid, SourceNoise noise) {
    * Adds the patches in which some phones were too few to show, by sharing out what their parents
    * have beyond their other children. {@code present} says where people are.
    */
-  Map<Key, Double> spread(Map<Key, Double> shown, Map<Key, Double> present) {
+  Map<Key, Double> spread(Layer layer, Map<Key, Double> present) {
+    Map<Key, Double> shown = layer.shown();
     Map<Key, Double> all = new HashMap<>(shown);
     ImmutableListMultimap<Key, Key> listed = byParent(shown.keySet());
     ImmutableListMultimap<Key, Key> peopled = byParent(present.keySet());
-    double most = noise.floor() + DEVIATIONS * noise.patchSd();
     for (Level level : new Level[] {Level.WHOLE, Level.DISTRICT, Level.SQUARE}) {
       for (Key key : all.keySet().stream().filter(each -> each.level == level).toList()) {
-        double rest = all.get(key) - total(listed.get(key), shown);
+        double rest = all.getOrDefault(key, 0.0) - total(listed.get(key), shown);
         if (!shown.containsKey(key) || beyondNoise(rest, listed.get(key).size())) {
           List<Key> blank =
               peopled.get(key).stream().filter(each -> !shown.containsKey(each)).toList();
@@ -142,11 +161,27 @@ public record Patches(Grid grid, SourceNoise noise) {
               Math.max(
                   total(blank, present),
                   present.getOrDefault(key, 0.0) - total(listed.get(key), present));
-          blank.forEach(each -> all.put(each, Math.min(most, rest * present.get(each) / people)));
+          blank.forEach(
+              each ->
+                  all.put(
+                      each, refine(layer, each, rest * present.getOrDefault(each, 0.0) / people)));
         }
       }
     }
     return all;
+  }
+
+  /**
+   * The larger a guess is beside the noise, the more does the patch's own faint count correct it.
+   */
+  private double refine(Layer layer, Key key, double guess) {
+    double sd = noise.patchSd();
+    double capped = Math.min(guess, noise.floor() + sd);
+    if (layer.faint() == null || capped <= 0) {
+      return Math.max(0, capped);
+    }
+    double trust = capped * capped / (capped * capped + sd * sd);
+    return Math.max(0, capped + trust * (layer.faint().applyAsDouble(key) - capped));
   }
 
   /** The phones that the footprint has within a patch, as a sum of so many noisy counts. */

@@ -32,11 +32,11 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
   static Shares take(Subject subject, Patches patches, Map<Key, Double> all) {
     EpochFacts facts = subject.facts();
     Map<Key, Double> exact = patches.sum(subject.count().census());
-    Map<Key, Double> own = patches.shown(Kind.PHONES, subject.number(), exact);
+    Map<Key, Double> own = patches.hold(Kind.PHONES, subject.number(), exact).shown();
     Map<Key, Double> beside = new HashMap<>();
     own.keySet()
         .forEach(key -> beside.put(key, all.getOrDefault(key, 0.0) - exact.getOrDefault(key, 0.0)));
-    Map<Key, Double> others = patches.shown(Kind.OTHERS, subject.number(), beside);
+    Map<Key, Double> others = patches.hold(Kind.OTHERS, subject.number(), beside).shown();
     double scale = (double) Shedding.ALL / Math.max(1, facts.admitted());
     // A patch that is cut off here is still in its parent's count.
     List<Share> largest =
@@ -72,8 +72,9 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
     Map<Key, Double> counts = new HashMap<>();
     for (Share share : patches) {
       Key key = new Key(share.level, share.id);
-      counts.merge(
-          same ? key : now.moved(key, then), (double) number.applyAsLong(share), Double::sum);
+      (same ? Map.of(key, 1.0) : now.moved(key, then))
+          .forEach(
+              (each, part) -> counts.merge(each, part * number.applyAsLong(share), Double::sum));
     }
     return counts;
   }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import throng.client.wire.Account;
 import throng.model.Completeness;
 import throng.model.Completeness.State;
@@ -27,6 +27,9 @@ public final class Shortfall {
 
   private static final Set<Key> EVERYWHERE = Set.of(Patches.WHOLE);
 
+  /** Two such deviations are the 0.02 by which a coverage may be off. */
+  private static final double MOST_SD = 0.01;
+
   private final EpochFacts facts;
   private final Patches patches;
   private final SourceMemory memory;
@@ -36,11 +39,11 @@ public final class Shortfall {
 
   final List<Loss> losses = new ArrayList<>();
 
-  /** About how many phones the complete sources refuse the reports of. */
-  final Map<Key, Double> refused;
+  /** About how many phones have their reports refused, and are in no source's loss. */
+  final Layer refused;
 
   /** The counted phones that have no position, by where they roughly are. */
-  final Map<Key, Double> unplaced;
+  final Layer unplaced;
 
   /** Those that are not even roughly anywhere. */
   final long nowhere;
@@ -55,12 +58,21 @@ public final class Shortfall {
     double phones = all.stream().mapToLong(each -> each.state().phones()).sum();
     Map<Key, Double> refusing = new HashMap<>();
     for (Judged each : all) {
-      if (Boolean.FALSE.equals(each.state().complete())) {
-        addIncomplete(each, phones - each.state().phones());
-      } else {
-        refusedPhones(each.subject(), key -> true)
-            .forEach((key, some) -> refusing.merge(key, some, Double::sum));
-      }
+      // Its loss is of the phones that it had. It may also refuse those of a town that is new to
+      // it.
+      Set<Key> lossy =
+          Boolean.FALSE.equals(each.state().complete())
+              ? addIncomplete(each, phones - each.state().phones())
+              : Set.of();
+      addRefused(each.subject(), lossy, refusing);
+    }
+    Set<Integer> known =
+        all.stream().map(each -> each.subject().number()).collect(Collectors.toSet());
+    boolean undeclaredRows =
+        facts.counts().stream()
+            .anyMatch(each -> !each.runs().isEmpty() && !known.contains(each.source()));
+    if (undeclaredRows || reachedSd() > MOST_SD) {
+      served.add(new Served(EVERYWHERE, State.UNKNOWN));
     }
     if (all.stream().allMatch(each -> each.state().fails(SourceRule.UNDECLARED))) {
       served.add(new Served(EVERYWHERE, State.UNDECLARED));
@@ -72,12 +84,12 @@ public final class Shortfall {
     if (facts.shed()) {
       served.add(new Served(EVERYWHERE, State.SHORT));
     }
-    refused = patches.shown(Kind.REFUSED, ALL_SOURCES, refusing);
+    refused = patches.hold(Kind.REFUSED, ALL_SOURCES, refusing);
     TileCounts rough = TileCounts.sum(facts.counts().stream().map(SourceCount::unplaced).toList());
     long noTile = rough.in(TileCounts.NO_TILE);
     Map<Key, Double> sums = patches.sum(rough);
     sums.merge(Patches.WHOLE, (double) -noTile, Double::sum);
-    unplaced = patches.shown(Kind.UNPLACED, ALL_SOURCES, sums);
+    unplaced = patches.hold(Kind.UNPLACED, ALL_SOURCES, sums);
     nowhere = patches.noise().shown(Kind.UNPLACED, ALL_SOURCES, noTile);
   }
 
@@ -89,7 +101,7 @@ public final class Shortfall {
   /** Whether it is the same everywhere, so that stating it takes no work. */
   public boolean uniform() {
     return everywhere() == State.UNKNOWN
-        || (losses.stream().allMatch(each -> each.missing().isEmpty())
+        || (losses.stream().allMatch(Loss::isEmpty)
             && refused.isEmpty()
             && unplaced.isEmpty()
             && nowhere == 0
@@ -130,19 +142,22 @@ public final class Shortfall {
     return (int) Math.round(Completeness.WHOLE * Math.min(1, phones / Math.max(1, admitted)));
   }
 
-  private void addIncomplete(Judged source, double others) {
+  /** The deviation of the coverage that {@link #reached} gives, for being from a sample. */
+  private double reachedSd() {
+    double sampled = (double) facts.leastAdmitted() / Math.max(1, facts.admitted());
+    long sample = facts.counts().stream().mapToLong(SourceCount::neverShed).sum();
+    double coverage =
+        (double) facts.admitted() * reached() / Completeness.WHOLE / Completeness.WHOLE;
+    return coverage * Math.sqrt((1 - sampled) / Math.max(1, sample));
+  }
+
+  /** Gives the ground that the source serves. */
+  private Set<Key> addIncomplete(Judged source, double others) {
     Optional<Loss> loss = Loss.of(source.subject(), source.state(), patches, others);
     loss.ifPresent(losses::add);
-    State state = loss.isPresent() ? State.SHORT : State.UNKNOWN;
     Set<Key> ground = footprint(source);
-    served.add(new Served(ground, state));
-    // Its loss is of the phones that it had. It may also refuse those of a town that is new to it.
-    Map<Key, Double> elsewhere =
-        refusedPhones(source.subject(), key -> !patches.within(key, ground));
-    served.add(
-        new Served(
-            patches.footprint(patches.shown(Kind.REFUSED, source.subject().number(), elsewhere)),
-            source.state().fails(SourceRule.REFUSED) ? State.UNKNOWN : state));
+    served.add(new Served(ground, loss.isPresent() ? State.SHORT : State.UNKNOWN));
+    return ground;
   }
 
   private Set<Key> footprint(Judged source) {
@@ -171,20 +186,19 @@ public final class Shortfall {
     return Sets.union(
         ground,
         patches.footprint(
-            patches.shown(Kind.STRAYED, source.subject().number(), patches.sum(strayed))));
+            patches.hold(Kind.STRAYED, source.subject().number(), patches.sum(strayed)).shown()));
   }
 
   /** Turns rows into phones by the source's own ratio of the two. The sums are exact. */
-  private Map<Key, Double> refusedPhones(Subject subject, Predicate<Key> inTile) {
+  private void addRefused(Subject subject, Set<Key> except, Map<Key, Double> sums) {
     List<Refusals> parts = List.copyOf(subject.declared().refusals());
     double sent = parts.stream().mapToDouble(each -> each.received() - each.refused()).sum();
     long counted = subject.count().phones();
     double perRow = counted > 0 && sent > 0 ? counted / sent : 1.0 / facts.carryEpochs();
-    Map<Key, Double> sums = new HashMap<>();
     for (Refusals part : parts) {
       for (Account.Tile rows : part.tiles()) {
         int tile = patches.grid().nearestTileTo(rows.longitude(), rows.latitude());
-        if (inTile.test(Patches.tile(tile))) {
+        if (!patches.within(Patches.tile(tile), except)) {
           patches.add(
               sums,
               tile,
@@ -192,6 +206,5 @@ public final class Shortfall {
         }
       }
     }
-    return sums;
   }
 }

@@ -70,15 +70,20 @@ final class SourceJudge {
   private LostRows judgeLostRows() {
     Declarations declared = subject.declared();
     long missed = declared.lost(count);
-    LostRows lately = before.lost().plus(facts, declared.due(), missed);
-    double share = subject.beyondSlack(Kind.LOST, missed, declared.due());
+    LostRows lately = before.lost().plus(facts, declared.due(), missed, declared.sentAgain());
+    if (subject.beyondSlack(Kind.LOST, missed, declared.due()) > 0) {
+      lately = lately.lastingThrough(facts.heldThrough());
+    }
+    long phones = Math.max(before.phones(), count.phones());
+    if (lately.through() >= facts.epoch() && lately.share() > Subject.SLACK) {
+      findings.interrupt(
+          new Interruption(whole(SourceRule.LOST, lately.share()), facts.epoch(), phones, 0));
+    }
     // A request that never reached this side declares nothing here either.
-    boolean requestsInDoubt =
-        facts.tally() == Tally.IN_DOUBT && before.parts().stream().anyMatch(Part::requests);
-    if ((share > 0 && lately.share() > Subject.SLACK) || declared.turnedAway() || requestsInDoubt) {
-      Failure cause = whole(SourceRule.LOST, share > 0 ? share : Double.NaN);
-      long phones = Math.max(before.phones(), count.phones());
-      findings.interrupt(new Interruption(cause, facts.heldThrough(), phones, 0));
+    if (declared.turnedAway()
+        || (facts.tally() == Tally.IN_DOUBT && before.parts().stream().anyMatch(Part::requests))) {
+      findings.interrupt(
+          new Interruption(whole(SourceRule.LOST, Double.NaN), facts.heldThrough(), phones, 0));
     }
     return lately;
   }
@@ -137,7 +142,7 @@ final class SourceJudge {
     Interruption now = findings.interruption();
     if (now == null && earlier != null && earlier.through() >= facts.epoch()) {
       now = earlier;
-    } else if (now != null) {
+    } else if (now != null && earlier != null && !earlier.endedBefore(facts.epoch())) {
       now = now.and(earlier);
     }
     if (now == null) {
@@ -176,8 +181,11 @@ final class SourceJudge {
     if (!facts.gap() && !findings.faulty() && interruption == null && !before.troubled()) {
       all = all.plus(facts, count.phones(), count.absentEpochs());
     }
-    if (subject.over(Kind.OUT, all.out(), MOST_NOT_STANDING, all.phones())) {
-      findings.fail(whole(SourceRule.CARRY_TOO_SHORT, all.out() / all.phones()));
+    // The long mean finds phones that are seldom heard, and the short one a sudden change.
+    for (Absences some : List.of(all, all.newest())) {
+      if (subject.over(Kind.OUT, some.out(), MOST_NOT_STANDING, some.phones())) {
+        findings.fail(whole(SourceRule.CARRY_TOO_SHORT, some.out() / some.phones()));
+      }
     }
     return all;
   }

@@ -36,7 +36,6 @@ public final class SourceNoise {
     NEWCOMERS,
     LATE,
     OUT,
-    MOVED,
     FEWER
   }
 
@@ -54,7 +53,11 @@ public final class SourceNoise {
 
   /** A count less its holdback, with the holdback's mean put back; 0 if too few are left. */
   long shown(Kind kind, int source, double count) {
-    return shown(count, counts, source, kind.ordinal());
+    if (count < k) {
+      return 0;
+    }
+    long left = Math.round(count) - counts.draw(source, kind.ordinal());
+    return left < k ? 0 : left + Math.round(counts.spec().mean());
   }
 
   /** Whether a count is over a share of a total. The holdback never hides over half. */
@@ -62,10 +65,15 @@ public final class SourceNoise {
     return (double) shown(kind, source, count) > share * total || count > total / 2;
   }
 
-  /** As {@link #shown}, for a patch. {@code ground} names it in any service area. */
-  long shownIn(Kind kind, int source, Patches.Level level, long ground, double count) {
+  /** A patch's count with its noise. {@code ground} names the patch in any service area. */
+  double noisyIn(Kind kind, int source, Patches.Level level, long ground, double count) {
     int part = kind.ordinal() * Patches.Level.values().length + level.ordinal();
-    return shown(count, patches, ground + STRIDE * source, part);
+    return Math.round(count + patches.spec().mean()) - patches.draw(ground + STRIDE * source, part);
+  }
+
+  /** Whether a patch's count shows, as {@link #shown} has it. */
+  boolean shows(double count, double noisy) {
+    return count >= k && noisy >= floor();
   }
 
   /** The deviation of a patch's count. */
@@ -76,13 +84,5 @@ public final class SourceNoise {
   /** About the least count that is shown. */
   double floor() {
     return k + patches.spec().mean();
-  }
-
-  private long shown(double count, SmoothNoise noise, long key, int part) {
-    if (count < k) {
-      return 0;
-    }
-    long left = Math.round(count) - noise.draw(key, part);
-    return left < k ? 0 : left + Math.round(noise.spec().mean());
   }
 }

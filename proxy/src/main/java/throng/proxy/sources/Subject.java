@@ -1,6 +1,5 @@
 package throng.proxy.sources;
 
-import java.util.Map;
 import throng.client.wire.Shedding;
 import throng.model.Source;
 import throng.proxy.sources.SourceNoise.Kind;
@@ -32,8 +31,8 @@ record Subject(
   }
 
   /** Where its phones were that have run out, as held back. */
-  Map<Patches.Key, Double> absent(Patches patches) {
-    return patches.shown(Kind.ABSENT, number(), patches.sum(count.absent()));
+  Layer absent(Patches patches) {
+    return patches.hold(Kind.ABSENT, number(), patches.sum(count.absent()));
   }
 
   boolean over(Kind kind, double some, double share, double total) {

@@ -15,8 +15,9 @@ import java.util.function.ToLongFunction;
  * @param newcomers those of the reporting that had no standing report
  * @param lateEpochs the earlier epochs that newcomers would have counted in, had they been on time
  * @param ranOut the phones that the table before counted, and whose reports no longer stand
+ * @param moved those that it has passed to other sources, less those that it has taken from them
  * @param absentEpochs for how many epochs the phones that have come back were out, by a sample
- * @param census where the counted phones are, if the sealer asked for that
+ * @param census where the counted phones are, at least roughly, if the sealer asked for that
  * @param absent where phones were that have run out, just now or while the source had a fault
  * @param unplaced roughly where the counted phones are that have no position
  */
@@ -29,6 +30,7 @@ public record SourceCount(
     long newcomers,
     long lateEpochs,
     long ranOut,
+    long moved,
     long absentEpochs,
     TileCounts census,
     TileCounts absent,
@@ -53,6 +55,7 @@ public record SourceCount(
         sum(some, SourceCount::newcomers),
         sum(some, SourceCount::lateEpochs),
         sum(some, SourceCount::ranOut),
+        sum(some, SourceCount::moved),
         sum(some, SourceCount::absentEpochs),
         TileCounts.sum(some.stream().map(SourceCount::census).toList()),
         TileCounts.sum(some.stream().map(SourceCount::absent).toList()),

@@ -141,7 +141,7 @@ class BadRowsTest extends TwoTowns {
     more.spoiledPercent = 101;
     run(45_000);
     unseen = epochsSinceFault();
-    assertThat(since(east)).noneMatch(Reading::whole);
+    assertThat(since(east)).noneMatch(each -> each.whole() && each.counted() < 1);
     run(60_000);
 
     assertThat(now(east).said()).isEqualTo(Coverage.incomplete(Double.NaN));

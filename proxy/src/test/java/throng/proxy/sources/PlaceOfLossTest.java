@@ -165,7 +165,8 @@ class PlaceOfLossTest extends TwoTowns {
 
     assertThat(released())
         .flatMap(each -> each.totals().completeness().orElseThrow().tiles())
-        .allMatch(tile -> tile.present() + tile.missing() >= PHONES / 2);
+        .as("only the west's tile")
+        .allMatch(tile -> tile.id() == 0);
   }
 
   @Test

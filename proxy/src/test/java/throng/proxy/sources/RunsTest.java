@@ -182,10 +182,10 @@ class RunsTest extends TwoTowns {
     east.lagMillis = lagMillis;
     run(lagMillis > HOUR_MILLIS ? 1_400_000 : 80_000);
     assertThat(now(east).said().share()).isZero();
+    assertShortAndNumbered();
     east.lagMillis = 0;
     run(60_000);
 
-    assertShortAndNumbered();
     assertWholeNow();
   }
 
@@ -251,7 +251,6 @@ class RunsTest extends TwoTowns {
       if (run == 12) {
         assertThat(sinceEverywhere()).hasSizeGreaterThan(5).allMatch(Reading::whole);
         east.lagMillis = HOUR_MILLIS;
-        east.churn = 0;
       }
       before = run == 6 ? released().size() : before;
       east.feed = runOf("east");

@@ -29,6 +29,8 @@ final class Scenario {
   /** By epoch and longitude. Towns at one longitude have the same phones. */
   private final Table<Long, Double, BitSet> due = HashBasedTable.create();
 
+  private long lastTurn = Long.MAX_VALUE;
+
   /**
    * What an epoch says of an area, and what is so.
    *
@@ -62,7 +64,13 @@ final class Scenario {
 
   void run(long millis) {
     for (long left = millis; left > 0; left -= Town.STEP_MILLIS) {
-      towns.forEach(this::step);
+      // Connecting a feed takes a little time too, in which no phone may miss its turn.
+      long turn = cluster.world.nowMillis() / Town.STEP_MILLIS;
+      for (long next = Math.min(lastTurn, turn - 1) + 1; next <= turn; next++) {
+        long now = next * Town.STEP_MILLIS;
+        towns.forEach(town -> step(town, now));
+      }
+      lastTurn = turn;
       cluster.world.runFor(Town.STEP_MILLIS);
     }
   }
@@ -105,8 +113,7 @@ final class Scenario {
         .coverage(manifest.totals().completeness().orElseThrow(), rules.holdback());
   }
 
-  private void step(Town town) {
-    long now = cluster.world.nowMillis();
+  private void step(Town town, long now) {
     BitSet reporting = new BitSet();
     town.step(now, reporting::set).forEach(report -> cluster.send(town.feed, report));
     Epochs epochs = cluster.parameters.epochs();

@@ -158,7 +158,7 @@ class SilencesTest extends TwoTowns {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 13000, 40000", "true, 20000, 21000", "true, 7000, 30000"})
+  @CsvSource({"false, 13000, 40000", "true, 20000, 21000", "true, 7000, 45000"})
   void aFeedThatSendsInBatchesShowsItsSilenceToo(boolean polled, int batchMillis, int millis) {
     build(cluster.feed("east"));
     east.polled = polled;

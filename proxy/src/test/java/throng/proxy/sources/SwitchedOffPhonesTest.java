@@ -91,7 +91,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
     Origin origin = FeedSource.named("east").origin("other");
     Progress told =
         new Progress(
-            origin.feed(1), 1, epoch + 1, false, origin, List.of(new Due(epoch, 3)), List.of());
+            origin.feed(1), 1, epoch + 1, false, origin, List.of(new Due(epoch, 3, 0)), List.of());
     cluster.world.await(
         network.call(cluster.proxies.get(0).node(), FeedProtocol.PROGRESS, told, 5000));
     run(60_000);

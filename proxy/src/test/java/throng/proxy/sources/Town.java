@@ -62,7 +62,7 @@ final class Town {
     int turns = (int) (periodMillis / STEP_MILLIS);
     int first = (int) (churn * (now - World.START_MILLIS) / 10_000);
     for (int phone = first; phone < first + phones; phone++) {
-      if ((polled ? 0 : phone % turns) == now / STEP_MILLIS % turns) {
+      if ((polled ? 0 : phone * 17 % turns) == now / STEP_MILLIS % turns) {
         reporting.accept(phone);
         Report report =
             new Report(longitude + "p" + phone, now - lagMillis, LATITUDE, longitude, 0, 0);

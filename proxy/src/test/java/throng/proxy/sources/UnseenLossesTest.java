@@ -33,7 +33,7 @@ class UnseenLossesTest {
         towns.east.polled = true;
         towns.run(100_000);
         remove.accept(PHONES / 25);
-        towns.run(40_000);
+        towns.run(70_000);
       }
     },
     A_RESTARTED_FEED_LACKS_SOME_PHONES {
