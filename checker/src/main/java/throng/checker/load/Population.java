@@ -37,6 +37,7 @@ public final class Population {
   /** Of the first so many phones, one in three is in each crowd. */
   private static final int CROWDED_PHONES = 90_000;
 
+  private static final long LARGE_PRIME = 2_654_435_761L;
   private static final double CROWDING = 16;
   private static final double WEST_DEGREES = 0.33;
 
@@ -145,7 +146,7 @@ public final class Population {
   public boolean isDue(int phone, long millis) {
     return isRegular(phone)
         && !isSwitchedOff(phone, millis)
-        && (!isRough(phone, epochs.at(millis)) || city.isOn(phone, millis));
+        && (!isRough(phone, epochs.at(millis)) || city.isOn(simulated(phone), millis));
   }
 
   List<Integer> crowdedDistricts() {
@@ -161,9 +162,9 @@ public final class Population {
   Reading reading(int phone, long tick) {
     Fix fix = new Fix();
     if (isRough(phone, tick)) {
-      city.report(phone, tick, fix);
+      city.report(simulated(phone), tick, fix);
     } else {
-      city.simulation().report(phone, epochs, tick, fix);
+      city.simulation().report(simulated(phone), epochs, tick, fix);
     }
     Reading read = read(fix);
     if (phone >= CROWDED_PHONES || phone % 3 == 0) {
@@ -193,8 +194,16 @@ public final class Population {
 
   private long arrivalMillis(int phone, long tick) {
     return isRough(phone, tick)
-        ? city.arrivalMillis(phone, tick)
-        : city.simulation().dueMillis(phone, epochs, tick);
+        ? city.arrivalMillis(simulated(phone), tick)
+        : city.simulation().dueMillis(simulated(phone), epochs, tick);
+  }
+
+  /**
+   * The simulation's timers fire in the order of its phones. Shuffling them makes each part send
+   * all through an epoch, so that any pause is an unusual one.
+   */
+  private int simulated(int phone) {
+    return (int) (phone * LARGE_PRIME % phones);
   }
 
   private boolean isRough(int phone, long tick) {
