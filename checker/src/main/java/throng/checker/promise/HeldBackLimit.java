@@ -15,11 +15,20 @@ final class HeldBackLimit {
   private final double mean;
   private final double noise;
 
-  HeldBackLimit(Parameters parameters) {
+  private HeldBackLimit(Parameters parameters, double widening) {
     HoldbackSpec holdback = HoldbackSpec.STILL.scaled(parameters.initialRules().holdback());
     k = parameters.k();
     mean = holdback.mean();
-    noise = DEVIATIONS * holdback.sd();
+    noise = DEVIATIONS * widening * holdback.sd();
+  }
+
+  static HeldBackLimit ofSource(Parameters parameters) {
+    return new HeldBackLimit(parameters, 1);
+  }
+
+  /** A phone is in three patches, so each has three times the variance. */
+  static HeldBackLimit ofPatch(Parameters parameters) {
+    return new HeldBackLimit(parameters, Math.sqrt(3));
   }
 
   boolean surelyOver(double number, double share, double total) {
@@ -32,6 +41,6 @@ final class HeldBackLimit {
 
   /** Whether a number may be anything but 0 once it is held back. */
   boolean mayShow(double number) {
-    return number + noise - mean >= k;
+    return number - Math.max(0, mean - noise) >= k;
   }
 }

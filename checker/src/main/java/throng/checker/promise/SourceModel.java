@@ -71,7 +71,7 @@ final class SourceModel {
     this.last = last;
     epochs = parameters.epochs();
     carry = CarryModel.carryEpochs(parameters);
-    limit = new HeldBackLimit(parameters);
+    limit = HeldBackLimit.ofSource(parameters);
     first = parts.stream().mapToLong(Deliveries::firstEpoch).min().orElseThrow();
     for (Deliveries part : parts) {
       fail(first, part.firstEpoch() + carry - 1, "settling");

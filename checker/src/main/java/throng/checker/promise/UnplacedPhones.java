@@ -22,7 +22,7 @@ final class UnplacedPhones {
   UnplacedPhones(
       Parameters parameters, Collection<Deliveries> feeds, Map<Long, EpochPhones> phones) {
     carry = CarryModel.carryEpochs(parameters);
-    limit = new HeldBackLimit(parameters);
+    limit = HeldBackLimit.ofPatch(parameters);
     phones.forEach(
         (epoch, rows) ->
             most.put(
