@@ -218,7 +218,9 @@ public final class PartnerLoad {
     JsonNode last = intervals.path(intervals.size() - 1);
     for (JsonNode cell : last.path("cellPopulationDensityData")) {
       if (cells.size() < MAX_REMEMBERED) {
-        cells.add(CellCheck.asQuestion(last, cell));
+        AnswerWindow window =
+            CellCheck.counted(last, newest.getOrDefault(exchange.gateway(), Epochs.NONE), epochs);
+        cells.add(CellCheck.asQuestion(window, cell, epochs));
       }
     }
   }

@@ -3,17 +3,23 @@ package throng.checker.promise;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Route;
+import throng.checker.scan.AnswerWindow;
 import throng.checker.scan.CellCheck;
 import throng.checker.scan.StoredObjects;
+import throng.model.Epochs;
 import throng.model.Json;
 
 /**
@@ -29,11 +35,15 @@ public final class RouteCheck {
 
   private final CellCheck cells;
   private final int k;
+  private final Epochs epochs;
   private final Findings findings;
   private final Map<JsonNode, JsonNode> closedCounts = new HashMap<>();
 
-  public RouteCheck(StoredObjects history, Findings findings) {
+  /** By gateway, the answers about its newest epoch. */
+  private final ListMultimap<String, Exchange> probes = ArrayListMultimap.create();
 
+  public RouteCheck(StoredObjects history, Findings findings) {
+    epochs = history.parameters().epochs();
     this.findings = findings;
     cells = new CellCheck(history);
     k = history.parameters().k();
@@ -43,6 +53,9 @@ public final class RouteCheck {
     exchanges.stream()
         .filter(exchange -> exchange.counted() && exchange.closed())
         .forEach(exchange -> closedCounts.put(exchange.question(), exchange.answer()));
+    exchanges.stream()
+        .filter(exchange -> exchange.counted() && !exchange.question().has("from"))
+        .forEach(exchange -> probes.put(exchange.gateway(), exchange));
     exchanges.parallelStream()
         .filter(exchange -> exchange.succeeded() && exchange.route() != Route.COUNT)
         .forEach(this::check);
@@ -67,13 +80,31 @@ public final class RouteCheck {
       return cells.ofHeatMap(answer);
     }
     if (exchange.route() == Route.DENSITY) {
-      return cells.ofDensity(answer, closedCounts::get);
+      return ofDensity(exchange);
     }
     JsonNode count = closedCounts.get(exchange.question());
     if (count == null) {
       return List.of("no gateway gave the count that it restates");
     }
     return exchange.route() == Route.CSV ? ofCsv(answer.asText(), count) : ofDevices(answer, count);
+  }
+
+  /** The answer does not say when "now" was, so the probes before and after it must. */
+  private List<String> ofDensity(Exchange exchange) {
+    long earliest = epochs.at(AnswerWindow.millis(exchange.question().path("to"))) - 1;
+    long latest = epochs.at(exchange.answeredMillis()) - 1;
+    for (Exchange probe : probes.get(exchange.gateway())) {
+      long newest = AnswerWindow.of(probe.answer(), epochs).newest();
+      if (probe.answeredMillis() < exchange.askedMillis()) {
+        earliest = Math.max(earliest, newest);
+      } else if (probe.askedMillis() > exchange.answeredMillis()) {
+        latest = Math.min(latest, newest);
+      }
+    }
+    return LongStream.rangeClosed(Math.min(earliest, latest), Math.max(earliest, latest))
+        .mapToObj(newest -> cells.ofDensity(exchange.answer(), newest, closedCounts::get))
+        .min(Comparator.comparingInt(List::size))
+        .orElseThrow();
   }
 
   private static List<String> ofCsv(String csv, JsonNode count) {

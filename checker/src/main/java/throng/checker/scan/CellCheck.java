@@ -85,26 +85,31 @@ public final class CellCheck {
   /**
    * What is wrong with a past period's density, a line each.
    *
+   * @param newest the gateway's newest epoch, up to which the present hour is counted
    * @param counts gives the answer to a question about the same cell and interval, if there is one
    */
-  public List<String> ofDensity(JsonNode answer, Function<JsonNode, @Nullable JsonNode> counts) {
+  public List<String> ofDensity(
+      JsonNode answer, long newest, Function<JsonNode, @Nullable JsonNode> counts) {
     List<String> differences = new ArrayList<>();
     for (JsonNode interval : answer.required("timedPopulationDensityData")) {
-      long first = epochs.at(AnswerWindow.millis(interval.path("startTime")));
-      long last = epochs.at(AnswerWindow.millis(interval.path("endTime")) - 1);
+      AnswerWindow window = counted(interval, newest, epochs);
       for (JsonNode cell : interval.required("cellPopulationDensityData")) {
-        checkDensity(
-            cell,
-            new AnswerWindow(first, last, last),
-            counts.apply(asQuestion(interval, cell)),
-            differences);
+        checkDensity(cell, window, counts.apply(asQuestion(window, cell, epochs)), differences);
       }
     }
     return differences;
   }
 
+  /** The epochs that a density's interval stands for. */
+  public static AnswerWindow counted(JsonNode interval, long newest, Epochs epochs) {
+    long first = epochs.at(AnswerWindow.millis(interval.path("startTime")));
+    long end = epochs.at(AnswerWindow.millis(interval.path("endTime")));
+    long last = Math.max(first, Math.min(newest, end - 1));
+    return new AnswerWindow(first, last, last);
+  }
+
   /** The count that a density restates for one cell and interval. */
-  public static JsonNode asQuestion(JsonNode interval, JsonNode cell) {
+  public static JsonNode asQuestion(AnswerWindow window, JsonNode cell, Epochs epochs) {
     Geometry box = new GeometryFactory().toGeometry(geohash(cell.path("geohash").asText()));
     List<List<Double>> ring = Stream.of(box.getCoordinates()).map(c -> List.of(c.x, c.y)).toList();
     return Json.MAPPER.valueToTree(
@@ -112,9 +117,9 @@ public final class CellCheck {
             "area",
             Map.of("type", "Polygon", "coordinates", List.of(ring)),
             "from",
-            interval.path("startTime"),
+            epochs.start(window.first()).toString(),
             "to",
-            interval.path("endTime")));
+            epochs.start(window.last() + 1).toString()));
   }
 
   /**
