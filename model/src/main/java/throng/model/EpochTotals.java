@@ -114,10 +114,23 @@ public sealed interface EpochTotals {
         int restWeight,
         int releasingTiles,
         Completeness completeness) {
+      return of(
+          rules,
+          secretVersion,
+          restWeight,
+          releasingTiles,
+          ManifestParts.NONE.with(ManifestPart.COMPLETENESS, completeness));
+    }
+
+    /** From version 5, all that is left of the earlier kind of coverage is the admitted share. */
+    public static V2 of(
+        Rules rules, int secretVersion, int restWeight, int releasingTiles, ManifestParts parts) {
       EpochCoverage admitted =
-          new EpochCoverage(completeness.admitted(), EpochCoverage.WHOLE, List.of());
-      return new V2(rules, secretVersion, restWeight, releasingTiles, admitted)
-          .with(ManifestPart.COMPLETENESS, completeness);
+          parts
+              .get(ManifestPart.COMPLETENESS)
+              .map(stated -> new EpochCoverage(stated.admitted(), EpochCoverage.WHOLE, List.of()))
+              .orElse(EpochCoverage.UNKNOWN);
+      return new V2(rules, secretVersion, restWeight, releasingTiles, admitted, parts);
     }
 
     public <T> V2 with(ManifestPart<T> part, T value) {
@@ -127,7 +140,7 @@ public sealed interface EpochTotals {
 
     /** The totals of an epoch that no report reached. */
     public static V2 ofGap(Rules rules) {
-      return new V2(rules, 0, 0, 0, new EpochCoverage(EpochCoverage.WHOLE, 0, List.of()));
+      return of(rules, 0, 0, 0, ManifestParts.NONE);
     }
 
     @Override

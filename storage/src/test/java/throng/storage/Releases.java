@@ -16,8 +16,8 @@ import throng.index.geometry.ReferenceFrames;
 import throng.index.geometry.Share;
 import throng.model.Block;
 import throng.model.CloakedObjects;
+import throng.model.Completeness;
 import throng.model.Digest;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
@@ -52,7 +52,7 @@ public final class Releases {
   private final PrivateKey key;
   private final NavigableMap<Long, Release> all = new TreeMap<>();
   private long expiredBefore = Epochs.NONE;
-  private EpochCoverage coverage = EpochCoverage.FULL;
+  private Completeness coverage = Completeness.COMPLETE;
 
   Releases(ReferenceFrames frames, RandomGenerator random, PrivateKey key) {
     this.frames = frames;
@@ -79,7 +79,7 @@ public final class Releases {
   }
 
   /** Has later releases state this coverage. */
-  public void setCoverage(EpochCoverage stated) {
+  public void setCoverage(Completeness stated) {
     coverage = stated;
   }
 
@@ -115,7 +115,7 @@ public final class Releases {
                 epoch,
                 parent,
                 digests,
-                new EpochTotals.V2(frame.rules(), 0, rest, OBJECTS, coverage),
+                EpochTotals.V2.of(frame.rules(), 0, rest, OBJECTS, coverage),
                 expiredBefore);
     return new Release(manifest, blocks, places, encoded);
   }

@@ -265,9 +265,6 @@ public final class TrafficCheck implements Consumer<Message> {
     if (!(read.totals() instanceof EpochTotals.V2 totals)) {
       throw new IllegalArgumentException("a manifest of version 1");
     }
-    if (!totals.coverage().districts().isEmpty()) {
-      throw new IllegalArgumentException("a coverage of the kind before version 5");
-    }
     return Manifest.of(read.epoch(), read.parent(), read.blocks(), totals, read.expiredBefore())
         .encode();
   }
