@@ -19,7 +19,7 @@ public record AnswerWindow(long first, long last, long newest) {
         answer.hasNonNull("as_of") ? epochs.at(millis(answer.path("as_of"))) : last);
   }
 
-  static long millis(JsonNode time) {
+  public static long millis(JsonNode time) {
     return Instant.parse(time.asText()).toEpochMilli();
   }
 
