@@ -393,7 +393,9 @@ public final class Feed implements AutoCloseable {
                 units(lat),
                 units(lon),
                 moving ? (int) (speed * 100 + 0.5) : 0,
-                moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0);
+                moving
+                    ? Math.floorMod(Math.round(heading * 100), 36_000)
+                    : Report.headingOfStill(speed));
     if (refusal != null) {
       boolean inside = serves(lat, lon, epoch);
       if (inside) {

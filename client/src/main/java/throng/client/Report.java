@@ -1,5 +1,8 @@
 package throng.client;
 
+import throng.client.wire.Rows;
+import throng.model.Motions;
+
 /**
  * Where one phone was. If its speed or heading is unknown or impossible, it counts as still.
  *
@@ -38,6 +41,11 @@ public record Report(
   /** Whether a heading is no angle, but a code such as 511 for "not available". */
   public static boolean impossibleHeading(double heading) {
     return Math.abs(heading) > 360;
+  }
+
+  /** On the wire, for a report whose motion is not known. A phone at rest often has no heading. */
+  static int headingOfStill(double speed) {
+    return speed >= 0 && speed * 100 < Motions.STILL_BELOW_CM ? 0 : Rows.NO_VELOCITY;
   }
 
   static boolean knownMotion(double speed, double heading) {

@@ -19,7 +19,9 @@ public final class Holdback {
     PLACE_LADDER,
     COVERAGE_PRESENT,
     COVERAGE_MISSING,
-    COVERAGE_INNER
+    COVERAGE_INNER,
+    PLACE_NOTES,
+    VAGUE_PHONES
   }
 
   private final SecretKeySpec key;

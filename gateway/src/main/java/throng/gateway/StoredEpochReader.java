@@ -6,19 +6,12 @@ import static throng.gateway.question.Footprint.PAGE_EPOCHS;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import throng.gateway.answer.AnswerBuilder;
-import throng.gateway.answer.ProvedStays;
-import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
-import throng.gateway.question.Window;
-import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.PlaceHours;
 import throng.gateway.read.PlaceRun;
 import throng.gateway.read.StorageReaders;
 import throng.index.area.Area;
-import throng.model.Catalog;
-import throng.model.Epochs;
-import throng.model.Parameters;
 import throng.model.Place;
 import throng.protocol.ReadProtocol;
 import throng.protocol.ReplicaReader;
@@ -40,7 +33,7 @@ record StoredEpochReader(
     for (QuestionPlan.Part part : plan.parts()) {
       long end = Math.min(part.end(), plan.window().split());
       if (part.first() < end) {
-        read = read.thenCompose(done -> read(plan.window(), part, end));
+        read = read.thenCompose(done -> read(part, end));
       }
     }
     return read;
@@ -53,57 +46,15 @@ record StoredEpochReader(
         : worker.run(area::partitions);
   }
 
-  private CompletableFuture<Void> read(Window window, QuestionPlan.Part part, long end) {
+  private CompletableFuture<Void> read(QuestionPlan.Part part, long end) {
     Place place = part.place();
     if (place == null) {
       return inPages(part.first(), end, (from, to) -> readCells(part.area(), from, to));
     }
     PlaceHours hours = readers.places().open(place);
-    long start = firstNeeded(window, place, part.first());
-    ProvedStays proved = new ProvedStays(place, readers.follower().frames().epochs(), start);
-    return inPages(start, part.first(), (from, to) -> readEarlier(part.area(), proved, from, to))
-        .thenCompose(
-            done ->
-                inPages(
-                    part.first(),
-                    end,
-                    (from, to) -> readPlace(part.area(), hours, proved, from, to)))
+    return inPages(part.first(), end, (from, to) -> readPlace(part.area(), hours, from, to))
         .thenCompose(
             done -> worker.run(() -> builder.addVisitors(part.area(), hours, part.first(), end)));
-  }
-
-  /**
-   * A place's estimate rests on the {@code min_stay} before its window. A closed answer can't
-   * change, so it expires with that hour. Where the retention could never hold both, the window
-   * does without the hours before its own.
-   */
-  private long firstNeeded(Window window, Place place, long first) {
-    ManifestFollower follower = readers.follower();
-    Parameters parameters = follower.frames().parameters();
-    Epochs epochs = parameters.epochs();
-    Catalog catalog = follower.catalog();
-    long needed = ProvedStays.firstNeeded(place, epochs, catalog.rulesAt(parameters, first), first);
-    long ownHour = hourOf(window.first());
-    if (needed >= ownHour) {
-      return needed;
-    }
-    long retention = catalog.retentionAt(parameters, first) / epochs.lengthMillis();
-    if (window.split() - needed > retention) {
-      return ownHour;
-    }
-    long expiredBefore = follower.range().expiredBefore();
-    if (hourOf(needed) + follower.frames().epochsPerSpan() <= expiredBefore) {
-      throw Problem.of(
-          Problem.Kind.EXPIRED,
-          "from",
-          "data before %s has expired, and this place's min_stay needs it from %s"
-              .formatted(epochs.start(expiredBefore), epochs.start(needed)));
-    }
-    return needed;
-  }
-
-  private long hourOf(long epoch) {
-    return epoch - Math.floorMod(epoch, readers.follower().frames().epochsPerSpan());
   }
 
   private CompletableFuture<Void> inPages(
@@ -123,16 +74,7 @@ record StoredEpochReader(
         .thenCompose(spans -> worker.run(() -> spans.forEach(builder::add)));
   }
 
-  private CompletableFuture<Void> readEarlier(Area area, ProvedStays proved, long from, long to) {
-    return readers
-        .places()
-        .summaries(from, to)
-        .thenCompose(
-            earlier -> worker.run(() -> proved.see(readers.follower().frames(), area, earlier)));
-  }
-
-  private CompletableFuture<Void> readPlace(
-      Area area, PlaceHours hours, ProvedStays proved, long from, long to) {
+  private CompletableFuture<Void> readPlace(Area area, PlaceHours hours, long from, long to) {
     return readers
         .places()
         .read(hours, from, to, timeouts)
@@ -141,17 +83,15 @@ record StoredEpochReader(
             runs -> {
               CompletableFuture<Void> read = completedFuture(null);
               for (PlaceRun run : runs) {
-                read = read.thenCompose(done -> readRun(area, hours, proved, run));
+                read = read.thenCompose(done -> readRun(area, hours, run));
               }
               return read;
             });
   }
 
-  private CompletableFuture<Void> readRun(
-      Area area, PlaceHours hours, ProvedStays proved, PlaceRun run) {
+  private CompletableFuture<Void> readRun(Area area, PlaceHours hours, PlaceRun run) {
     return run.counted()
-        ? worker.run(
-            () -> builder.add(readers.follower().frames(), area, hours, proved, run.present()))
+        ? worker.run(() -> builder.add(readers.follower().frames(), area, hours, run.present()))
         : readCells(area, run.first(), run.end());
   }
 }

@@ -26,6 +26,7 @@ import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rest;
+import throng.model.VaguePhones;
 
 /** Areas whose objects leave something unsaid. Cells are about 100 m, and tiles 16 cells. */
 class AreaEstimateTest {
@@ -274,16 +275,26 @@ class AreaEstimateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "est-6: the range allows for walkers without velocities, but not for drivers",
-      withExceptions = AssertionError.class)
   void peopleWithoutVectorsMayBeDriving() {
+    assertHolds(visitorsWithoutVelocity(3000), 90_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "est-6: the phones with no velocity are stated for the whole service area alone",
+      withExceptions = AssertionError.class)
+  void soMayThoseOfASmallFeedThatHasATownToItself() {
+    assertHolds(visitorsWithoutVelocity(300_000), 90_000);
+  }
+
+  /** 3,000 have no velocity. At 12 m/s they renew the circle 30 times. */
+  private JsonNode visitorsWithoutVelocity(int allPhones) {
+    cluster.publisher.state(new VaguePhones(allPhones, 0, 3000));
     long cell = grid.region(tile, 0, 51);
     weights.put(CloakedObjects.key(cell, Motions.STILL), 3000);
     publish(0, 120);
 
-    // At 12 m/s they renew the circle 30 times.
-    assertHolds(ask(circle(cell, 300), 0, 120).get("people"), 90_000);
+    return ask(circle(cell, 300), 0, 120).get("people");
   }
 
   @Test
@@ -300,11 +311,13 @@ class AreaEstimateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "est-21: phones with no position are shared out by tiles, and not by people",
-      withExceptions = AssertionError.class)
-  void theValueHasThemToo() {
-    assertNear(ask(circle(cityWithCoarseFixes(), 300), 0, 1).get("people"), 12_000 * 4 / 3, 0.1);
+  void whereTheyAreStatedTheValueHasThemToo() {
+    cluster.publisher.state(new VaguePhones(20_600, 5000, 0));
+    long city = cityWithCoarseFixes();
+
+    assertNear(ask(circle(city, 300), 0, 1).get("people"), 12_000 * 4 / 3, 0.03);
+    assertNear(ask(circle(grid.regionAt(0, 24, 24), 4000), 0, 1).get("people"), 590 * 4 / 3, 0.03);
+    assertNear(ask(circle(city, 90_000), 0, 1).get("people"), 20_600, 0.01);
   }
 
   /** Gives the centre of a city of 20,000, of which 5,000 have no position. */

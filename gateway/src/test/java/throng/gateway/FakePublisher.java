@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import throng.model.BlockId;
@@ -37,6 +38,7 @@ import throng.model.Rest;
 import throng.model.Role;
 import throng.model.Rules;
 import throng.model.Signed;
+import throng.model.VaguePhones;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
@@ -63,6 +65,7 @@ public final class FakePublisher {
   private Grid grid;
   private final Network network;
   private final NavigableMap<Long, Release> releases = new TreeMap<>();
+  private UnaryOperator<EpochTotals.V2> stating = UnaryOperator.identity();
   private Catalog catalog;
   private long newest = Epochs.NONE;
   private Digest newestDigest = Digest.NONE;
@@ -231,6 +234,15 @@ public final class FakePublisher {
             catalog.changes()));
   }
 
+  /** From now on its manifests name the current estimator, and state these phones. */
+  void state(VaguePhones vague) {
+    stating =
+        totals ->
+            totals
+                .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR)
+                .with(ManifestPart.VAGUE_PHONES, vague);
+  }
+
   private void publish(Catalog next) {
     catalog = next;
     broadcast(PublishProtocol.CATALOG, catalog.encode());
@@ -252,7 +264,7 @@ public final class FakePublisher {
       totals =
           totals.with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch));
     }
-    return Manifest.of(epoch, head(), blocks, totals, expiredBefore);
+    return Manifest.of(epoch, head(), blocks, stating.apply(totals), expiredBefore);
   }
 
   private void announce(Manifest manifest) {

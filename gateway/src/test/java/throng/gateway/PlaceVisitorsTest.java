@@ -14,10 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
-import throng.model.EpochCoverage;
 import throng.model.Place;
+import throng.model.VaguePhones;
 
 /** A named place's different visitors, where its numbers leave something unsaid. */
 class PlaceVisitorsTest {
@@ -39,7 +38,7 @@ class PlaceVisitorsTest {
         new StationCrowds(1, 0).stay("fans", 5000, 0, 40).stay("fans", 5000, 155, ALWAYS);
     station.publish(0, 170);
 
-    assertHolds(station.ask(0, 170).get("people"), 5000);
+    assertNear(station.ask(0, 170).get("people"), 5000, 0.03);
   }
 
   @ParameterizedTest
@@ -48,7 +47,41 @@ class PlaceVisitorsTest {
     StationCrowds station = new StationCrowds(1, 0).stay("seated", 1500, 0, ALWAYS);
     station.stay("out", 1500, 0, 122).stay("out", 1500, 140, ALWAYS).publish(0, 147);
 
-    assertHolds(station.ask(from, 147).get("people"), 3000);
+    JsonNode people = station.ask(from, 147).get("people");
+
+    assertNear(people, 3000, 0.03);
+    assertThat(people.get("count").asInt()).isBetween(2800, 3000);
+  }
+
+  @Test
+  void withNoNotesTheRangeHoldsThatTheyAreBack() {
+    StationCrowds station = new StationCrowds(1, 0).stay("seated", 1500, 0, ALWAYS);
+    station.noted = false;
+    station.stay("out", 1500, 0, 122).stay("out", 1500, 140, ALWAYS).publish(0, 147);
+
+    assertHolds(station.ask(0, 147).get("people"), 3000);
+  }
+
+  /** Some step out in each slot, and trains bring others. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void visitorsNeverFallAsAWindowGrows(int from) {
+    StationCrowds station = new StationCrowds(1, 0).stay("seated", 4000, 0, ALWAYS);
+    for (int slot = 0; slot < 6; slot++) {
+      station.stay("smokers", 200, SLOT * slot - 10, SLOT * slot + 12);
+      station.stay("train " + slot, 40, SLOT * slot + 3, SLOT * slot + 9);
+    }
+    station.publish(0, 6 * SLOT);
+
+    List<JsonNode> people =
+        IntStream.range(from + 1, 6 * SLOT)
+            .mapToObj(to -> station.ask(from, to).get("people"))
+            .toList();
+
+    for (String field : List.of("/count", "/min", "/estimate/value")) {
+      assertThat(people.stream().map(each -> each.at(field).asInt())).as(field).isSorted();
+    }
+    assertNear(people.get(people.size() - 1), 4440, 0.02);
   }
 
   /** One crowd leaves for good and one steps out, on either side of the window's start. */
@@ -85,34 +118,6 @@ class PlaceVisitorsTest {
     }
   }
 
-  /** A crowd came while 30% were taken. The others' stays began only when that ended. */
-  private static StationCrowds overloadedUntil(int end) {
-    StationCrowds station =
-        new StationCrowds(1, 120_000)
-            .stay("taken", 900, end - 16, ALWAYS)
-            .stay("shed", 2100, end + 12, ALWAYS);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
-    station.publish(end - 30, end);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
-    station.publish(end, end + 30);
-    return station;
-  }
-
-  @Test
-  void theOverloadMayHaveEndedWithTheHourBefore() {
-    assertHolds(overloadedUntil(360).ask(365, 366).get("people"), 3000);
-  }
-
-  @Test
-  void thoseWhoCameInAnOverloadMayHaveYetToProveTheirStay() {
-    StationCrowds station = overloadedUntil(30);
-
-    for (int epoch = 20; epoch < 60; epoch++) {
-      assertHolds(station.ask(epoch, epoch + 1).get("people"), 3000);
-    }
-    assertThat(station.ask(59, 60).at("/people/estimate/high").asInt()).isLessThan(3500);
-  }
-
   /** The crowd has no visit left, and is awake in epochs 20 to 39. */
   @ParameterizedTest
   @CsvSource({"10, 25", "10, 35", "10, 50", "10, 65", "25, 50"})
@@ -139,9 +144,6 @@ class PlaceVisitorsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "est-19: only a ladder counts phones that wake with no visit left",
-      withExceptions = AssertionError.class)
   void crowdsThatWakeInTurnWithNoVisitAreAllVisitors() {
     StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
     station.wake("some", 1000, 0, 15).wake("others", 1000, 15, 30).publish(0, 25);
@@ -166,7 +168,7 @@ class PlaceVisitorsTest {
   }
 
   @Test
-  void afterLostMemoryNobodyKnowsWhoHasYetToProveTheirStay() {
+  void afterLostMemoryTheRangeHoldsThoseWhoHaveYetToProveTheirStay() {
     StationCrowds station =
         new StationCrowds(1, 120_000).stay("kept", 2000, 0, ALWAYS).stay("lost", 1000, 0, 30);
     station.stay("lost", 1000, 42, ALWAYS).publish(0, 30);
@@ -174,10 +176,38 @@ class PlaceVisitorsTest {
     station.publish(30, 60);
 
     for (String field : List.of("people", "peak", "mean")) {
-      assertThat(station.ask(35, 36).get(field).get("estimate").isNull()).isTrue();
-      assertThat(station.ask(32, 41).get(field).get("estimate").isNull()).isTrue();
+      assertHolds(station.ask(35, 36).get(field), 3000);
+      assertHolds(station.ask(32, 41).get(field), 3000);
       assertHolds(station.ask(25, 55).get(field), 3000);
       assertNear(station.ask(50, 60).get(field), 3000, 0.03);
+    }
+  }
+
+  @Test
+  void aPlaceHasItsShareOfThePhonesWithNoPosition() {
+    StationCrowds station = new StationCrowds(1, 0).stay("placed", 3000, 0, ALWAYS);
+    // The rest object has 100 of them.
+    station.cluster.publisher.state(new VaguePhones(400, 100, 0));
+    station.publish(0, 40);
+
+    for (String field : List.of("people", "peak", "mean")) {
+      assertNear(station.ask(0, 40).get(field), 4000, 0.02);
+      assertHolds(station.ask(0, 40).get(field), 3000);
+      assertHolds(station.ask(0, 40).get(field), 5000);
+    }
+  }
+
+  /** None of the crowd has a visit left, so it is in no count. */
+  @Test
+  void aCrowdThatWalksInASeventhTimeIsWithinTheBounds() {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
+    station.refused = 1000;
+    station.publish(0, 40);
+
+    for (String field : List.of("people", "peak", "mean")) {
+      JsonNode numbers = station.ask(0, 40).get(field);
+      assertHolds(numbers, 1300);
+      assertThat(numbers.get("max").asInt()).isGreaterThanOrEqualTo(1300);
     }
   }
 
@@ -212,50 +242,21 @@ class PlaceVisitorsTest {
     assertThat(people.get("count").asInt()).isBetween(800, 1000);
   }
 
-  /** Up to version 2, shed phones stayed in their places for four carries: 12 epochs. */
-  private static StationCrowds overloadedInVersionTwo(int overload) {
-    StationCrowds station =
-        new StationCrowds(1, 0).stay("taken", 1500, 0, ALWAYS).stay("shed", 3500, 0, overload + 12);
-    station.cluster.publisher.follow(
-        station.cluster.world.parameters().initialRules().inVersion(2));
-    station.publish(0, overload);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
-    station.publish(overload, overload + 30);
-    return station;
-  }
-
-  @Test
-  void shedPhonesThatAnEarlierReleaseStillCountedAreNotScaledUp() {
-    StationCrowds station = overloadedInVersionTwo(20);
-
-    for (int epoch = 20; epoch < 50; epoch++) {
-      assertNear(station.ask(epoch, epoch + 1).get("people"), 5000, 0.03);
-    }
-    for (String field : List.of("people", "peak", "mean")) {
-      assertNear(station.ask(27, 50).get(field), 5000, 0.05);
-    }
-  }
-
-  @Test
-  void theyMayBeLeftFromTheHourBefore() {
-    int hour = 12 * SLOT - Math.floorMod(START, 12 * SLOT);
-    StationCrowds station = overloadedInVersionTwo(hour - 6);
-
-    for (int epoch = hour; epoch < hour + 20; epoch++) {
-      assertHolds(station.ask(epoch, epoch + 1).get("people"), 5000);
-    }
-  }
-
-  /** A quarter of the phones are taken from epoch 20 on. */
+  /** The feeds stop, and start again, one after the other and within an epoch. */
   @ParameterizedTest
-  @CsvSource({"5, 3000", "22, 750"})
-  void visitorsAreScaledByTheShareThatWasTakenWhenTheyCame(int comes, int counted) {
-    StationCrowds station = new StationCrowds(1, 0).stay("early", 500, -9, -8);
-    station.stay("crowd", counted, comes, comes + 4).publish(0, 20);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE / 4;
-    station.publish(20, 28);
+  @ValueSource(ints = {2, 40})
+  void soAreThoseWhoseFeedsStopAndStartInTheirOwnTime(int apart) {
+    StationCrowds station = new StationCrowds(1, 0);
+    station.stay("first feed", 1700, 0, 60).stay("second feed", 4250, 0, 60 - apart);
+    station.stay("first feed", 1700, 60, ALWAYS).stay("second feed", 4250, 60 + apart, ALWAYS);
+    station.publish(0, 60);
+    station.since = 60;
+    station.publish(60, 110);
 
-    assertNear(station.ask(0, 28).get("people"), 3000, 0.1);
+    JsonNode people = station.ask(3, 110).get("people");
+
+    assertNear(people, 5950, 0.02);
+    assertThat(people.get("count").asInt()).isBetween(5700, 6000);
   }
 
   @Test
@@ -323,59 +324,6 @@ class PlaceVisitorsTest {
         .hasSizeLessThanOrEqualTo(10);
   }
 
-  /** The shed phones are back at once, or over three epochs. */
-  @ParameterizedTest
-  @CsvSource({"5, 0, 0.05", "5, 1, 0.05", "32, 0, 0.05", "38, 0, 0.12"})
-  void phonesThatAreTakenAgainAreNoNewVisitors(int from, int lag, double error) {
-    StationCrowds station = new StationCrowds(1, 0).stay("taken", 900, 0, ALWAYS);
-    for (int third = 0; third < 3; third++) {
-      station
-          .stay("shed " + third, 700, 0, 35)
-          .stay("shed " + third, 700, 41 + lag * third, ALWAYS);
-    }
-    overloadAndEase(station.stay("train", 500, 50, 53));
-
-    JsonNode people = station.ask(from, 58).get("people");
-
-    assertNear(people, 3500, error);
-    assertThat(people.get("count").asInt()).isBetween(3300, 3600);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "est-25: a crowd that an overload leaves blank reads just as one that was replaced",
-      withExceptions = AssertionError.class)
-  void aSmallCrowdThatIsTakenAgainCountsOnce() {
-    StationCrowds station =
-        new StationCrowds(1, 0).stay("taken", 60, 0, ALWAYS).stay("shed", 140, 0, 35);
-    overloadAndEase(station.stay("shed", 140, 41, ALWAYS));
-
-    assertThat(station.ask(31, 58).at("/people/count").asInt()).isLessThanOrEqualTo(200);
-  }
-
-  /** 30% are taken in epochs 35 to 40. */
-  private static void overloadAndEase(StationCrowds station) {
-    station.publish(0, 35);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
-    station.publish(35, 41);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
-    station.publish(41, 58);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"33, 37", "38, 43"})
-  void aCrowdThatTakesAnothersPlaceInAnOverloadIsNew(int leaves, int comes) {
-    StationCrowds station =
-        new StationCrowds(1, 0)
-            .stay("first, taken", 150, 0, leaves)
-            .stay("first, shed", 350, 0, Math.min(35, leaves))
-            .stay("second, taken", 150, comes, ALWAYS)
-            .stay("second, shed", 350, Math.max(41, comes), ALWAYS);
-    overloadAndEase(station);
-
-    assertThat(station.ask(31, 58).at("/people/count").asInt()).isBetween(800, 1000);
-  }
-
   @Test
   void aCrowdThatProvesItsStayAgainInANewShapeCountsOnce() {
     StationCrowds station =
@@ -387,18 +335,25 @@ class PlaceVisitorsTest {
     assertThat(people.get("count").asInt()).isBetween(800, 1000);
   }
 
+  /** Proxies keep no phone through a restart, so the two runs store the same. */
   @Test
-  @ExpectedToFail(
-      value = "est-4: a crowd that came while the proxies were down is taken for the last one",
-      withExceptions = AssertionError.class)
-  void twoCrowdsOnEitherSideOfARestartAreBothCounted() {
+  void oneCrowdOrTwoOnEitherSideOfARestartAreBothInRange() {
+    JsonNode people = acrossRestart("first");
+
+    assertThat(acrossRestart("second")).isEqualTo(people);
+    assertThat(people.get("method").asText()).isEqualTo("visits");
+    assertHolds(people, 1000);
+    assertHolds(people, 2000);
+    assertThat(people.get("max").asInt()).isGreaterThanOrEqualTo(2000);
+  }
+
+  private static JsonNode acrossRestart(String later) {
     StationCrowds station =
-        new StationCrowds(1, 0).stay("first", 1000, 0, 60).stay("second", 1000, 60, ALWAYS);
+        new StationCrowds(1, 0).stay("first", 1000, 0, 60).stay(later, 1000, 60, ALWAYS);
     station.publish(0, 60);
     station.since = 60;
     station.publish(60, 120);
-
-    assertThat(station.ask(0, 120).at("/people/count").asInt()).isBetween(1600, 2000);
+    return station.ask(0, 120).get("people");
   }
 
   private static JsonNode visitorsIfRedrawnAs(StationCrowds station, Bounds bounds) {

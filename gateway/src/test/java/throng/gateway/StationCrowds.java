@@ -11,14 +11,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
+import throng.model.EpochCoverage;
+import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.HoldbackSpec;
 import throng.model.Motions;
 import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.PlaceHoldback;
+import throng.model.PlaceNotes;
 import throng.model.Rest;
 import throng.model.VisitorLadder;
 
@@ -35,7 +39,13 @@ final class StationCrowds {
   final GatewayCluster cluster;
   final Place named;
   private final List<Stay> stays = new ArrayList<>();
+  private final List<Stay> unproved = new ArrayList<>();
   private final SplittableRandom random;
+  private long lastEpoch = Long.MAX_VALUE;
+  private long lastFault = -ALWAYS;
+
+  /** Whether its blocks have notes, as those of release 0.4.0 did not. */
+  boolean noted = true;
 
   /** The phones in the whole service area. */
   int phones = 1_000_000;
@@ -45,6 +55,9 @@ final class StationCrowds {
 
   /** Whether the gate lets the visits be released. */
   boolean gateOpen = true;
+
+  /** The phones that have come in with no visit left. */
+  int refused;
 
   int place = 1;
 
@@ -70,9 +83,15 @@ final class StationCrowds {
     cluster.publisher.placeBlocks = epoch -> List.of(block(epoch - START));
   }
 
-  /** Stays of one crowd are of the same phones. */
+  /** Stays of one crowd are of the same phones. They came a {@code min_stay} before the first. */
   StationCrowds stay(String crowd, int itsPhones, long first, long end) {
     stays.add(new Stay(crowd, itsPhones, first, end, true));
+    return waits(itsPhones, first - named.minStayMillis() / 10_000, first);
+  }
+
+  /** Phones that are inside, and have yet to prove their stay. */
+  StationCrowds waits(int itsPhones, long first, long end) {
+    unproved.add(new Stay("", itsPhones, first, end, false));
     return this;
   }
 
@@ -151,9 +170,55 @@ final class StationCrowds {
             ImmutableIntArray.copyOf(
                 Arrays.stream(starts)
                     .mapToInt(slot -> visitors(slot * SLOT - START, epoch))
-                    .map(count -> less(count, PlaceHoldback.VISITORS))));
+                    .map(count -> less(count, PlaceHoldback.VISITORS))),
+            noted ? notes(epoch) : null);
     return new PlaceBlock(
         START + epoch, PlaceBlock.partitionOf(place), START + since, List.of(entry));
+  }
+
+  private PlaceNotes notes(long epoch) {
+    FakePublisher publisher = cluster.publisher;
+    if (epoch - 4 > lastEpoch
+        || publisher.admitted < EpochCoverage.WHOLE
+        || publisher.wholeShards < FakePublisher.SHARDS
+        || !publisher.districts.isEmpty()) {
+      lastFault = epoch;
+    }
+    lastEpoch = epoch;
+    long settling = Place.settlingEpochs(new Epochs(10_000), named.minStayMillis());
+    boolean settled = epoch - Math.max(since, lastFault) >= settling;
+    int waiting = unproved.stream().filter(during(epoch, epoch)).mapToInt(Stay::phones).sum();
+    int spent = stays.stream().filter(stay -> !stay.isVisit).mapToInt(Stay::phones).sum();
+    int[] returns = new int[PlaceNotes.RETURN_AGES.length()];
+    for (Stay stay : stays) {
+      if (stay.isVisit && stay.first <= epoch && slot(stay.first) == slot(epoch)) {
+        stays.stream()
+            .filter(old -> old.crowd.equals(stay.crowd) && since < old.end && old.end <= stay.first)
+            .mapToLong(old -> slot(epoch) - slot(old.end - 1))
+            .min()
+            .ifPresent(age -> returns[band(age)] += stay.phones);
+      }
+    }
+    return new PlaceNotes(
+        settled,
+        note(refused + (settled ? 0 : waiting)),
+        note(refused + spent),
+        ImmutableIntArray.copyOf(Arrays.stream(returns).map(this::note)));
+  }
+
+  private int note(int count) {
+    return count == 0 ? 0 : less(count, PlaceHoldback.NOTES);
+  }
+
+  private static int band(long age) {
+    return IntStream.range(0, PlaceNotes.RETURN_AGES.length())
+        .filter(band -> age <= PlaceNotes.RETURN_AGES.get(band))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static long slot(long epoch) {
+    return Math.floorDiv(START + epoch, SLOT);
   }
 
   private int visitors(long first, long last) {

@@ -13,13 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.EpochCoverage;
 import throng.model.EpochCoverage.District;
 import throng.model.Grid;
 import throng.model.Parameters;
-import throng.model.RuleChange;
 
 /** 2,500 join 500 during a fault, in a place with a {@code min_stay} of 30 epochs. */
 class UnprovedStaysTest {
@@ -49,31 +47,46 @@ class UnprovedStaysTest {
 
   @ParameterizedTest
   @ValueSource(ints = {200, HOUR})
-  void afterAGapNobodyKnowsWhoCameInIt(int end) {
+  void afterAGapTheRangeHoldsThoseWhoMayHaveComeInIt(int end) {
     StationCrowds station = faultUntil(end);
     station.publish(end - 120, end - 60);
     station.publish(end, end + 60);
 
     for (int epoch = end; epoch < end + MIN_STAY; epoch++) {
-      assertThat(mean(station, epoch).get("estimate").isNull()).as("at %d", epoch).isTrue();
+      assertHolds(mean(station, epoch), 3000);
     }
     assertNear(mean(station, end - 61), 500, 0.1);
     assertSure(mean(station, end + MIN_STAY + 7), 3000);
   }
 
   @Test
-  void thoseWhoCameInAShortGapAreMissedOnlyOnceTheyAreDue() {
+  void thoseWhoCameInAShortGapAreInRangeOnceTheyAreDue() {
     StationCrowds station = faultUntil(110);
     station.publish(0, 100);
     station.publish(110, 170);
 
-    for (int epoch = 110; epoch < 100 + MIN_STAY; epoch++) {
-      assertSure(mean(station, epoch), 500);
-    }
     for (int epoch = 100 + MIN_STAY; epoch < 110 + MIN_STAY; epoch++) {
-      assertThat(mean(station, epoch).get("estimate").isNull()).as("at %d", epoch).isTrue();
+      assertHolds(mean(station, epoch), 3000);
     }
     assertSure(mean(station, 110 + MIN_STAY + 7), 3000);
+  }
+
+  @Test
+  void withNoNotesThereIsNoEstimateUntilThePlaceHasSettled() {
+    StationCrowds gap = faultUntil(200);
+    gap.noted = false;
+    gap.publish(80, 140);
+    gap.publish(200, 260);
+    StationCrowds outage = faultUntil(200);
+    outage.noted = false;
+    outage(170, 200, outage);
+
+    for (int epoch = 200; epoch < 200 + MIN_STAY; epoch++) {
+      assertThat(mean(gap, epoch).get("estimate").isNull()).as("at %d", epoch).isTrue();
+      assertHolds(mean(outage, epoch), 3000);
+    }
+    assertSure(mean(gap, 200 + MIN_STAY + 7), 3000);
+    assertSure(mean(outage, 200 + MIN_STAY + 7), 3000);
   }
 
   @Test
@@ -121,17 +134,17 @@ class UnprovedStaysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "est-35: a place whose stays were lost reads just as one with too few",
-      withExceptions = AssertionError.class)
   void aFullPlaceIsNotSaidToHaveTooFewAfterARestart() {
     StationCrowds station =
         new StationCrowds(1, MIN_STAY * 10_000L).stay("all", 3000, MIN_STAY, ALWAYS);
     station.since = 0;
     station.publish(0, 20);
 
-    assertThat(station.ask(19, 20).get("withheld_at_most").asInt())
-        .matches(most -> most == 0 || most >= 3000, "no bound, or one that holds");
+    JsonNode answer = station.ask(19, 20);
+
+    assertThat(answer.at("/people/estimate").isNull()).isTrue();
+    assertThat(answer.at("/people/max").asInt()).isBetween(3000, 3300);
+    assertThat(answer.get("withheld_at_most").asInt()).isBetween(3000, 3300);
   }
 
   /** The proxies lose their memory in epoch 100, and a crowd is gone before it is proved again. */
@@ -143,7 +156,7 @@ class UnprovedStaysTest {
     if (comes + MIN_STAY < 100) {
       station.stay("crowd", 2500, comes + MIN_STAY, 100);
     }
-    station.publish(0, 100);
+    station.waits(2500, 100, 108).publish(0, 100);
     station.since = 100;
     station.publish(100, 200);
     return station;
@@ -153,18 +166,17 @@ class UnprovedStaysTest {
   void aWindowThatStartsAfterARestartCannotRuleOutACrowdThatLeft() {
     StationCrowds station = restartedAround(0);
 
-    assertThat(station.ask(106, 200).findValues("estimate")).hasSize(3).allMatch(JsonNode::isNull);
+    assertHolds(station.ask(106, 200).get("peak"), 3000);
+    assertHolds(station.ask(106, 200).get("people"), 3000);
     assertNear(station.ask(0, 200).get("peak"), 3000, 0.03);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "est-35: a crowd that was never proved is not in a longer window's range",
-      withExceptions = AssertionError.class)
   void aCrowdMayComeBeforeARestartAndLeaveSoonAfter() {
-    JsonNode estimate = restartedAround(80).ask(60, 200).at("/peak/estimate");
+    JsonNode answer = restartedAround(80).ask(60, 200);
 
-    assertThat(estimate.path("high").asInt(Integer.MAX_VALUE)).isGreaterThanOrEqualTo(3000);
+    assertHolds(answer.get("peak"), 3000);
+    assertHolds(answer.get("people"), 3000);
   }
 
   @Test
@@ -195,44 +207,24 @@ class UnprovedStaysTest {
     gap.publish(200, 260);
     StationCrowds outage = outage(170, 200, faultUntil(200));
 
-    assertThat(gap.ask(120, 220).findValues("estimate")).hasSize(3).allMatch(JsonNode::isNull);
     for (String field : List.of("people", "peak")) {
+      assertHolds(gap.ask(120, 220).get(field), 3000);
       assertNear(gap.ask(120, 260).get(field), 3000, 0.05);
       assertHolds(outage.ask(150, 220).get(field), 3000);
     }
   }
 
   @Test
-  void aWindowExpiresWithTheHourThatItRestsOnAndNeverChanges() {
+  void anAnswerNeedsNothingFromTheHourBefore() {
     StationCrowds station = outage(330, HOUR, faultUntil(HOUR));
     JsonNode early = mean(station, HOUR + 5);
-    JsonNode later = mean(station, HOUR + 49);
-
-    // Each step makes it a question that the gateway has not cached.
-    expire(station, HOUR - 1, HOUR + 60);
-    assertThat(reply(station, HOUR + 5, HOUR + 6, ",'step':'10s'").json().get("mean"))
-        .isEqualTo(early);
-
-    expire(station, HOUR, HOUR + 61);
-    assertThat(reply(station, HOUR + 5, HOUR + 6, ",'step':'20s'").status()).isEqualTo(410);
-    assertThat(reply(station, HOUR + 49, HOUR + 50, ",'step':'10s'").json().get("mean"))
-        .isEqualTo(later);
-  }
-
-  /** The retention is ten minutes, and so is the window. */
-  @Test
-  void allThatIsKeptCanBeAskedAbout() {
-    Parameters usual = Parameters.defaults(GatewayCluster.BOUNDS, ClockSource.FEED);
-    Parameters brief =
-        usual.after(new RuleChange(0, usual.bounds(), usual.k(), usual.carryMillis(), 600_000));
-    StationCrowds station = outage(330, HOUR, faultUntil(HOUR, new GatewayCluster(1, brief)));
-    JsonNode before = reply(station, HOUR, HOUR + 60, ",'step':'1m'").json();
 
     expire(station, HOUR, HOUR + 60);
 
-    assertThat(reply(station, HOUR, HOUR + 60, ",'step':'60s'").json()).isEqualTo(before);
-    assertThat(before.at("/series/0/estimate").isNull()).isTrue();
-    assertSure(before.at("/series/9"), 3000);
+    // The step makes it a question that the gateway has not cached.
+    assertThat(reply(station, HOUR + 5, HOUR + 6, ",'step':'10s'").json().get("mean"))
+        .isEqualTo(early);
+    assertHolds(early, 3000);
   }
 
   private static void expire(StationCrowds station, int before, int next) {

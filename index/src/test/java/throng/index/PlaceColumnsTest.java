@@ -24,6 +24,7 @@ import throng.model.FormatException;
 import throng.model.Input;
 import throng.model.Output;
 import throng.model.PlaceBlock;
+import throng.model.PlaceNotes;
 
 class PlaceColumnsTest {
   private static final int PARTITION = PlaceBlock.FIRST_PARTITION + 1;
@@ -106,7 +107,10 @@ class PlaceColumnsTest {
         .toList();
   }
 
-  /** With gaps, lost memory, places that come and go, blanks, and the largest numbers. */
+  /**
+   * With both versions, gaps, lost memory, places that come and go, blanks, and the largest
+   * numbers.
+   */
   private static List<PlaceBlock> randomHour(Random random) {
     List<PlaceBlock> blocks = new ArrayList<>();
     long since = 0;
@@ -124,13 +128,21 @@ class PlaceColumnsTest {
                   1 + (at / 150 + index) % 3,
                   count(random, kind),
                   count(random, kind),
-                  ImmutableIntArray.copyOf(
-                      IntStream.range(0, rungs).map(i -> count(random, kind)))));
+                  ImmutableIntArray.copyOf(IntStream.range(0, rungs).map(i -> count(random, kind))),
+                  at / 50 % 3 == 0 ? null : notes(random, kind)));
         }
       }
       blocks.add(new PlaceBlock(epoch, PARTITION, since, entries));
     }
     return blocks;
+  }
+
+  private static PlaceNotes notes(Random random, int kind) {
+    return new PlaceNotes(
+        count(random, kind) == 0,
+        count(random, kind),
+        count(random, kind),
+        ImmutableIntArray.copyOf(PlaceNotes.RETURN_AGES.stream().map(age -> count(random, kind))));
   }
 
   private static int count(Random random, int kind) {

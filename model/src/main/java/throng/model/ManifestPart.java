@@ -20,7 +20,12 @@ public record ManifestPart<T>(
       new ManifestPart<>(
           2, "estimator", Integer.class, (version, out) -> out.unsigned(version), Input::count);
 
-  private static final List<ManifestPart<?>> ALL = List.of(CATALOG, ESTIMATOR);
+  /** The phones with no position or no velocity, unless both are too few. */
+  public static final ManifestPart<VaguePhones> VAGUE_PHONES =
+      new ManifestPart<>(
+          4, "vague phones", VaguePhones.class, VaguePhones::write, VaguePhones::read);
+
+  private static final List<ManifestPart<?>> ALL = List.of(CATALOG, ESTIMATOR, VAGUE_PHONES);
 
   /** A part that is unknown may change what the epoch means, so it is never skipped. */
   static ManifestPart<?> tagged(int tag) {

@@ -15,8 +15,10 @@ public final class Motions {
 
   public static final int HEADINGS = 8;
 
+  /** A slower report is still. In centimetres a second. */
+  public static final int STILL_BELOW_CM = 50;
+
   private static final int MAX_SPEEDS = ((1 << BITS) - 1) / HEADINGS;
-  private static final int STILL_BELOW_CM = 50;
   private static final double DIAGONAL = StrictMath.sqrt(0.5);
   private static final double[] EAST = {0, DIAGONAL, 1, DIAGONAL, 0, -DIAGONAL, -1, -DIAGONAL};
 

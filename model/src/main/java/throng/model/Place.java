@@ -27,6 +27,9 @@ public record Place(
 
   public static final long MAX_MIN_STAY_MILLIS = 24 * 3_600_000;
 
+  /** A phone's next report may be so long in coming. */
+  public static final long REPORT_MILLIS = 60_000;
+
   /** A soft hyphen, a zero-width space and a byte order mark, as pasted text has them. */
   private static final CharMatcher INVISIBLE = CharMatcher.anyOf("\u00ad\u200b\ufeff");
 
@@ -66,6 +69,11 @@ public record Place(
   /** The same place, no longer counted from a slot on. */
   public Place retiredAt(long slot) {
     return new Place(id, name, shape, fromSlot, slot, minStayMillis);
+  }
+
+  /** How long it takes until all who are there have proved a {@code min_stay} that began afresh. */
+  public static long settlingEpochs(Epochs epochs, long minStayMillis) {
+    return minStayMillis == 0 ? 0 : 1 + (minStayMillis + REPORT_MILLIS) / epochs.lengthMillis();
   }
 
   public boolean countedIn(long slot) {

@@ -4,7 +4,10 @@ package throng.model;
 public enum PlaceHoldback {
   PRESENT(12),
   VISITS(18),
-  VISITORS(20);
+  VISITORS(20),
+
+  /** Each number of the {@link PlaceNotes}. */
+  NOTES(12);
 
   private static final double MEAN_IN_DEVIATIONS = 5.5;
 

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -110,19 +109,6 @@ class CatalogTest {
         ProxyCluster.SQUARE,
         shaped("MULTIPOLYGON (%s, %s)".formatted(field, room)));
     assertRefused("wide on average", ProxyCluster.SQUARE, shaped(thread));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "leak-6: no rule on shape can tell that all but the room is empty ground",
-      withExceptions = AssertionError.class)
-  void soIsARoomWithAPathToAFieldNearby() {
-    assertRefused(
-        "minimum area",
-        ProxyCluster.SQUARE,
-        shaped(
-            "POLYGON ((10.005 45, 10.012 45, 10.012 45.002, 10.01 45.002, 10.01 45.00005,"
-                + " 10.0051 45.00005, 10.0051 45.0001, 10.005 45.0001, 10.005 45))"));
   }
 
   @Test

@@ -147,7 +147,7 @@ final class Expectation {
       check("the method", method, "snapshot");
       expect("/people", present.get(window.first()));
     } else if (place != null && !samples.isEmpty()) {
-      expectVisitors(place, method);
+      expectVisitors(method);
     } else if (method.equals("distinct") && place != null) {
       expectDistinct(place);
     } else {
@@ -157,7 +157,7 @@ final class Expectation {
   }
 
   /** With other epochs beside a place's own, the count is only held to its bounds. */
-  private void expectVisitors(Place named, String method) {
+  private void expectVisitors(String method) {
     List<Numbers> parts =
         VisitorScan.parts(epochs, samples).stream().map(VisitorScan::visitors).toList();
     Collection<Numbers> others =
@@ -168,7 +168,7 @@ final class Expectation {
     Numbers peak = highest(present.values());
     double min = Math.max(highest(parts).min(), peak.min());
     double max = Math.max(min, sum.max() + others.stream().mapToDouble(Numbers::max).sum());
-    double own = VisitorScan.count(epochs, samples, named.minStayMillis());
+    double own = VisitorScan.count(epochs, samples);
     double count = others.isEmpty() ? own : Math.max(own, answer.at("/people/count").asDouble());
     expect("/people", new Numbers(Math.min(max, Math.max(count, peak.count())), min, max));
   }

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import throng.model.Epochs;
 import throng.model.HoldbackSpec;
 import throng.model.PlaceBlock;
+import throng.model.PlaceNotes;
 import throng.model.Rules;
 
 /**
@@ -19,7 +20,8 @@ public record PlaceSample(
   public enum Kind {
     PRESENT(66, 12),
     VISITS(99, 18),
-    VISITORS(110, 20);
+    VISITORS(110, 20),
+    NOTES(66, 12);
 
     private final int mean;
     private final int sd;
@@ -53,6 +55,26 @@ public record PlaceSample(
   }
 
   Numbers present() {
-    return new Numbers(entry.present(), entry.present(), top(Kind.PRESENT, entry.present()));
+    return new Numbers(
+        entry.present(), entry.present(), top(Kind.PRESENT, entry.present()) + uncounted());
+  }
+
+  /** The most phones that it states its counts may lack. */
+  int uncounted() {
+    PlaceNotes notes = entry.notes();
+    return notes == null || notes.uncounted() == 0 ? 0 : top(Kind.NOTES, notes.uncounted());
+  }
+
+  /** The most phones that it states to have no visit left. */
+  int spent() {
+    PlaceNotes notes = entry.notes();
+    return notes == null || notes.spent() == 0 ? 0 : top(Kind.NOTES, notes.spent());
+  }
+
+  /** The slot's returns in a band, with their mean holdback. */
+  long returns(int band) {
+    PlaceNotes notes = entry.notes();
+    int stored = notes == null ? 0 : notes.returns().get(band);
+    return stored == 0 ? 0 : Math.round(stored + holdback(Kind.NOTES).mean());
   }
 }

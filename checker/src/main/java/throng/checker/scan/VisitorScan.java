@@ -1,5 +1,6 @@
 package throng.checker.scan;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import throng.checker.scan.PlaceSample.Kind;
 import throng.model.Epochs;
 
@@ -18,16 +20,19 @@ import throng.model.Epochs;
 final class VisitorScan {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
+  /** The fewest slots away in each band of returns. */
+  private static final int[] YOUNGEST = {0, 4, 13, 61};
+
   private final Epochs epochs;
   private final NavigableMap<Long, PlaceSample> samples;
 
-  /** By the epoch in which the admitted share rose. */
-  private final NavigableMap<Long, Long> retaken = new TreeMap<>();
+  /** The numbers of the window that ends with each epoch. */
+  private final NavigableMap<Long, Numbers> growing = new TreeMap<>();
 
   private VisitorScan(Epochs epochs, NavigableMap<Long, PlaceSample> samples) {
     this.epochs = epochs;
     this.samples = samples;
-    findRetaken();
+    samples.values().forEach(b -> growing.put(b.epoch(), through(b)));
   }
 
   /** The parts of a window, latest first. It is cut wherever the proxies lost their memory. */
@@ -41,37 +46,45 @@ final class VisitorScan {
     return parts;
   }
 
-  /** The sum of the parts' counts, less those who stayed through each cut. */
-  static double count(Epochs epochs, NavigableMap<Long, PlaceSample> window, long minStayMillis) {
-    long settling = minStayMillis == 0 ? 0 : 1 + (minStayMillis + 60_000) / epochs.lengthMillis();
+  /** The sum of the parts' counts, less the smaller peak at each cut. */
+  static double count(Epochs epochs, NavigableMap<Long, PlaceSample> window) {
     double count = 0;
-    for (VisitorScan part : parts(epochs, window)) {
-      Map.Entry<Long, PlaceSample> last = part.samples.lastEntry();
-      Long after = window.higherKey(last.getKey());
-      int again =
-          after == null ? 0 : window.floorEntry(after + settling).getValue().entry().present();
-      double stayed = Math.min(count, Math.min(last.getValue().entry().present(), again));
-      count += part.visitors().count() - stayed;
+    int before = 0;
+    for (VisitorScan part : Lists.reverse(parts(epochs, window))) {
+      double added = 0;
+      int peak = 0;
+      for (PlaceSample b : part.samples.values()) {
+        peak = Math.max(peak, b.entry().present());
+        double fresh =
+            part.growing.floorEntry(b.epoch()).getValue().count() - Math.min(before, peak);
+        added = b.entry().notes() == null ? fresh : Math.max(added, fresh);
+      }
+      count += added;
+      before = Math.max(before, peak);
     }
     return count;
   }
 
   Numbers visitors() {
+    return growing.lastEntry().getValue();
+  }
+
+  /** All shorter windows are in {@link #growing} already. */
+  private Numbers through(PlaceSample b) {
     PlaceSample a = samples.firstEntry().getValue();
-    PlaceSample b = samples.lastEntry().getValue();
     if (a.epoch() == b.epoch()) {
       return a.present();
     }
-    double min = Math.max(a.entry().present(), b.entry().present());
-    double max = a.present().max() + mayCome(a, b);
+    NavigableMap<Long, PlaceSample> window = samples.headMap(b.epoch(), true);
+    PlaceSample highest =
+        window.values().stream()
+            .reduce(a, (x, y) -> y.entry().present() > x.entry().present() ? y : x);
+    int peak = highest.entry().present();
+    Numbers seen = new Numbers(peak, peak, highest.top(Kind.PRESENT, peak));
     double byLadder = Double.POSITIVE_INFINITY;
-    Numbers seen =
-        samples.values().stream()
-            .map(PlaceSample::present)
-            .reduce(a.present(), (first, later) -> later.min() > first.min() ? later : first);
     double count = a.entry().present() + came(a, b);
     Optional<PlaceSample> latest =
-        samples.descendingMap().values().stream()
+        window.descendingMap().values().stream()
             .filter(s -> !s.entry().visitors().isEmpty())
             .findFirst();
     if (latest.isPresent()) {
@@ -84,7 +97,6 @@ final class VisitorScan {
       long earlier = Math.max(0, outer.getValue() - inner.getValue());
       long between =
           earlier * (inner.getKey() - a.epoch()) / Math.max(1, inner.getKey() - outer.getKey());
-      min = Math.max(min, inner.getValue());
       byLadder = l.top(Kind.VISITORS, outer.getValue()) + mayCome(l, b);
       if (inner.getValue() > seen.min()) {
         seen =
@@ -93,52 +105,58 @@ final class VisitorScan {
       count = (double) (inner.getValue() + between + came(l, b));
     }
     boolean endsWithLadder = !b.entry().visitors().isEmpty();
-    max = withWakers(max, seen);
-    max = Math.min(max, endsWithLadder ? byLadder : withWakers(byLadder, seen));
-    return new Numbers(Math.max(min, Math.min(max, count)), min, max);
+    double max =
+        Math.min(
+                withWakers(a.top(Kind.PRESENT, a.entry().present()) + mayCome(a, b), seen),
+                endsWithLadder ? byLadder : withWakers(byLadder, seen))
+            + window.values().stream().mapToInt(PlaceSample::uncounted).max().orElseThrow();
+    if (!endsWithLadder) {
+      max +=
+          window.tailMap(latest.orElse(a).epoch()).values().stream()
+              .mapToInt(PlaceSample::spent)
+              .max()
+              .orElseThrow();
+    }
+    Numbers shorter = growing.lastEntry().getValue();
+    double min = Math.max(shorter.min(), seen.min());
+    count = Math.max(min, Math.min(max, count));
+    count = b.entry().notes() == null ? count : Math.max(count, shorter.count());
+    return new Numbers(count, min, Math.max(max, count));
   }
 
   private static double withWakers(double bound, Numbers seen) {
     return bound < (seen.min() + seen.max()) / 2 ? bound + seen.max() : bound;
   }
 
-  private int came(PlaceSample x, PlaceSample y) {
+  private long came(PlaceSample x, PlaceSample y) {
+    long noise = y.entry().notes() == null ? 0 : Math.round(2 * y.holdback(Kind.VISITS).sd());
     return x.entry().visits() == 0 || day(x) != day(y)
         ? 0
-        : Math.max(0, y.entry().visits() - x.entry().visits() - retaken(x, y));
+        : Math.max(0, y.entry().visits() - x.entry().visits() - returned(x, y) - noise);
   }
 
-  private int retaken(PlaceSample x, PlaceSample y) {
-    return retaken.subMap(x.epoch(), false, y.epoch(), true).values().stream()
-        .mapToInt(Long::intValue)
-        .sum();
-  }
-
-  private void findRetaken() {
-    for (PlaceSample q : samples.tailMap(samples.firstKey(), false).values()) {
-      NavigableMap<Long, PlaceSample> earlier = samples.headMap(q.epoch(), false);
-      PlaceSample p = earlier.lastEntry().getValue();
-      if (q.admitted() > p.admitted()) {
-        long most = earlier.values().stream().mapToInt(PlaceSample::admitted).max().orElseThrow();
-        long rise = Math.min(most, q.admitted()) - p.admitted();
-        int peak =
-            samples
-                .subMap(q.epoch(), q.epoch() + 60_000 / epochs.lengthMillis() + 1)
-                .values()
-                .stream()
-                .mapToInt(sample -> sample.entry().present())
-                .max()
-                .orElseThrow();
-        int had = p.entry().present();
-        PlaceSample before =
-            earlier.descendingMap().values().stream()
-                .filter(sample -> sample.admitted() >= p.admitted() + rise)
-                .findFirst()
-                .orElseThrow();
-        int stayed = had == 0 ? 0 : (had + p.top(Kind.PRESENT, had)) / 2 - came(before, p);
-        retaken.put(q.epoch(), Math.max(0, Math.min(peak - had, stayed * rise / p.admitted())));
+  private long returned(PlaceSample x, PlaceSample y) {
+    long[] bands = new long[YOUNGEST.length];
+    long rose = Long.MIN_VALUE;
+    PlaceSample p = x;
+    for (PlaceSample q : samples.subMap(x.epoch(), false, y.epoch(), true).values()) {
+      boolean sameSlot = epochs.slot(p.epoch()) == epochs.slot(q.epoch());
+      for (int band = 0; band < bands.length; band++) {
+        bands[band] += q.returns(band) - (sameSlot ? p.returns(band) : 0);
       }
+      if (q.entry().notes() == null) {
+        rose = q.admitted() > p.admitted() ? q.epoch() : rose;
+        if (rose >= q.epoch() - 60_000 / epochs.lengthMillis() && p.entry().visits() > 0) {
+          bands[0] += Math.max(0, q.entry().visits() - p.entry().visits());
+        }
+      }
+      p = q;
     }
+    long slots = epochs.slot(y.epoch()) - epochs.slot(samples.firstKey());
+    return IntStream.range(0, bands.length)
+        .filter(band -> YOUNGEST[band] <= slots)
+        .mapToLong(band -> Math.max(0, bands[band]))
+        .sum();
   }
 
   private int mayCome(PlaceSample x, PlaceSample y) {

@@ -14,7 +14,7 @@ import throng.model.Epochs;
  *  8  latitude   4 bytes  1e-7 degree, rounded down; or {@link #NO_POSITION}
  * 12  longitude  4 bytes  1e-7 degree, rounded down
  * 16  speed      2 bytes  cm/s, unsigned
- * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned
+ * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned; or {@link #NO_VELOCITY}
  * 20  time       4 bytes  ms from the start of the batch's epoch; negative for a late report
  * </pre>
  *
@@ -36,6 +36,9 @@ public final class Rows {
 
   /** The latitude of a report whose position is withheld. Its phone is nowhere. */
   public static final int NO_POSITION = Integer.MIN_VALUE;
+
+  /** The heading of a report whose velocity is unknown. Its speed is 0, so it counts as still. */
+  public static final int NO_VELOCITY = 0xffff;
 
   /** No report is nearly as old, so a proxy that knows no notices refuses one as late. */
   public static final int NOTICE = Integer.MIN_VALUE;

@@ -164,14 +164,14 @@ public final class CsvDump {
     }
     Set<Integer> partitions =
         names.keySet().stream().map(Partitions::ofPlace).collect(Collectors.toSet());
-    Set<Integer> versions = new HashSet<>();
-    stored.summaries(first, last, each -> versions.add(each.totals().rules(parameters).version()));
+    Set<Integer> widths = new HashSet<>();
+    stored.summaries(first, last, each -> widths.add(PlaceRows.columnsOf(each.totals())));
     PlaceRows rows =
         new PlaceRows(
             csv,
             epochs,
             id -> names.getOrDefault(id, name.isEmpty() ? "#" + id : ""),
-            versions.equals(Set.of(1)));
+            widths.stream().max(Integer::compare).orElse(PlaceRows.ALL_COLUMNS));
     rows.writeHeader();
     stored.read(
         first, last, name.isEmpty() ? Partitions::holdsPlaces : partitions::contains, rows::write);

@@ -1,23 +1,37 @@
 package throng.cluster.export;
 
+import com.google.common.collect.ObjectArrays;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.PlaceBlock;
 import throng.model.PlaceCount;
+import throng.model.PlaceNotes;
 import throng.model.VisitorLadder;
 import throng.protocol.BlockReader.StoredEpoch;
 
 /**
- * The rows of {@code dump --places}. Version 1's fill the first four columns.
+ * The rows of {@code dump --places}. Each version of the counts has added columns.
  *
  * @param names by a place's id; empty for one that is not wanted
- * @param onlyVersionOne whether the other columns are left out, as no row will fill them
+ * @param columns how many are written: those that the newest version among the rows fills
  */
-record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, boolean onlyVersionOne) {
+record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int columns) {
   private static final int VERSION_ONE_COLUMNS = 4;
+  private static final int UNNOTED_COLUMNS = 10;
+  static final int ALL_COLUMNS = 17;
+
+  static int columnsOf(EpochTotals totals) {
+    if (totals instanceof EpochTotals.V2) {
+      return totals.estimator() == 0 ? UNNOTED_COLUMNS : ALL_COLUMNS;
+    }
+    return VERSION_ONE_COLUMNS;
+  }
 
   void writeHeader() {
     row(
@@ -30,7 +44,14 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, boolea
         "visits",
         "visitors",
         "depth",
-        "memory_from");
+        "memory_from",
+        "settled",
+        "uncounted",
+        "spent",
+        "returns_15m",
+        "returns_1h",
+        "returns_5h",
+        "returns_25h");
   }
 
   void write(StoredEpoch stored) {
@@ -39,7 +60,7 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, boolea
       String name = names.apply(count.place());
       for (int back = 0; !name.isEmpty() && back < count.newSince().size(); back++) {
         String visitors = count.newSince().get(back).toString();
-        row(start(slot), name, start(slot - back), visitors, "", "", "", "", "", "");
+        row(start(slot), name, start(slot - back), visitors);
       }
     }
     stored.placeBlocks().forEach(block -> write(slot, block));
@@ -58,7 +79,8 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, boolea
       String depth = Integer.toString(entry.depth());
       String present = Integer.toString(entry.present());
       String visits = Integer.toString(entry.visits());
-      row(inSlot, name, "", "", epoch, present, visits, "", depth, memory);
+      String[] counts = {inSlot, name, "", "", epoch, present, visits, "", depth, memory};
+      row(ObjectArrays.concat(counts, notes(entry.notes()), String.class));
       for (int rung = 0; rung < entry.visitors().length(); rung++) {
         String visitors = Integer.toString(entry.visitors().get(rung));
         row(inSlot, name, start(starts[rung]), "", epoch, "", "", visitors, depth, memory);
@@ -66,8 +88,19 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, boolea
     }
   }
 
+  private static String[] notes(@Nullable PlaceNotes notes) {
+    return notes == null
+        ? new String[0]
+        : Stream.concat(
+                Stream.of(notes.settled(), notes.uncounted(), notes.spent()),
+                notes.returns().asList().stream())
+            .map(Object::toString)
+            .toArray(String[]::new);
+  }
+
+  /** The columns after the fields are empty. */
   private void row(String... fields) {
-    csv.writeRecord(onlyVersionOne ? Arrays.copyOf(fields, VERSION_ONE_COLUMNS) : fields);
+    csv.writeRecord(Arrays.copyOf(fields, columns));
   }
 
   private static String start(long slot) {

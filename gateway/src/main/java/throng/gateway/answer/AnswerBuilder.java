@@ -71,28 +71,16 @@ public final class AnswerBuilder {
     }
   }
 
-  /**
-   * Adds stored epochs in which a named place, with this outline, has counts of its own.
-   *
-   * @param proved has seen the epochs before them
-   */
+  /** Adds stored epochs in which a named place, with this outline, has counts of its own. */
   public void add(
-      ReferenceFrames frames,
-      Area outline,
-      PlaceHours hours,
-      ProvedStays proved,
-      List<EpochSummary> present) {
+      ReferenceFrames frames, Area outline, PlaceHours hours, List<EpochSummary> present) {
     for (RulesRun run : RulesRun.split(frames, present)) {
       Area area = outline.in(run.frame()).orElseThrow();
       clipped |= area.clipped();
       PlaceAnswers place = PlaceEstimator.answers(area, hours);
       for (EpochSummary summary : run.present()) {
         PlaceSample sample = requireNonNull(hours.at(summary.epoch()));
-        proved.see(area, summary);
-        EpochEstimate counted = PlaceEstimator.estimate(place, sample, summary);
-        EpochEstimate estimate =
-            counted.ofShare(
-                proved.share(sample, counted.present().high()), proved.wasInterrupted(sample));
+        EpochEstimate estimate = PlaceEstimator.estimate(place, sample, summary);
         PresenceSum own = requireNonNull(estimate.own());
         addEpoch(
             summary.epoch(),

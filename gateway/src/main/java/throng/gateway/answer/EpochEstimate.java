@@ -9,24 +9,13 @@ import throng.index.places.PresenceSum;
  * The phones present in one epoch, as far as can be told, and what that rests on.
  *
  * @param own there if it is from a named place's own count
- * @param proved the least share of the phones there that have had time to prove their stay
- * @param interrupted whether that is none because of a fault, shortly before which they were heard
  */
-public record EpochEstimate(
-    Approximation present,
-    Grounds grounds,
-    @Nullable PresenceSum own,
-    double proved,
-    boolean interrupted) {
+public record EpochEstimate(Approximation present, Grounds grounds, @Nullable PresenceSum own) {
   /** A blank's forecast is no longer one if its range reaches so many times as high. */
   private static final double FILLING = 2;
 
   public EpochEstimate(Approximation present, Grounds grounds) {
-    this(present, grounds, null, 1, false);
-  }
-
-  EpochEstimate ofShare(double share, boolean afterFault) {
-    return new EpochEstimate(present, grounds, own, share, share == 0 && afterFault);
+    this(present, grounds, null);
   }
 
   boolean isBlank() {

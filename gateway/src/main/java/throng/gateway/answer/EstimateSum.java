@@ -21,21 +21,6 @@ final class EstimateSum {
   private long above;
   private long reached;
 
-  /** The epochs whose numbers may lack anybody, so that only the others bound them. */
-  private long unproved;
-
-  /** Whether the last is one of them, so that no later one shows whom they lack. */
-  private boolean endsUnproved;
-
-  /** Whether the first is, after a fault, so that no earlier one does. */
-  private boolean startsInterrupted;
-
-  /** The highest that a range reaches with those who have yet to prove their stay. */
-  private double peakOnceProved;
-
-  /** The sum of those whom each epoch may lack for that reason, where it can be bounded. */
-  private long waiting;
-
   private Grounds grounds = Grounds.NONE;
 
   // The highest value, and the highest of each end of the ranges.
@@ -49,8 +34,7 @@ final class EstimateSum {
   /** Takes the area's coverage in that epoch. */
   void add(EpochEstimate estimate, double coverage) {
     Approximation present = estimate.present();
-    double share = Math.min(estimate.proved(), coverage / estimate.grounds().admitted());
-    startsInterrupted |= epochs == 0 && estimate.interrupted();
+    double share = Math.min(1, coverage / estimate.grounds().admitted());
     epochs++;
     if (estimate.own() != null) {
       own.add(estimate.own());
@@ -59,35 +43,20 @@ final class EstimateSum {
     below += Math.round(present.below() * PARTS);
     above += Math.round(present.above() * PARTS);
     reached += Math.round(share * PARTS);
-    endsUnproved = estimate.proved() == 0;
-    unproved += endsUnproved ? 1 : 0;
-    if (!endsUnproved && estimate.proved() < 1) {
-      peakOnceProved = Math.max(peakOnceProved, present.high() / estimate.proved());
-      waiting += Math.round(present.high() / estimate.proved() - present.high());
-    }
     grounds = grounds.or(estimate.grounds());
     if (Double.isNaN(share) && grounds.basis() != Basis.COUNT) {
       grounds = grounds.or(Basis.UNKNOWN);
     }
-    addPeak(
-        present.value(),
-        present.low(),
-        present.high(),
-        estimate.proved() == 0 ? 0 : present.high() / share);
+    addPeak(present.value(), present.low(), present.high(), present.high() / share);
   }
 
   void add(EstimateSum later) {
-    startsInterrupted |= epochs == 0 && later.startsInterrupted;
     epochs += later.epochs;
     own.add(later.own);
     values += later.values;
     below += later.below;
     above += later.above;
     reached += later.reached;
-    unproved += later.unproved;
-    waiting += later.waiting;
-    endsUnproved = later.epochs == 0 ? endsUnproved : later.endsUnproved;
-    peakOnceProved = Math.max(peakOnceProved, later.peakOnceProved);
     grounds = grounds.or(later.grounds);
     addPeak(later.peak, later.peakLow, later.peakHigh, later.peakOfAll);
   }
@@ -100,7 +69,7 @@ final class EstimateSum {
   }
 
   Grounds grounds() {
-    return startsInterrupted || endsUnproved ? grounds.or(Basis.UNKNOWN) : grounds;
+    return grounds;
   }
 
   /** The mean share of the phones that no fault kept out. There must be an epoch. */
@@ -119,11 +88,6 @@ final class EstimateSum {
     return Approximation.between(Math.min(peakLow, low), peak, peakHigh);
   }
 
-  /** A number that is at least the peak, in a range that allows for stays yet to be proved. */
-  Approximation withUnproved(Approximation number) {
-    return number.holding(Math.max(number.high(), peakOnceProved));
-  }
-
   private Approximation mean() {
     double parts = PARTS * epochs;
     return own.epochs() == epochs
@@ -132,16 +96,12 @@ final class EstimateSum {
   }
 
   @Nullable Estimate statedPeak(double min, double max) {
-    Approximation all =
-        peak().holding(Math.max(peakOfAll, (unproved == 0 ? peakHigh : peakHigh / reached())));
-    return epochs == 1 ? statedMean(min, max) : grounds().state(withUnproved(all), min, max);
+    return epochs == 1 ? statedMean(min, max) : grounds.state(peak().holding(peakOfAll), min, max);
   }
 
   @Nullable Estimate statedMean(double min, double max) {
-    Grounds all = grounds();
-    boolean blank = own.epochs() == epochs && own.isBlank() && all.basis() == Basis.RELEASED;
-    Approximation mean = mean();
-    return (blank ? all.with(Basis.BLANK) : all)
-        .state(mean.ofShare(reached()).holding(mean.high() + (double) waiting / epochs), min, max);
+    boolean ownAlone = own.epochs() == epochs && grounds.basis() == Basis.RELEASED;
+    return (ownAlone ? grounds.with(PlaceEstimator.basis(own)) : grounds)
+        .state(mean().ofShare(reached()), min, max);
   }
 }

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.index.estimate.AreaEstimator;
 import throng.model.EpochTotals;
+import throng.model.VaguePhones;
 
 /**
  * What some epochs' estimates rest on. Every estimate of an answer or a heat map leaves through
@@ -11,10 +12,11 @@ import throng.model.EpochTotals;
  *
  * @param k the lowest of the epochs'
  * @param admitted the lowest share of phones that were not shed
+ * @param placed the lowest share of the others that had a position
  * @param predicted whether any epoch is, so that the bounds are of moved objects and not of people
  */
-public record Grounds(Basis basis, int k, double admitted, boolean predicted) {
-  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, false);
+public record Grounds(Basis basis, int k, double admitted, double placed, boolean predicted) {
+  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, 1, false);
 
   /** Several epochs together have the last in this order that any of them has. */
   public enum Basis {
@@ -22,6 +24,8 @@ public record Grounds(Basis basis, int k, double admitted, boolean predicted) {
     COUNT,
     /** Too few were released to say, so the number is only good as a part of a larger one. */
     BLANK,
+    /** Too few were released, but a crowd may be there that the proxies could not count. */
+    UNCOUNTED,
     RELEASED,
     /** Nothing can be said, as of a predicted epoch without a forecast. */
     UNKNOWN
@@ -29,16 +33,17 @@ public record Grounds(Basis basis, int k, double admitted, boolean predicted) {
 
   /** Of one stored epoch. */
   static Grounds of(Basis basis, int k, EpochTotals totals) {
-    return new Grounds(basis, k, AreaEstimator.admitted(totals), false);
+    return new Grounds(
+        basis, k, AreaEstimator.admitted(totals), VaguePhones.of(totals).placedShare(), false);
   }
 
   /** Of an epoch that is predicted from this one. */
   Grounds predicting(Basis itsBasis) {
-    return new Grounds(itsBasis, k, admitted, true);
+    return new Grounds(itsBasis, k, admitted, placed, true);
   }
 
   Grounds with(Basis other) {
-    return new Grounds(other, k, admitted, predicted);
+    return new Grounds(other, k, admitted, placed, predicted);
   }
 
   Grounds or(Basis other) {
@@ -50,6 +55,7 @@ public record Grounds(Basis basis, int k, double admitted, boolean predicted) {
             basis,
             Math.min(k, other.k),
             Math.min(admitted, other.admitted),
+            Math.min(placed, other.placed),
             predicted || other.predicted)
         .or(other.basis);
   }
@@ -62,12 +68,14 @@ public record Grounds(Basis basis, int k, double admitted, boolean predicted) {
     if (basis == Basis.BLANK && min < k) {
       return Estimate.TOO_FEW;
     }
-    if (basis == Basis.UNKNOWN || !Double.isFinite(number.high())) {
+    if (basis == Basis.UNKNOWN
+        || (basis == Basis.UNCOUNTED && min < k)
+        || !Double.isFinite(number.high())) {
       return Estimate.UNKNOWN;
     }
     double value = Math.max(0, number.value());
     if (!predicted) {
-      value = Math.max(min, Math.min(max / admitted, value));
+      value = Math.max(min, Math.min(max / admitted / placed, value));
     }
     Approximation stated = number.at(value);
     return new Estimate(value, Math.max(0, stated.low()), stated.high());

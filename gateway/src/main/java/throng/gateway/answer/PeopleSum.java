@@ -166,7 +166,7 @@ final class PeopleSum {
     }
     // However many have lately come, it may be that nobody else does.
     visits = visits.plus(coming).holding(visits).max(least).ofShare(whole.estimates().reached());
-    return grounds.state(whole.estimates().withUnproved(visits), (double) min, (double) max);
+    return grounds.state(visits, (double) min, (double) max);
   }
 
   /**

@@ -22,8 +22,15 @@ final class PlaceEstimator {
 
   static EpochEstimate estimate(PlaceAnswers place, PlaceSample sample, EpochSummary summary) {
     PresenceSum own = PresenceSum.of(sample, place.errors());
-    Basis basis = own.isBlank() ? Basis.BLANK : Basis.RELEASED;
-    return new EpochEstimate(
-        own.estimate(), Grounds.of(basis, sample.k(), summary.totals()), own, 1, false);
+    // Without notes, nothing bounds those who have yet to prove their stay.
+    Basis basis = sample.settled() || sample.noted() ? basis(own) : Basis.UNKNOWN;
+    return new EpochEstimate(own.estimate(), Grounds.of(basis, sample.k(), summary.totals()), own);
+  }
+
+  static Basis basis(PresenceSum own) {
+    if (!own.isBlank()) {
+      return Basis.RELEASED;
+    }
+    return own.mayLackCrowd() ? Basis.UNCOUNTED : Basis.BLANK;
   }
 }

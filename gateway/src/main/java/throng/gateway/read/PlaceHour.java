@@ -1,19 +1,22 @@
 package throng.gateway.read;
 
 import java.util.BitSet;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.index.estimate.AreaEstimator;
 import throng.index.history.PlaceColumn;
 import throng.index.places.PlaceSample;
-import throng.index.places.SettledHistory;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Place;
+import throng.model.PlaceBlock;
+import throng.model.PlaceNotes;
+import throng.model.Rules;
+import throng.model.VaguePhones;
 import throng.protocol.EpochSummary;
 import throng.protocol.Slice;
 import throng.protocol.SliceResult;
@@ -22,31 +25,49 @@ import throng.protocol.SliceResult;
  * One place's numbers in one span, still packed: a kilobyte or two.
  *
  * @param slice the epochs that have a block of the place's partition
- * @param totals by epoch, wherever the rules or the admitted share change
+ * @param conditions by epoch, wherever they change
  * @param columns together they cover the slice
  */
 record PlaceHour(
     Slice slice,
-    NavigableMap<Long, EpochTotals.V2> totals,
+    NavigableMap<Long, Conditions> conditions,
     List<SliceResult<PlaceColumn>> columns) {
 
   // Up to this version of the rules, a shed phone at rest stayed in its places for so many carries.
   private static final int LAST_TO_KEEP_SHED = 2;
   private static final int KEPT_CARRIES = 4;
 
+  /** A share is rounded to so many parts, so that its noise changes nothing. */
+  private static final double PARTS = 100;
+
+  /**
+   * What an epoch's manifest says of all places.
+   *
+   * @param admitted the share of phones that were not shed
+   * @param heard the share that neither that nor a fault kept out; 0 if it is unknown
+   * @param placed the share of those that had a position
+   */
+  record Conditions(Rules rules, double admitted, double heard, double placed) {
+    static Conditions of(EpochTotals.V2 totals) {
+      double admitted = AreaEstimator.admitted(totals);
+      double reached = Math.round(PARTS * totals.overallCoverage() / admitted) / PARTS;
+      double placed = Math.max(1, Math.round(PARTS * VaguePhones.of(totals).placedShare())) / PARTS;
+      return new Conditions(totals.rules(), admitted, admitted * reached, placed);
+    }
+  }
+
   /** An hour whose columns are yet to be read, from the summaries of its span. */
   static PlaceHour of(int partition, long span, long first, List<EpochSummary> summaries) {
     BitSet epochs = new BitSet();
-    NavigableMap<Long, EpochTotals.V2> changes = new TreeMap<>();
-    EpochTotals.V2 last = null;
+    NavigableMap<Long, Conditions> changes = new TreeMap<>();
+    Conditions last = null;
     for (EpochSummary summary : summaries) {
       if (summary.has(partition) && summary.totals() instanceof EpochTotals.V2 totals) {
         epochs.set((int) (summary.epoch() - first));
-        if (last == null
-            || !totals.hasRulesOf(last)
-            || totals.coverage().admitted() != last.coverage().admitted()) {
-          changes.put(summary.epoch(), totals);
-          last = totals;
+        Conditions now = Conditions.of(totals);
+        if (!now.equals(last)) {
+          changes.put(summary.epoch(), now);
+          last = now;
         }
       }
     }
@@ -54,7 +75,7 @@ record PlaceHour(
   }
 
   PlaceHour with(List<SliceResult<PlaceColumn>> read) {
-    return new PlaceHour(slice, totals, read);
+    return new PlaceHour(slice, conditions, read);
   }
 
   /** The sample of each epoch of the span, which starts at {@code first}, up to the last read. */
@@ -68,43 +89,60 @@ record PlaceHour(
               (epoch, since, entry) -> {
                 long at = epoch - first;
                 if (at >= 0 && at < samples.length && usable.get((int) at)) {
-                  EpochTotals.V2 then = totals.floorEntry(epoch).getValue();
-                  samples[(int) at] =
-                      new PlaceSample(
-                          epoch,
-                          since,
-                          entry,
-                          then.rules().k(),
-                          then.rules().holdback(),
-                          AreaEstimator.admitted(then),
-                          kept(place, epochs, first, epoch));
+                  samples[(int) at] = sample(place, epochs, first, epoch, since, entry);
                 }
               });
     }
     return samples;
   }
 
-  /**
-   * Phones that are taken again may have yet to prove their {@code min_stay}, and those that an
-   * earlier release shed may have yet to leave. This looks no further back than the span.
-   */
-  private Approximation kept(Place place, Epochs epochs, long first, long epoch) {
-    EpochTotals.V2 then = totals.floorEntry(epoch).getValue();
-    double admitted = AreaEstimator.admitted(then);
-    long settling = SettledHistory.settlingEpochs(epochs, place.minStayMillis());
-    double least = settling == 0 ? admitted : admittedIn(epoch - settling, epoch).getMin();
-    if (then.rules().version() > LAST_TO_KEEP_SHED || admitted == 1) {
-      return Approximation.between(least, admitted, admitted);
+  private PlaceSample sample(
+      Place place, Epochs epochs, long first, long epoch, long since, PlaceBlock.Entry entry) {
+    Conditions then = conditions.floorEntry(epoch).getValue();
+    Rules rules = then.rules;
+    PlaceNotes notes = entry.notes();
+    double crowded = 1 + AreaEstimator.CROWDED * (1 / then.placed - 1);
+    Approximation kept = Approximation.between(1 / crowded, then.placed, 1).times(then.admitted);
+    boolean settled = notes == null || notes.settled();
+    if (notes == null) {
+      // Nothing is stated, so it goes by the faults that its own hour shows.
+      long carry = rules.carryMillis() / epochs.lengthMillis();
+      long from = epoch - Place.settlingEpochs(epochs, place.minStayMillis());
+      double least = between(from, epoch).mapToDouble(Conditions::heard).min().orElseThrow();
+      settled =
+          from == epoch
+              || (from >= Math.max(since, place.fromSlot() * epochs.perSlot())
+                  && least > 0
+                  && longestGap(from - first, epoch - first) <= carry);
+      double most = then.admitted;
+      double highest = most;
+      if (rules.version() <= LAST_TO_KEEP_SHED && then.admitted < 1) {
+        long heard = epoch - KEPT_CARRIES * carry;
+        most = between(heard, epoch).mapToDouble(Conditions::admitted).max().orElseThrow();
+        highest = heard < first ? 1 : most;
+      }
+      kept =
+          Approximation.between(
+              then.admitted * (least > 0 ? least / then.heard : 1), most, highest);
     }
-    long heard = epoch - KEPT_CARRIES * then.rules().carryMillis() / epochs.lengthMillis();
-    double most = admittedIn(heard, epoch).getMax();
-    return Approximation.between(least, most, heard < first ? 1 : most);
+    return new PlaceSample(
+        epoch, since, entry, rules.k(), rules.holdback(), then.admitted, kept, settled);
   }
 
-  private DoubleSummaryStatistics admittedIn(long from, long through) {
-    long start = totals.floorKey(Math.max(totals.firstKey(), from));
-    return totals.subMap(start, true, through, true).values().stream()
-        .mapToDouble(AreaEstimator::admitted)
-        .summaryStatistics();
+  private Stream<Conditions> between(long from, long through) {
+    long start = conditions.floorKey(Math.max(conditions.firstKey(), from));
+    return conditions.subMap(start, true, through, true).values().stream();
+  }
+
+  /** Of those that end in these epochs of the span, the last of which has a block. */
+  private int longestGap(long from, long through) {
+    BitSet held = slice.epochs();
+    int longest = 0;
+    for (int gap = held.nextClearBit((int) Math.max(0, from)); gap < through; ) {
+      int end = held.nextSetBit(gap);
+      longest = Math.max(longest, end - held.previousSetBit(gap) - 1);
+      gap = held.nextClearBit(end);
+    }
+    return longest;
   }
 }

@@ -91,11 +91,6 @@ public final class PlaceReader {
                                 .thenApply(done -> SummaryCache.within(found, from, to))));
   }
 
-  /** The summaries of the published epochs {@code [from, to)}, with no place's numbers. */
-  public CompletableFuture<List<EpochSummary>> summaries(long from, long to) {
-    return follower.propagation().read(to - 1, () -> summaries.read(from, to));
-  }
-
   /** How many places' hours this gateway has asked storage for. */
   public long fetchedHours() {
     return fetched;

@@ -39,6 +39,11 @@ public record Approximation(double value, double below, double above) {
         Math.sqrt(above * above + other.above * other.above));
   }
 
+  /** The difference from one whose error is independent. */
+  public Approximation minus(Approximation other) {
+    return plus(between(-other.high(), -other.value, -other.low()));
+  }
+
   /** The sum with one that errs the same way. */
   public Approximation plusAlike(Approximation other) {
     return new Approximation(value + other.value, below + other.below, above + other.above);

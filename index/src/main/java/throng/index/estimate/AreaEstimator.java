@@ -1,5 +1,6 @@
 package throng.index.estimate;
 
+import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.index.geometry.Figure;
 import throng.index.geometry.Share;
@@ -7,6 +8,7 @@ import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.HoldbackSpec;
 import throng.model.Rules;
+import throng.model.VaguePhones;
 
 /**
  * The phones in any area in one epoch of version 2: its objects as {@link TileEstimator} shares
@@ -29,14 +31,8 @@ public final class AreaEstimator {
   /** An area holds more than its share more often than less, so the range reaches further up. */
   private static final double GATHERING = 1.2;
 
-  /** An area's tiles may hold so many times their share of the phones that have no position. */
-  private static final double CROWDED = 2;
-
-  /** They are taken to be at most so many for each that has one. */
-  private static final double MOST_UNPLACED = 0.5;
-
-  /** The range goes a little past what an area would hold if they were so many. */
-  private static final double ROUGHLY = 1.1;
+  /** An area may hold so many times its share of the phones with no position, or no velocity. */
+  public static final double CROWDED = 2;
 
   /** Phones that are on but unheard, or have no position, as a share of all. */
   private static final double UNSEEN = 0.003;
@@ -73,11 +69,9 @@ public final class AreaEstimator {
   private final double inBlank;
   private final double admitted;
 
-  /** The fewest phones that a tile which releases something holds. */
-  private final double leastInTile;
+  private final VaguePhones vague;
 
-  /** Those of the rest object that are too many for the edge of a town: over a leftover a tile. */
-  private final double unexplained;
+  private final @Nullable UnstatedPositions unstated;
 
   /** Takes the number of tiles in the epoch's service area. */
   public AreaEstimator(EpochTotals.V2 totals, int tiles) {
@@ -88,12 +82,13 @@ public final class AreaEstimator {
     hidden = hidden(rules);
     releasingTiles = totals.releasingTiles();
     blankTiles = tiles - releasingTiles;
-    double beyond = Math.max(0, totals.restWeight() - leftOver * releasingTiles);
+    vague = VaguePhones.of(totals);
+    int rest = totals.restWeight() - vague.withoutPosition();
+    double beyond = Math.max(0, rest - leftOver * releasingTiles);
     inBlank = Math.min(beyond, leftOver * blankTiles);
-    inReleasing = totals.restWeight() - inBlank;
+    inReleasing = rest - inBlank;
     admitted = admitted(totals);
-    leastInTile = leftOver + rules.k();
-    unexplained = Math.max(0, beyond - leftOver * releasingTiles);
+    unstated = totals.estimator() == 0 ? new UnstatedPositions(totals, inBlank) : null;
   }
 
   /** The share of phones that were not shed, which estimates are scaled up by. */
@@ -137,35 +132,28 @@ public final class AreaEstimator {
             + square(EDGE_ERROR * users * (1 - ofReleasing)) / Math.max(1, area.releasing);
     // Areas are drawn where people gather, so many of them err alike, and each may hide a crowd.
     double reach = Approximation.REACH * Math.sqrt(Math.max(0, variance) * figure.pieces());
-    // What seem to be the blank tiles' people may be phones with no position, among the others.
-    double fewer = Math.max(0, inItsBlank - inBlank * ofReleasing * ofReleasing);
-    double unplaced = inBlank * Math.min(1, CROWDED * ofReleasing) - inItsBlank;
-    double more = Math.max(0, Math.min(unplaced, MOST_UNPLACED * area.users));
-    Approximation counted =
-        new Approximation(
-            users, Math.max(reach, ROUGHLY * fewer), Math.max(GATHERING * reach, ROUGHLY * more));
+    Approximation counted = new Approximation(users, reach, GATHERING * reach);
+    if (unstated != null) {
+      counted = unstated.widen(counted, area, inItsBlank, ofReleasing);
+    }
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
-    counted = counted.within((double) min, (double) max);
-    double all = counted.value();
     // The bounds are of the phones that have a position.
-    counted = counted.holding(all + ROUGHLY * unplacedByPeople(area, inItsBlank, ofReleasing));
-    return counted
-        .blurred(Math.sqrt(square(UNSEEN * all) + all * (1 - admitted)))
+    counted = counted.within((double) min, (double) max);
+    Approximation all =
+        unstated == null
+            ? withUnplaced(counted)
+            : counted.holding(
+                counted.value() + unstated.beyondBounds(area, inItsBlank, ofReleasing));
+    return all.blurred(Math.sqrt(square(UNSEEN * all.value()) + all.value() * (1 - admitted)))
         .times(1 / admitted);
   }
 
-  /**
-   * The most with no position who may be in an area beyond those that it was given. Nothing here
-   * tells how many the other tiles hold, so it may have most of the people.
-   */
-  private double unplacedByPeople(Evidence area, double inItsBlank, double ofReleasing) {
-    if (unexplained == 0 || area.users <= 0) {
-      return 0;
-    }
-    double others = leastInTile * Math.max(0, releasingTiles - area.releasing);
-    double given = inItsBlank + (inReleasing - leftOver * releasingTiles) * ofReleasing;
-    double its = unexplained * area.users / (area.users + others);
-    return Math.max(0, Math.min(its - given, MOST_UNPLACED * area.users));
+  /** Phones with no position are taken to be where the others are, though they may not be. */
+  private Approximation withUnplaced(Approximation placed) {
+    double share = Math.min(1, placed.value() / vague.placed());
+    return placed.plusAlike(
+        Approximation.between(share * share, share, Math.min(1, CROWDED * share))
+            .times(vague.withoutPosition()));
   }
 
   private static double square(double value) {

@@ -7,6 +7,7 @@ import throng.index.counts.Total;
 import throng.index.geometry.Figure;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.EpochTotals;
+import throng.model.VaguePhones;
 
 /**
  * The entries into an area over some stored epochs, which are added in order of time.
@@ -40,12 +41,17 @@ public final class EntryEstimator {
   /** In metres a second. People who walk every way cross a line as if at 1 / π of it. */
   private static final double WALKING = 1.4;
 
+  private static final double DRIVING = 12;
+
   private long epochs;
   private double firstPresent;
   private double lastPresent;
 
   /** The entries if all those who are present were walking. */
   private double ifWalking;
+
+  /** Those that no vector would show, if all who send no velocity were driving. */
+  private double ifDriving;
 
   private double entries;
   private double idleDrift;
@@ -66,8 +72,12 @@ public final class EntryEstimator {
       firstPresent = present;
     } else {
       Figure figure = area.figure();
-      double metres = WALKING / Math.PI * frame.epochs().lengthMillis() / 1000;
-      ifWalking += present / figure.squareMetres() * figure.outlineMetres() * metres;
+      double seconds = frame.epochs().lengthMillis() / 1000.0;
+      double atUnitSpeed =
+          present / figure.squareMetres() * figure.outlineMetres() * seconds / Math.PI;
+      double silent = AreaEstimator.CROWDED * VaguePhones.of(totals).shareWithoutVelocity();
+      ifWalking += WALKING * atUnitSpeed;
+      ifDriving += DRIVING * atUnitSpeed * Math.min(1, silent);
     }
     entries += PER_INFLOW * inflow;
     driftInSlot += drift;
@@ -86,8 +96,8 @@ public final class EntryEstimator {
   }
 
   /**
-   * Reports need not have a velocity, and storage can't tell those without one from people who
-   * stand. Entries that are seen may be another feed's, so the range holds all being on foot.
+   * The range holds the phones that are stated to have no velocity being in cars. A feed may also
+   * give a speed of 0 for one that it does not know, so the range holds everybody being on foot.
    */
   public Approximation entries() {
     double all = entries + PER_DRIFT * Math.max(0, driftInSlot);
@@ -96,7 +106,8 @@ public final class EntryEstimator {
     double above = StrictMath.hypot(all * SHORT_ABOVE / outlineCells, IDLE_ABOVE * idleDrift);
     return Approximation.normal(all, all * ENTRY_ERROR)
         .plus(new Approximation(0, below, above).times(Approximation.REACH))
-        .holding(Math.max(all, ifWalking));
+        .holding(Math.max(all, ifWalking))
+        .plusAlike(new Approximation(0, 0, ifDriving));
   }
 
   /** The entries in so many epochs, at the rate of those that were added. */

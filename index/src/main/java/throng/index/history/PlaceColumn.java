@@ -9,6 +9,7 @@ import throng.model.Input;
 import throng.model.Output;
 import throng.model.Place;
 import throng.model.PlaceBlock;
+import throng.model.PlaceNotes;
 import throng.model.VisitorLadder;
 
 /**
@@ -19,7 +20,8 @@ import throng.model.VisitorLadder;
  * change   twice the change of present, plus 1 if details follow
  * details  four times the blocks skipped, plus 2 if a depth follows and 1 if a ladder does
  * depth    0 while the place is not in force
- *          the change of visits
+ *          the change of visits; in a noted block twice that, plus 1 if notes follow
+ * notes    if they have changed
  * ladder   each number less the one before; left out if all are blank
  * </pre>
  *
@@ -37,12 +39,16 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
   private static final int LADDER = 1;
   private static final int FLAG_BITS = 2;
 
+  /** It is added to the rungs of a run that is noted. */
+  private static final int NOTED = 64;
+
   /**
    * The blocks of the epochs {@code [first, end)}, which have one {@link PlaceBlock#since}.
    *
    * @param rungs the length of the ladders in the last of them; the others have none
+   * @param noted whether they are {@linkplain PlaceBlock#noted noted}
    */
-  public record Run(long first, long end, long since, int rungs) {
+  public record Run(long first, long end, long since, int rungs, boolean noted) {
     int rungsIn(long epoch) {
       return epoch == end - 1 ? rungs : 0;
     }
@@ -58,7 +64,7 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
     Reader reader = new Reader(place, changes);
     for (Run run : timeline) {
       for (long epoch = run.first; epoch < run.end; epoch++) {
-        PlaceBlock.Entry entry = reader.next(run.rungsIn(epoch));
+        PlaceBlock.Entry entry = reader.next(run, epoch);
         if (entry != null) {
           visitor.visit(epoch, run.since, entry);
         }
@@ -85,7 +91,7 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
     long since = 0;
     for (Run run : timeline) {
       out.signed(run.first - end).unsigned(run.end - run.first);
-      out.signed(run.since - since).unsigned(run.rungs);
+      out.signed(run.since - since).unsigned(run.rungs + (run.noted ? NOTED : 0));
       end = run.end;
       since = run.since;
     }
@@ -105,7 +111,11 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
       room -= length;
       end = first + length;
       since += in.signed();
-      timeline.add(new Run(first, end, since, in.upTo(VisitorLadder.MAX_STARTS)));
+      int rungs = in.upTo(NOTED + VisitorLadder.MAX_STARTS);
+      if (rungs % NOTED > VisitorLadder.MAX_STARTS) {
+        throw FormatException.corrupt("a place's ladder is too long");
+      }
+      timeline.add(new Run(first, end, since, rungs % NOTED, rungs >= NOTED));
     }
     return List.copyOf(timeline);
   }
@@ -117,20 +127,31 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
     private int depth;
     private int present;
     private int visits;
+    private PlaceNotes notes = PlaceNotes.USUAL;
 
     /** For a place that is in none of so many earlier blocks. */
     Writer(int blocks) {
       unchanged = blocks;
     }
 
-    void addAbsent() {
-      add(0, present, visits, ImmutableIntArray.of());
+    void addAbsent(boolean noted) {
+      add(0, present, visits, ImmutableIntArray.of(), noted ? notes : null);
     }
 
-    void add(int newDepth, int newPresent, int newVisits, ImmutableIntArray ladder) {
+    void add(PlaceBlock.Entry entry) {
+      add(entry.depth(), entry.present(), entry.visits(), entry.visitors(), entry.notes());
+    }
+
+    private void add(
+        int newDepth,
+        int newPresent,
+        int newVisits,
+        ImmutableIntArray ladder,
+        @Nullable PlaceNotes newNotes) {
+      boolean sameNotes = newNotes == null || newNotes.equals(notes);
       boolean blank = ladder.isEmpty() || ladder.stream().allMatch(visitors -> visitors == 0);
       int flags = (newDepth == depth ? 0 : NEW_DEPTH) | (blank ? 0 : LADDER);
-      if (flags == 0 && newPresent == present && newVisits == visits) {
+      if (flags == 0 && newPresent == present && newVisits == visits && sameNotes) {
         unchanged++;
         return;
       }
@@ -142,7 +163,12 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
       if (newDepth != depth) {
         out.unsigned(newDepth);
       }
-      out.signed(newVisits - visits);
+      long more = (long) newVisits - visits;
+      out.signed(newNotes == null ? more : 2 * more + (sameNotes ? 0 : 1));
+      if (newNotes != null && !sameNotes) {
+        newNotes.write(out);
+        notes = newNotes;
+      }
       for (int rung = 0; !blank && rung < ladder.length(); rung++) {
         out.signed(ladder.get(rung) - (rung == 0 ? 0 : ladder.get(rung - 1)));
       }
@@ -171,6 +197,7 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
     private int depth;
     private int present;
     private int visits;
+    private PlaceNotes notes = PlaceNotes.USUAL;
 
     // The start of the next change.
     private long change;
@@ -183,17 +210,22 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
       readAhead();
     }
 
-    /** The entry in the next block, whose ladders are so long; null if it has none. */
-    PlaceBlock.@Nullable Entry next(int rungs) {
+    /** The entry in the next block, which is that of this epoch; null if it has none. */
+    PlaceBlock.@Nullable Entry next(Run run, long epoch) {
+      int rungs = run.rungsIn(epoch);
       ImmutableIntArray ladder = BLANKS.subArray(0, rungs);
       if (unchanged-- == 0) {
         depth = (flags & NEW_DEPTH) == 0 ? depth : in.upTo(Place.MAX_DEPTH);
         present = count(present + (change >> 1));
-        visits = count(visits + in.signed());
+        long more = in.signed();
+        visits = count(visits + (run.noted ? more >> 1 : more));
+        notes = run.noted && (more & 1) == 1 ? PlaceNotes.read(in) : notes;
         ladder = (flags & LADDER) == 0 ? ladder : readLadder(rungs);
         readAhead();
       }
-      return depth == 0 ? null : new PlaceBlock.Entry(place, depth, present, visits, ladder);
+      return depth == 0
+          ? null
+          : new PlaceBlock.Entry(place, depth, present, visits, ladder, run.noted ? notes : null);
     }
 
     private ImmutableIntArray readLadder(int rungs) {

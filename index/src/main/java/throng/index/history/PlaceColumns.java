@@ -46,11 +46,11 @@ public final class PlaceColumns {
         writers.add(new PlaceColumn.Writer(blocks));
       }
       while (next < index) {
-        writers.get(next++).addAbsent();
+        writers.get(next++).addAbsent(block.noted());
       }
-      writers.get(next++).add(entry.depth(), entry.present(), entry.visits(), entry.visitors());
+      writers.get(next++).add(entry);
     }
-    writers.subList(next, writers.size()).forEach(PlaceColumn.Writer::addAbsent);
+    writers.subList(next, writers.size()).forEach(writer -> writer.addAbsent(block.noted()));
     extendTimeline(block);
     blocks++;
   }
@@ -78,12 +78,12 @@ public final class PlaceColumns {
     long first = block.epoch();
     if (first == end()) {
       PlaceColumn.Run last = Iterables.getLast(runs);
-      if (last.since() == block.since() && last.rungs() == 0) {
+      if (last.since() == block.since() && last.rungs() == 0 && last.noted() == block.noted()) {
         first = runs.remove(runs.size() - 1).first();
       }
     }
     int rungs = block.entries().isEmpty() ? 0 : block.entries().get(0).visitors().length();
-    runs.add(new PlaceColumn.Run(first, block.epoch() + 1, block.since(), rungs));
+    runs.add(new PlaceColumn.Run(first, block.epoch() + 1, block.since(), rungs, block.noted()));
     timeline = List.copyOf(runs);
   }
 }

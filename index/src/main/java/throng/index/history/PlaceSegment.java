@@ -64,6 +64,9 @@ public final class PlaceSegment implements CompactedBlocks {
         columns.stream().map(changes -> SegmentSections.write(out -> out.bytes(changes))).toList();
     byte[] head =
         SegmentSections.write(
+            timeline.stream().anyMatch(PlaceColumn.Run::noted)
+                ? SegmentSections.NOTED
+                : SegmentSections.USUAL,
             out -> {
               lastManifest.write(out.unsigned(partition).signed(span));
               PlaceColumn.writeTimeline(timeline, out);
@@ -154,7 +157,7 @@ public final class PlaceSegment implements CompactedBlocks {
   private final class Blocks extends AbstractIterator<PlaceBlock> {
     private final List<PlaceColumn.Reader> readers = readers();
     private final Iterator<PlaceColumn.Run> runs = timeline.iterator();
-    private PlaceColumn.Run run = new PlaceColumn.Run(0, 0, 0, 0);
+    private PlaceColumn.Run run = new PlaceColumn.Run(0, 0, 0, 0, false);
     private long epoch;
 
     @Override
@@ -168,7 +171,7 @@ public final class PlaceSegment implements CompactedBlocks {
       }
       List<PlaceBlock.Entry> entries = new ArrayList<>(readers.size());
       for (PlaceColumn.Reader reader : readers) {
-        PlaceBlock.Entry entry = reader.next(run.rungsIn(epoch));
+        PlaceBlock.Entry entry = reader.next(run, epoch);
         if (entry != null) {
           entries.add(entry);
         }

@@ -14,14 +14,23 @@ final class SegmentSections {
   /** A full tile's hour is under a megabyte at the default settings. */
   static final int MAX_BYTES = 1 << 28;
 
-  private static final Format FORMAT = new Format("segment", "THSG", 1, 2);
+  /** The version that is written, but for the head of a segment of places that have notes. */
+  static final int USUAL = 2;
+
+  static final int NOTED = 3;
+
+  private static final Format FORMAT = new Format("segment", "THSG", 1, NOTED);
 
   private SegmentSections() {}
 
   static byte[] write(Consumer<Output> writer) {
+    return write(USUAL, writer);
+  }
+
+  static byte[] write(int version, Consumer<Output> writer) {
     Output content = new Output();
     writer.accept(content);
-    return FORMAT.wrap(content.toByteArray());
+    return FORMAT.wrap(content.toByteArray(), version);
   }
 
   /** The bytes of a segment's head, which follow their length. */

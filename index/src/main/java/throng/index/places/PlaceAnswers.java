@@ -1,9 +1,12 @@
 package throng.index.places;
 
-import com.google.common.primitives.Doubles;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
+import throng.model.Place;
 import throng.model.VisitorLadder;
 
 /** How many phones were at a named place, from its stored numbers. */
@@ -14,7 +17,7 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
     return new PlaceAnswer(
         present.stored(),
         present.stored(),
-        (double) present.most(),
+        (double) sample.most(),
         PresenceSum.of(sample, errors).estimate(),
         present.blank(),
         1);
@@ -25,20 +28,16 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
    * ladder reaches its start, and where the proxies lost their memory.
    */
   public PlaceAnswer visitors(long from, long to) {
-    PlaceAnswer all = new PlaceAnswer(0, 0, 0, Approximation.NOBODY, true, 0);
-    PlaceSample next = null;
+    Deque<Part> parts = new ArrayDeque<>();
     for (PlaceSample last = history.last(from, to); last != null; ) {
       long start = Math.max(last.since(), partStart(epochs, from, last.epoch() + 1));
-      PlaceSample first = Objects.requireNonNullElse(history.first(start, last.epoch()), last);
-      PlaceAnswer part =
-          first.epoch() == last.epoch()
-              ? present(last)
-              : new VisitorWindow(epochs, history, first, last).answer(errors);
-      all = next == null ? part : join(part, last, next, all, to);
-      next = first;
+      parts.addFirst(
+          new Part(Objects.requireNonNullElse(history.first(start, last.epoch()), last), last));
       last = history.last(from, start);
     }
-    return all;
+    Visitors visitors = new Visitors();
+    parts.forEach(visitors::add);
+    return visitors.all;
   }
 
   /**
@@ -46,34 +45,73 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
    * min_stay} has passed, or in the last epoch before {@code to} if that is sooner.
    */
   public PlaceAnswer presentOnceSettled(PlaceSample first, long to) {
-    long settled = first.epoch() + SettledHistory.settlingEpochs(epochs, errors.minStayMillis());
+    long settled = first.epoch() + Place.settlingEpochs(epochs, errors.minStayMillis());
     PlaceSample sample = history.last(first.epoch(), Math.min(to, settled + 1));
     return present(Objects.requireNonNullElse(sample, first));
   }
 
-  /** Takes the samples on both sides of the cut. Those who stayed through it count once. */
-  private PlaceAnswer join(
-      PlaceAnswer earlier, PlaceSample before, PlaceSample after, PlaceAnswer later, long to) {
-    boolean forgot = before.since() != after.since();
-    PlaceAnswer there = present(before);
-    PlaceAnswer again = forgot ? presentOnceSettled(after, to) : present(after);
-    double stayed = Math.min(there.estimate().value(), again.estimate().value());
-    double twice = forgot ? Doubles.min(there.count(), again.count(), later.count()) : 0;
-    // The parts share their biases.
-    Approximation both = earlier.estimate().plusAlike(later.estimate());
-    Approximation larger = earlier.estimate().max(later.estimate());
-    Approximation estimate = both.plusAlike(Approximation.normal(-stayed, 0)).max(larger);
-    if (after.epoch() > before.epoch() + 1) {
-      estimate = estimate.holding(both.high());
+  private record Part(PlaceSample first, PlaceSample last) {}
+
+  /** Adds up a window's parts, in order. */
+  private final class Visitors {
+    private PlaceAnswer all = new PlaceAnswer(0, 0, 0, Approximation.NOBODY, true, 0);
+    private @Nullable PlaceSample before;
+
+    // The most who were present at once so far: as stored, and as estimated.
+    private long peak;
+    private double expectedPeak;
+
+    /**
+     * Nothing says who was there on both sides of a loss of memory. Nor do the epochs beside it, as
+     * feeds stop and start in their own time. So the smaller of the peaks is taken to count twice.
+     */
+    void add(Part part) {
+      boolean forgot = before != null && before.since() != part.first.since();
+      long known = forgot ? peak : 0;
+      VisitorWindow window = new VisitorWindow(epochs, history, part.first);
+      long added = Math.max(0, window.count() - known);
+      for (PlaceSample sample = history.first(part.first.epoch() + 1, part.last.epoch() + 1);
+          sample != null;
+          sample = history.first(sample.epoch() + 1, part.last.epoch() + 1)) {
+        window.add(sample);
+        long fresh = window.count() - Math.min(known, window.peak().stored());
+        added = sample.noted() ? Math.max(added, fresh) : fresh;
+      }
+      PlaceAnswer later =
+          part.first.epoch() == part.last.epoch() ? present(part.last) : window.answer(errors);
+      double itsPeak = window.expectedPeak();
+      all =
+          before == null
+              ? later
+              : join(before, part.first, later, added, Math.min(expectedPeak, itsPeak));
+      before = part.last;
+      peak = Math.max(peak, window.peak().stored());
+      expectedPeak = Math.max(expectedPeak, itsPeak);
     }
-    return new PlaceAnswer(
-        earlier.count() + later.count() - twice,
-        Math.max(earlier.min(), later.min()),
-        earlier.max() + later.max(),
-        // Nobody knows how many more had come before.
-        forgot ? estimate.holding(larger.low()) : estimate,
-        earlier.blank() && later.blank(),
-        earlier.parts() + later.parts());
+
+    /** Takes the samples on both sides of the cut. */
+    private PlaceAnswer join(
+        PlaceSample end, PlaceSample start, PlaceAnswer later, long added, double lesserPeak) {
+      // The parts share their biases.
+      Approximation both = all.estimate().plusAlike(later.estimate());
+      Approximation larger = all.estimate().max(later.estimate());
+      double stayed = Math.min(present(end).estimate().value(), present(start).estimate().value());
+      Approximation twice =
+          end.since() != start.since()
+              ? Approximation.between(0, lesserPeak, both.low() - larger.low())
+              : Approximation.between(start.epoch() > end.epoch() + 1 ? 0 : stayed, stayed, stayed);
+      return new PlaceAnswer(
+          all.count() + added,
+          Math.max(all.min(), later.min()),
+          all.max() + later.max(),
+          Approximation.between(
+                  both.low() - twice.high(),
+                  both.value() - twice.value(),
+                  both.high() - twice.low())
+              .max(larger),
+          all.blank() && later.blank(),
+          all.parts() + later.parts());
+    }
   }
 
   /** The window's start if the ladders reach it, and otherwise 24 hours before the end. */

@@ -62,11 +62,11 @@ public record PlaceErrors(Figure figure, long minStayMillis) {
     }
   }
 
-  double narrowness() {
+  public double narrowness() {
     return USUAL_BREADTH / Math.max(LEAST_BREADTH, Math.min(MOST_BREADTH, figure.breadth()));
   }
 
-  static Approximation present(Approximation counted, double narrowness, double admitted) {
+  public static Approximation present(Approximation counted, double narrowness, double admitted) {
     return withShed(
         counted
             .plus(error(PRESENT_BELOW, PRESENT_ABOVE, counted.value(), narrowness))
@@ -75,7 +75,8 @@ public record PlaceErrors(Figure figure, long minStayMillis) {
   }
 
   /** Of a window of so many hours. A share of its visitors may only have been {@code passing}. */
-  Approximation visitors(Approximation counted, double passing, double hours, double admitted) {
+  public Approximation visitors(
+      Approximation counted, double passing, double hours, double admitted) {
     return withShed(
         counted
             .plus(error(VISITORS_BELOW, VISITORS_ABOVE, counted.value(), narrowness()))

@@ -186,7 +186,7 @@ public final class PlaceForecast {
 
   /** The epochs that forecasts of those before {@code until} read. Any may be missing. */
   public static RangeSet<Long> reads(Epochs epochs, long minStayMillis, long newest, long until) {
-    long settling = SettledHistory.settlingEpochs(epochs, minStayMillis);
+    long settling = throng.model.Place.settlingEpochs(epochs, minStayMillis);
     RangeSet<Long> reads = TreeRangeSet.create();
     reads.add(Range.closedOpen(newest - MEMORY_MINUTES * minute(epochs) - settling, newest + 1));
     Gathering.earlierEpochs(epochs, newest)

@@ -1,9 +1,11 @@
 package throng.index.places;
 
+import java.util.Objects;
 import throng.index.counts.Approximation;
 import throng.model.HoldbackSpec;
 import throng.model.PlaceBlock;
 import throng.model.PlaceHoldback;
+import throng.model.PlaceNotes;
 
 /**
  * One place's stored numbers in one epoch, with the rules that they were made under.
@@ -12,6 +14,7 @@ import throng.model.PlaceHoldback;
  * @param admitted the share of phones that were not shed, at most 1
  * @param kept the share of the phones there that are in its numbers. For a while after the share
  *     that is admitted has changed, it may be another.
+ * @param settled whether all who are there have had the time to prove the place's {@code min_stay}
  */
 public record PlaceSample(
     long epoch,
@@ -20,16 +23,58 @@ public record PlaceSample(
     int k,
     double holdback,
     double admitted,
-    Approximation kept) {
+    Approximation kept,
+    boolean settled) {
 
   /** One that has just the phones that were admitted. */
   public PlaceSample(
       long epoch, long since, PlaceBlock.Entry entry, int k, double holdback, double admitted) {
-    this(epoch, since, entry, k, holdback, admitted, new Approximation(admitted, 0, 0));
+    this(
+        epoch,
+        since,
+        entry,
+        k,
+        holdback,
+        admitted,
+        new Approximation(admitted, 0, 0),
+        entry.notes() == null || entry.notes().settled());
   }
 
   StoredCount present() {
     return count(entry.present(), PlaceHoldback.PRESENT);
+  }
+
+  /** The most phones that can have been there, with those that it states to be uncounted. */
+  public long most() {
+    return present().most() + (uncounted().blank() ? 0 : uncounted().most());
+  }
+
+  /** Whether the proxies stated their {@link PlaceNotes}, as releases up to 0.4.0 did not. */
+  public boolean noted() {
+    return entry.notes() != null;
+  }
+
+  StoredCount uncounted() {
+    return count(notes().uncounted(), PlaceHoldback.NOTES);
+  }
+
+  StoredCount spent() {
+    return count(notes().spent(), PlaceHoldback.NOTES);
+  }
+
+  /** How far a range reaches up for the uncounted. A settled place's blank stands for nobody. */
+  double mayLack() {
+    return settled && uncounted().blank() ? 0 : uncounted().estimate().high();
+  }
+
+  /** This slot's returns in one band, with the mean holdback. A blank stands for none. */
+  long returns(int band) {
+    int stored = notes().returns().get(band);
+    return stored == 0 ? 0 : Math.round(count(stored, PlaceHoldback.NOTES).expected());
+  }
+
+  private PlaceNotes notes() {
+    return Objects.requireNonNullElse(entry.notes(), PlaceNotes.USUAL);
   }
 
   StoredCount visits() {

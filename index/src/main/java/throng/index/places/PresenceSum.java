@@ -24,6 +24,8 @@ public final class PresenceSum {
   private long noise;
   private long blankBelow;
   private long blankAbove;
+  private long mayLack;
+  private long lacking;
 
   /** The highest, if the place was redrawn. */
   private double narrowness;
@@ -35,7 +37,9 @@ public final class PresenceSum {
     one.epochs = 1;
     one.narrowness = errors.narrowness();
     one.blanks = present.blank() ? 1 : 0;
-    one.most = present.most();
+    one.most = sample.most();
+    one.mayLack = Math.round(sample.mayLack() * PARTS);
+    one.lacking = sample.uncounted().blank() ? 0 : 1;
     one.expected = Math.round(present.expected() * PARTS);
     one.leastKept = Math.round(sample.kept().low() * EpochCoverage.WHOLE);
     one.kept = Math.round(sample.kept().value() * EpochCoverage.WHOLE);
@@ -61,6 +65,8 @@ public final class PresenceSum {
     noise += other.noise;
     blankBelow += other.blankBelow;
     blankAbove += other.blankAbove;
+    mayLack += other.mayLack;
+    lacking += other.lacking;
   }
 
   public long epochs() {
@@ -75,6 +81,11 @@ public final class PresenceSum {
   /** Whether over half the numbers are blank, so that {@link #estimate} is only a guess. */
   public boolean isBlank() {
     return 2 * blanks > epochs;
+  }
+
+  /** Whether the proxies stated that a crowd may be uncounted in any epoch. */
+  public boolean mayLackCrowd() {
+    return lacking > 0;
   }
 
   /** The mean number of phones. There must be an epoch. */
@@ -95,6 +106,7 @@ public final class PresenceSum {
     Approximation released =
         Approximation.normal(Math.max(0, all.value() - blankBelow / parts), sd);
     return PlaceErrors.present(all, narrowness, share)
-        .holding(PlaceErrors.present(released, narrowness, share).low());
+        .holding(PlaceErrors.present(released, narrowness, share).low())
+        .plusAlike(new Approximation(0, 0, mayLack / parts / share));
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import throng.index.prediction.Forecast;
 import throng.model.Epochs;
+import throng.model.Place;
 
 /**
  * The samples of a place that a forecast may compare. It leaves out epochs that lost many reports.
@@ -17,9 +18,6 @@ import throng.model.Epochs;
 public final class SettledHistory implements PlaceHistory {
   /** Stays outlast a shorter one. */
   private static final long LONG_GAP_MILLIS = 60_000;
-
-  /** A phone's next report may be so long in coming. */
-  static final long REPORT_MILLIS = 60_000;
 
   private final NavigableMap<Long, PlaceSample> samples = new TreeMap<>();
   private final PlaceHistory settled = PlaceHistory.of(samples);
@@ -41,7 +39,7 @@ public final class SettledHistory implements PlaceHistory {
       return;
     }
     Epochs epochs = stored.epochs();
-    long settling = settlingEpochs(epochs, minStayMillis);
+    long settling = Place.settlingEpochs(epochs, minStayMillis);
     for (Range<Long> run : PlaceForecast.reads(epochs, minStayMillis, newest, until).asRanges()) {
       PlaceSample before = null;
       long unbrokenSince = run.lowerEndpoint();
@@ -61,11 +59,6 @@ public final class SettledHistory implements PlaceHistory {
         }
       }
     }
-  }
-
-  /** How long it takes until those who are there are all present, once their stays start afresh. */
-  public static long settlingEpochs(Epochs epochs, long minStayMillis) {
-    return minStayMillis == 0 ? 0 : 1 + (minStayMillis + REPORT_MILLIS) / epochs.lengthMillis();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import throng.model.Rules;
+import throng.model.VaguePhones;
 import throng.net.CallException;
 import throng.proxy.decisions.Decision;
 import throng.proxy.holding.ScanRunner.Job;
@@ -149,8 +150,8 @@ final class Tallier {
         output -> {
           List<ShardTally> shards = new ArrayList<>();
           for (Job job : jobs) {
-            int phones = output.shards().get(shards.size()).phones();
-            shards.add(new ShardTally(job.digest(), job.tableName(terms), phones));
+            VaguePhones vague = output.shards().get(shards.size()).vague();
+            shards.add(new ShardTally(job.digest(), job.tableName(terms), vague));
           }
           return new Tallied(name, shards, output.sources(), List.copyOf(unreached));
         });

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 import throng.cloak.CellTally;
+import throng.model.VaguePhones;
 import throng.proxy.places.PlaceTally;
 import throng.proxy.wire.ProxyProtocol.SourceCount;
 
@@ -28,8 +29,13 @@ public final class EpochScanner {
   /** A shard's last table, if it has one, and its parcels in any order. */
   public record Input(int shard, @Nullable PhoneTable base, List<HeldParcel> parcels) {}
 
-  /** What a shard comes to. {@code phones} are those that the epoch counts, wherever they are. */
-  public record Scanned(PhoneTable table, RowOutcomes outcomes, int phones) {}
+  /** What a shard comes to. */
+  public record Scanned(PhoneTable table, RowOutcomes outcomes, VaguePhones vague) {
+    /** Those that the epoch counts, wherever they are. */
+    public int phones() {
+      return vague.phones();
+    }
+  }
 
   /**
    * What some shards come to.
@@ -65,7 +71,7 @@ public final class EpochScanner {
               .run(parcels, scratch.reports);
       shards.add(
           context.terms().forgetsVisitors()
-              ? new Scanned(shard.table.forgettingVisitors(), outcomes, shard.phones)
+              ? new Scanned(shard.table.forgettingVisitors(), outcomes, shard.vague)
               : shard);
     }
     Map<Integer, byte[]> tallies = new HashMap<>();

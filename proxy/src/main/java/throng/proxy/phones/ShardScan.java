@@ -17,9 +17,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 import throng.client.wire.Rows;
+import throng.client.wire.Shedding;
 import throng.cloak.CellTally;
 import throng.model.Grid;
 import throng.model.Motions;
+import throng.model.VaguePhones;
 import throng.proxy.places.Visits;
 
 /**
@@ -64,6 +66,8 @@ final class ShardScan {
   private final Visits.Step visits;
   private final PhoneTable.Builder next;
   private int phones;
+  private int withoutPosition;
+  private int withoutVelocity;
 
   /** The phone that the scan has come to. */
   private static final class Phone {
@@ -136,6 +140,9 @@ final class ShardScan {
     failing = context.terms().failing();
     Visits before = base == null ? Visits.NONE : base.visits();
     visits = before.step(context.epoch(), context.geography().places(), carryMillis, window::sheds);
+    if (failing.length > 0 || window.admitted() < Shedding.ALL) {
+      visits.noteFault();
+    }
     next = new PhoneTable.Builder(pool, outcomes.size() + (base == null ? 0 : base.size()));
   }
 
@@ -152,7 +159,10 @@ final class ShardScan {
     } else {
       merge(base.cursor(), (int) age, reports.words);
     }
-    return new EpochScanner.Scanned(next.build(context.epoch(), visits.finish()), outcomes, phones);
+    return new EpochScanner.Scanned(
+        next.build(context.epoch(), visits.finish()),
+        outcomes,
+        new VaguePhones(phones, withoutPosition, withoutVelocity));
   }
 
   private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
@@ -292,6 +302,7 @@ final class ShardScan {
       }
     }
     phones++;
+    withoutVelocity += velocity == Rows.NO_VELOCITY ? 1 : 0;
     if (row != NO_ROW) {
       outcomes.place(row, grid.tileOfCell(cell));
     }
@@ -306,6 +317,7 @@ final class ShardScan {
   private void countNowhere(
       long rank, long position, long motion, int fixTime, int heardTime, int noticed) {
     phones++;
+    withoutPosition++;
     sources.addPhone(high(motion));
     // Its last position no longer counts, but says where it is missing if its source fails.
     boolean placed = fixTime >= -MISSING_MILLIS;

@@ -2,6 +2,7 @@ package throng.proxy.places;
 
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import throng.cloak.Holdback;
@@ -12,6 +13,7 @@ import throng.model.HoldbackSpec;
 import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.PlaceHoldback;
+import throng.model.PlaceNotes;
 import throng.model.VisitorLadder;
 
 /**
@@ -21,6 +23,8 @@ import throng.model.VisitorLadder;
 public final class PlaceCloak {
   private final int k;
   private final double scale;
+  private final Epochs epochs;
+  private final long epoch;
   private final PlaceTally tally;
   private final long day;
   private final long[] starts;
@@ -30,9 +34,12 @@ public final class PlaceCloak {
   private final List<SmoothNoise> present;
   private final List<SmoothNoise> visits;
   private final List<SmoothNoise> threshold;
+  private final List<SmoothNoise> notes;
 
   private PlaceCloak(int k, Holdback holdback, Epochs epochs, long epoch, PlaceTally tally) {
     this.k = k;
+    this.epochs = epochs;
+    this.epoch = epoch;
     this.tally = tally;
     scale = holdback.scale();
     day = Math.floorDiv(epochs.slot(epoch), Epochs.SLOTS_PER_DAY);
@@ -42,6 +49,7 @@ public final class PlaceCloak {
     present = byDepth(holdback, Stream.PLACE_PRESENT, PlaceHoldback.PRESENT, epoch);
     visits = byDepth(holdback, Stream.PLACE_VISITS, PlaceHoldback.VISITS, epoch);
     threshold = byDepth(holdback, Stream.PLACE_VISITS, PlaceHoldback.VISITS, epoch);
+    notes = byDepth(holdback, Stream.PLACE_NOTES, PlaceHoldback.NOTES, epoch);
   }
 
   /** One partition's block, from the tallies of all shards. */
@@ -57,12 +65,13 @@ public final class PlaceCloak {
     long slot = index.epochs().slot(epoch);
     List<PlaceBlock.Entry> entries = new ArrayList<>();
     for (Place place : index.inForce(partition, slot)) {
-      entries.add(cloak.entry(place.id(), index.depth(place.id(), slot)));
+      entries.add(cloak.entry(place, index.depth(place.id(), slot)));
     }
     return new PlaceBlock(epoch, partition, tally.since(), entries);
   }
 
-  private PlaceBlock.Entry entry(int place, int depth) {
+  private PlaceBlock.Entry entry(Place named, int depth) {
+    int place = named.id();
     // The same noise at two sizes could be solved for, so each depth has its own.
     int key = depth << PlaceLocator.ID_BITS | place;
     int here = released(tally.present(place), present.get(depth - 1), key, 0);
@@ -72,7 +81,29 @@ public final class PlaceCloak {
     long daily = day << Integer.SIZE | key;
     boolean crowd = released(tally.visitorsToday(place), threshold.get(depth - 1), daily, 1) > 0;
     int came = crowd ? released(tally.visits(place), visits.get(depth - 1), daily, 0) : 0;
-    return new PlaceBlock.Entry(place, depth, here, came, visitors(place, depth, key));
+    return new PlaceBlock.Entry(
+        place,
+        depth,
+        here,
+        came,
+        visitors(place, depth, key),
+        notes(named, notes.get(depth - 1), key));
+  }
+
+  private PlaceNotes notes(Place place, SmoothNoise noise, long key) {
+    long settling = Place.settlingEpochs(epochs, place.minStayMillis());
+    long afresh = Math.max(tally.lastFault(), place.fromSlot() * epochs.perSlot());
+    boolean settled = epoch - afresh >= settling;
+    int uncounted = tally.refused(place.id()) + (settled ? 0 : tally.waiting(place.id()));
+    // Returns start from none in each slot, which would show noise that went on from the last.
+    long inSlot = (epochs.slot(epoch) + 1) << Integer.SIZE | key;
+    int[] returns = new int[PlaceNotes.RETURN_AGES.length()];
+    Arrays.setAll(returns, band -> released(tally.returns(place.id(), band), noise, inSlot, band));
+    return new PlaceNotes(
+        settled,
+        released(uncounted, noise, key, 0),
+        released(tally.spent(place.id()), noise, key, 1),
+        ImmutableIntArray.copyOf(returns));
   }
 
   private ImmutableIntArray visitors(int place, int depth, int key) {
@@ -89,7 +120,8 @@ public final class PlaceCloak {
   }
 
   private int released(int count, SmoothNoise noise, long key, int part) {
-    return orBlank(count - noise.draw(key, part));
+    // No noise can lift a count to k, so none is drawn for the many that are under it.
+    return count < k ? 0 : orBlank(count - noise.draw(key, part));
   }
 
   private int orBlank(int left) {

@@ -4,6 +4,7 @@ import java.util.List;
 import throng.model.Input;
 import throng.model.Output;
 import throng.model.PlaceBlock;
+import throng.model.PlaceNotes;
 
 /**
  * One epoch's exact counts of named places, over some shards. It never leaves the trusted side.
@@ -16,8 +17,15 @@ public final class PlaceTally {
   static final int VISITORS = 2;
   static final int COLUMNS = 3;
 
+  // The columns of the slot's counts. The returns have one for each band.
+  static final int SPENT = 0;
+  static final int REFUSED = 1;
+  static final int RETURNS = 2;
+  static final int SLOT_COLUMNS = RETURNS + PlaceNotes.RETURN_AGES.length();
+
   private final long since;
-  private final CountTable today;
+  private final long lastFault;
+  private final PlaceCounters counters;
   private final CountTable ladder;
 
   /**
@@ -25,15 +33,16 @@ public final class PlaceTally {
    *
    * @param ladder at each start, the phones last present between it and the next later start
    */
-  PlaceTally(long since, CountTable today, CountTable ladder) {
+  PlaceTally(long since, long lastFault, PlaceCounters counters, CountTable ladder) {
     this.since = since;
-    this.today = today;
+    this.lastFault = lastFault;
+    this.counters = counters;
     this.ladder = ladder;
   }
 
   /** Stands for a shard that gave no tally in an epoch, so that readers know the sum is short. */
   public static PlaceTally lost(long epoch) {
-    return new PlaceTally(epoch, CountTable.EMPTY, CountTable.EMPTY);
+    return new PlaceTally(epoch, epoch, PlaceCounters.EMPTY, CountTable.EMPTY);
   }
 
   /** Adds up one or more tallies of one epoch. */
@@ -45,7 +54,7 @@ public final class PlaceTally {
   public PlaceTally partition(int partition) {
     int from = PlaceBlock.firstPlace(partition);
     int to = PlaceBlock.firstPlace(partition + 1);
-    return new PlaceTally(since, today.slice(from, to), ladder.slice(from, to));
+    return new PlaceTally(since, lastFault, counters.slice(from, to), ladder.slice(from, to));
   }
 
   /** The first epoch from which all its shards remember every visit. */
@@ -53,18 +62,43 @@ public final class PlaceTally {
     return since;
   }
 
+  /** The last epoch in which a shard began afresh, or may have missed the start of a stay. */
+  public long lastFault() {
+    return lastFault;
+  }
+
+  /** The phones inside that have yet to prove their {@code min_stay}. */
+  public int waiting(int place) {
+    return counters.waiting().get(place, 0);
+  }
+
+  /** The phones that have had no visit left in this slot, wherever they are. */
+  public int spent(int place) {
+    return counters.inSlot().get(place, SPENT);
+  }
+
+  /** Those of them that have come in since they were last present, and were left out. */
+  public int refused(int place) {
+    return counters.inSlot().get(place, REFUSED);
+  }
+
+  /** This slot's visits by phones that were last there in one of {@link PlaceNotes#RETURN_AGES}. */
+  public int returns(int place, int band) {
+    return counters.inSlot().get(place, RETURNS + band);
+  }
+
   public int present(int place) {
-    return today.get(place, PRESENT);
+    return counters.today().get(place, PRESENT);
   }
 
   /** The visits that had an epoch today. */
   public int visits(int place) {
-    return today.get(place, VISITS);
+    return counters.today().get(place, VISITS);
   }
 
   /** The different phones that made those visits. */
   public int visitorsToday(int place) {
-    return today.get(place, VISITORS);
+    return counters.today().get(place, VISITORS);
   }
 
   /** In a slot's last epoch, the different phones since each of the ladder's starts. */
@@ -78,19 +112,22 @@ public final class PlaceTally {
   }
 
   public byte[] encode() {
-    Output out = new Output().signed(since);
-    today.write(out);
+    Output out = new Output().signed(since).signed(lastFault);
+    counters.write(out);
     ladder.write(out);
     return out.toByteArray();
   }
 
   public static PlaceTally decode(byte[] bytes) {
     Input in = new Input(bytes);
-    return new PlaceTally(in.signed(), CountTable.read(in), CountTable.read(in));
+    return new PlaceTally(in.signed(), in.signed(), PlaceCounters.read(in), CountTable.read(in));
   }
 
   private PlaceTally plus(PlaceTally other) {
     return new PlaceTally(
-        Math.max(since, other.since), today.plus(other.today), ladder.plus(other.ladder));
+        Math.max(since, other.since),
+        Math.max(lastFault, other.lastFault),
+        counters.plus(other.counters),
+        ladder.plus(other.ladder));
   }
 }

@@ -2,6 +2,7 @@ package throng.proxy.places;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import throng.model.Epochs;
+import throng.model.PlaceNotes;
 import throng.model.VisitorLadder;
 
 /**
@@ -20,6 +21,8 @@ final class VisitCounter {
   private final long previousSlot;
   private final LongArrayList changed = new LongArrayList();
   private final CountTable.Builder added = new CountTable.Builder(PlaceTally.COLUMNS);
+  private final CountTable.Builder inSlot = new CountTable.Builder(PlaceTally.SLOT_COLUMNS);
+  private final CountTable.Builder waiting = new CountTable.Builder(1);
 
   VisitCounter(VisitorLog log, long previousSlot, long slot) {
     this.log = log;
@@ -39,10 +42,21 @@ final class VisitCounter {
     boolean free = driven && (!known || VisitorRecord.lastSlot(record, slot) < slot - 1);
     boolean visits = free || hasEntry(record);
     if (!visits && !VisitorRecord.isDozing(record)) {
+      if (!VisitorRecord.isRefused(record)) {
+        change(phone, VisitorRecord.refused(record));
+        inSlot.row(place)[PlaceTally.REFUSED]++;
+      }
       return false;
     }
     long full = fullSlot(record) + (visits && !free ? REFILL_SLOTS : 0);
-    change(phone, VisitorRecord.of(place, true, slot, full));
+    long entered = VisitorRecord.of(place, true, slot, full);
+    change(phone, entered);
+    if (hasEntry(record) && !hasEntry(entered)) {
+      inSlot.row(place)[PlaceTally.SPENT]++;
+    }
+    if (known && visits) {
+      countReturn(place, slot - VisitorRecord.lastSlot(record, slot));
+    }
     int[] counts = added.row(place);
     counts[PlaceTally.PRESENT]++;
     counts[PlaceTally.VISITS] += visits ? 1 : 0;
@@ -50,6 +64,20 @@ final class VisitCounter {
       counts[PlaceTally.VISITORS]++;
     }
     return true;
+  }
+
+  private void countReturn(int place, long slotsAway) {
+    for (int band = 0; band < PlaceNotes.RETURN_AGES.length(); band++) {
+      if (slotsAway <= PlaceNotes.RETURN_AGES.get(band)) {
+        inSlot.row(place)[PlaceTally.RETURNS + band]++;
+        return;
+      }
+    }
+  }
+
+  /** Notes a phone that is inside in this epoch, and has yet to prove its stay. */
+  void await(int place) {
+    waiting.row(place)[0]++;
   }
 
   /** Ends a visit, whose last epoch was that of the step before. */
@@ -97,10 +125,30 @@ final class VisitCounter {
     return due ? next.expired(slot) : next;
   }
 
-  /** A new day starts with the phones that are present. */
-  CountTable nextCounts(CountTable today) {
-    CountTable next = today.plus(added.build());
-    return day(slot) == day(previousSlot) ? next : next.filledFrom(PlaceTally.PRESENT);
+  /** A new day starts with the phones that are present, and a new slot with the spent rations. */
+  PlaceCounters nextCounters(PlaceCounters before) {
+    CountTable today = before.today().plus(added.build());
+    return new PlaceCounters(
+        day(slot) == day(previousSlot) ? today : today.filledFrom(PlaceTally.PRESENT),
+        (slot == previousSlot ? before.inSlot() : spent()).plus(inSlot.build()),
+        waiting.build());
+  }
+
+  /**
+   * A phone stays in these counts until it has a visit again, wherever it goes. So they bound whom
+   * the ration leaves out, and do not follow its comings and goings.
+   */
+  private CountTable spent() {
+    CountTable.Builder spent = new CountTable.Builder(PlaceTally.SLOT_COLUMNS);
+    log.forEach(
+        (phone, record) -> {
+          if (!hasEntry(record)) {
+            int[] counts = spent.row(VisitorRecord.place(record));
+            counts[PlaceTally.SPENT]++;
+            counts[PlaceTally.REFUSED] += VisitorRecord.isRefused(record) ? 1 : 0;
+          }
+        });
+    return spent.build();
   }
 
   private void change(long phone, long record) {

@@ -4,13 +4,13 @@ package throng.proxy.places;
  * What is remembered of one phone at one place, in a long.
  *
  * <pre>
- * 0 | place (16 bits) | present (1) | dozing (1) | debt (13) | slot (32)
+ * 0 | place (16 bits) | present (1) | dozing (1) | refused (1) | debt (12) | slot (32)
  * </pre>
  *
  * <p>The slot is the last in which the phone was present or, while it is, that in which it came.
  * The debt is the slots after that until its ration of entries is full again. It is dozing if it
- * fell silent there with no entry left, and has not been present since. Version 3's first builds
- * read that bit as more debt, so to them such a phone has no entry either.
+ * fell silent there with no entry left, and has not been present since. It is refused if it has
+ * come in with none left since then.
  */
 final class VisitorRecord {
   /** There is no record. */
@@ -19,7 +19,8 @@ final class VisitorRecord {
   private static final int PLACE_SHIFT = 47;
   private static final long PRESENT = 1L << (PLACE_SHIFT - 1);
   private static final long DOZING = PRESENT >>> 1;
-  private static final int DEBT_MASK = (1 << 13) - 1;
+  private static final long REFUSED = DOZING >>> 1;
+  private static final int DEBT_MASK = (1 << 12) - 1;
 
   private VisitorRecord() {}
 
@@ -36,6 +37,14 @@ final class VisitorRecord {
 
   static boolean isDozing(long record) {
     return (record & DOZING) != 0;
+  }
+
+  static long refused(long record) {
+    return record | REFUSED;
+  }
+
+  static boolean isRefused(long record) {
+    return (record & REFUSED) != 0;
   }
 
   static int place(long record) {

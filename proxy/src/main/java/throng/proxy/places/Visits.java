@@ -26,7 +26,13 @@ public final class Visits {
   /** A new shard, or one whose memory was lost. It counts from its first step. */
   public static final Visits NONE =
       new Visits(
-          Epochs.NONE, Epochs.NONE, Epochs.NONE, new long[0], VisitorLog.EMPTY, CountTable.EMPTY);
+          Epochs.NONE,
+          Epochs.NONE,
+          Epochs.NONE,
+          Epochs.NONE,
+          new long[0],
+          VisitorLog.EMPTY,
+          PlaceCounters.EMPTY);
 
   /** A phone at rest stays in its places for so many times the carry after it has no position. */
   private static final int SILENT_CARRIES = 4;
@@ -35,6 +41,7 @@ public final class Visits {
   private static final int PART_LONGS = 1 << 15;
 
   private final long since;
+  private final long lastFault;
   private final long epoch;
 
   /** If the epoch is the last of its slot, the next slot; otherwise {@link Epochs#NONE}. */
@@ -42,16 +49,23 @@ public final class Visits {
 
   private final long[] watched;
   private final VisitorLog log;
-  private final CountTable today;
+  private final PlaceCounters counters;
 
   private Visits(
-      long since, long epoch, long ladderEnd, long[] watched, VisitorLog log, CountTable today) {
+      long since,
+      long lastFault,
+      long epoch,
+      long ladderEnd,
+      long[] watched,
+      VisitorLog log,
+      PlaceCounters counters) {
     this.since = since;
+    this.lastFault = lastFault;
     this.epoch = epoch;
     this.ladderEnd = ladderEnd;
     this.watched = watched;
     this.log = log;
-    this.today = today;
+    this.counters = counters;
   }
 
   /** Starts on a later epoch. Those between are gaps. */
@@ -67,13 +81,14 @@ public final class Visits {
 
   /** The epoch's counts. In a slot's last epoch this reads every record. */
   public PlaceTally tally() {
-    return new PlaceTally(since, today, ladderEnd == Epochs.NONE ? CountTable.EMPTY : ladder());
+    return new PlaceTally(
+        since, lastFault, counters, ladderEnd == Epochs.NONE ? CountTable.EMPTY : ladder());
   }
 
   /** Remembers only those who are present, as if they had all come in this epoch. */
   public Visits afresh() {
     return new Visits(
-        epoch, epoch, ladderEnd, watched, log.onlyPresent(), today.filledFrom(PlaceTally.PRESENT));
+        epoch, lastFault, epoch, ladderEnd, watched, log.onlyPresent(), counters.afresh());
   }
 
   /** What its phones take of the heap. */
@@ -89,8 +104,8 @@ public final class Visits {
   /** The first part has the counts and the arrays' lengths, and each other a slice of an array. */
   public byte[] part(int index) {
     if (index == 0) {
-      Output out = new Output().signed(since).signed(epoch).signed(ladderEnd);
-      today.write(out);
+      Output out = new Output().signed(since).signed(lastFault).signed(epoch).signed(ladderEnd);
+      counters.write(out);
       arrays().forEach(array -> out.unsigned(array.length));
       return out.toByteArray();
     }
@@ -147,15 +162,16 @@ public final class Visits {
       }
       Input in = new Input(part);
       long since = in.signed();
+      long lastFault = in.signed();
       long epoch = in.signed();
       long ladderEnd = in.signed();
-      CountTable today = CountTable.read(in);
+      PlaceCounters counters = PlaceCounters.read(in);
       List<long[]> arrays = new ArrayList<>();
       while (in.remaining() > 0) {
         arrays.add(new long[in.upTo(Integer.MAX_VALUE)]);
       }
       VisitorLog log = new VisitorLog(List.copyOf(arrays.subList(1, arrays.size())));
-      visits = new Visits(since, epoch, ladderEnd, arrays.get(0), log, today);
+      visits = new Visits(since, lastFault, epoch, ladderEnd, arrays.get(0), log, counters);
       unfilled.addAll(slices(arrays));
     }
 
@@ -188,6 +204,9 @@ public final class Visits {
 
     private int awaitedRow;
 
+    /** Whether a stay may have begun unseen. */
+    private boolean faulty;
+
     private Step(
         Visits before, long epoch, PlaceIndex index, long carryMillis, LongPredicate shed) {
       this.shed = shed;
@@ -196,6 +215,9 @@ public final class Visits {
       this.index = index;
       Epochs epochs = index.epochs();
       long previous = before.epoch == Epochs.NONE ? epoch : before.epoch;
+      faulty =
+          before.epoch == Epochs.NONE
+              || (epoch - previous - 1) * epochs.lengthMillis() > carryMillis;
       long slot = epochs.slot(epoch);
       counter = new VisitCounter(before.log, epochs.slot(previous), slot);
       current =
@@ -223,6 +245,11 @@ public final class Visits {
       }
     }
 
+    /** Notes that overload or a failing source keeps some phones out of this epoch, anywhere. */
+    public void noteFault() {
+      faulty = true;
+    }
+
     /** Takes each phone whose silence may be its source's fault, in the same rising order. */
     public void await(long phone) {
       long[] rows = before.watched;
@@ -241,11 +268,12 @@ public final class Visits {
       long end = epochs.slot(epoch + 1);
       return new Visits(
           before.since == Epochs.NONE ? epoch : before.since,
+          faulty ? epoch : before.lastFault,
           epoch,
           end == epochs.slot(epoch) ? Epochs.NONE : end,
           watched.toLongArray(),
           counter.nextLog(),
-          counter.nextCounts(before.today));
+          counter.nextCounters(before.counters));
     }
 
     private void watch(

@@ -270,6 +270,9 @@ final class WatchedPhone {
     // since.
     boolean waits = needed > 0 || stay >= 0;
     if (sign == Sign.SHED || (waits && (sign != Sign.SHOWN || seconds * 1000L < needed))) {
+      if (sign != Sign.SHED && needed > 0) {
+        counter.await(place);
+      }
       return seconds;
     }
     return counter.enter(phone, place, driven) ? COUNTED : RATIONED;

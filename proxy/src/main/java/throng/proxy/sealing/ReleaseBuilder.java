@@ -14,7 +14,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.cloak.Holdback;
 import throng.cloak.RestObject;
+import throng.cloak.VagueCloak;
 import throng.model.Digest;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
@@ -44,6 +46,7 @@ final class ReleaseBuilder {
   private final Geography geography;
   private final TalliedEpoch tallied;
   private final MissingPhones missing;
+  private final Holdback holdback;
   private final TileNoise noise;
   private final CoverageBuilder coverage;
 
@@ -61,9 +64,8 @@ final class ReleaseBuilder {
     this.tallied = tallied;
     this.missing = missing;
     coverage = new CoverageBuilder(loop, peers, draft, geography.grid(), tallied, missing);
-    noise =
-        new TileNoise(
-            secret.holdback(draft.rules()), geography.grid(), draft.rules().k(), draft.epoch());
+    holdback = secret.holdback(draft.rules());
+    noise = new TileNoise(holdback, geography.grid(), draft.rules().k(), draft.epoch());
   }
 
   /** Uses only as many of the proxies, in order, as the epoch's size calls for. */
@@ -134,8 +136,12 @@ final class ReleaseBuilder {
     Manifest manifest =
         draft.manifest(
             digests,
-            new EpochTotals.V2(
-                draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, covered),
+            VagueCloak.state(
+                new EpochTotals.V2(
+                    draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, covered),
+                tallied.vague(),
+                holdback,
+                draft.epoch()),
             draft.lastHeadcount().next(draft.epoch(), stored(blocks, restWeight), covered));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import throng.client.wire.Shards;
+import throng.model.VaguePhones;
 import throng.proxy.decisions.Decision;
 import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
@@ -19,11 +20,15 @@ import throng.proxy.wire.ProxyProtocol.Tallied;
  * @param tallies for each proxy, the names of the tallies that it keeps
  */
 public record TalliedEpoch(
-    List<Decision.Shard> shards, Map<String, List<Long>> tallies, List<SourceCount> sources) {
+    List<Decision.Shard> shards,
+    Map<String, List<Long>> tallies,
+    List<SourceCount> sources,
+    VaguePhones vague) {
   public static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
     Map<String, List<Long>> tallies = new TreeMap<>();
     List<SourceCount> sources = new ArrayList<>();
+    VaguePhones vague = VaguePhones.NONE;
     for (int i = 0; i < tasks.size(); i++) {
       Task task = tasks.get(i);
       Tallied reply = replies.get(i);
@@ -32,16 +37,17 @@ public record TalliedEpoch(
       for (int j = 0; j < task.duties().size(); j++) {
         Duty duty = task.duties().get(j);
         ShardTally made = reply.shards().get(j);
+        vague = vague.plus(made.phones());
         shards[duty.shard()] =
             new Decision.Shard(
                 made.parcels(),
                 duty.base(),
                 made.table(),
-                made.phones(),
+                made.phones().phones(),
                 plan.holders(duty.shard()));
       }
     }
-    return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, sources);
+    return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, sources, vague);
   }
 
   public long phones() {

@@ -15,6 +15,7 @@ import throng.client.wire.Receipt;
 import throng.client.wire.Rows;
 import throng.model.Role;
 import throng.model.Rules;
+import throng.model.VaguePhones;
 import throng.net.rpc.Codec;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
@@ -156,7 +157,7 @@ public final class ProxyProtocol {
       long name, List<ShardTally> shards, List<SourceCount> sources, List<String> unreached) {}
 
   /** A digest of the parcels that were scanned, the name of the new table, and its phones. */
-  public record ShardTally(long parcels, long table, int phones) {}
+  public record ShardTally(long parcels, long table, VaguePhones phones) {}
 
   /**
    * One source's part in a scan.

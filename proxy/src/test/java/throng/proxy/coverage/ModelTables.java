@@ -25,6 +25,7 @@ import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.Parameters;
 import throng.model.Rules;
+import throng.model.VaguePhones;
 import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
@@ -158,7 +159,7 @@ final class ModelTables {
     Decision.Shard shard =
         new Decision.Shard(
             1, base == null ? Decision.NONE : 1, 1, output.shards().get(0).phones(), List.of());
-    return new TalliedEpoch(List.of(shard), Map.of(), output.sources());
+    return new TalliedEpoch(List.of(shard), Map.of(), output.sources(), VaguePhones.NONE);
   }
 
   private ByteBuffer encode(List<ModelFeed.Row> some) {

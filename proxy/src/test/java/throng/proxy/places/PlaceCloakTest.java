@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.cloak.Holdback;
 import throng.model.Epochs;
 import throng.model.PlaceBlock;
+import throng.model.PlaceNotes;
 
 class PlaceCloakTest {
   private static final Epochs EPOCHS = new Epochs(10_000);
@@ -57,6 +58,58 @@ class PlaceCloakTest {
     }
     assertThat(neighbours.pearsonsCorrelationCoefficient()).isCloseTo(0.75, within(0.06));
     assertThat(places.pearsonsCorrelationCoefficient()).isCloseTo(depth == 1 ? 1 : 0, within(0.12));
+  }
+
+  /** So only what a reader knows of the ground can tell it that a place is one room. */
+  @Test
+  void aCrowdInOneRoomIsStoredJustAsOneThatFillsThePlace() {
+    PlaceBlock spread = crowdOver(300);
+
+    assertThat(spread.entries().get(0).present()).isGreaterThan(300);
+    assertThat(crowdOver(10)).isEqualTo(spread);
+  }
+
+  private static PlaceBlock crowdOver(double metres) {
+    PlaceIndex index = new PlaceIndex(new Epochs(10_000), List.of(VisitsTest.place(1, 0, 300, 0)));
+    Visits.Step step = Visits.NONE.step(29, index, 30_000);
+    for (int phone = 0; phone < 500; phone++) {
+      step.see(phone, VisitsTest.units(metres * phone / 500), 0, false, true);
+    }
+    Holdback holdback = new Holdback(new byte[] {1}, 1);
+    return PlaceCloak.apply(
+        K, holdback, 29, PlaceBlock.FIRST_PARTITION, index, List.of(step.finish().tally()));
+  }
+
+  @Test
+  void theWaitingAreStatedOnlyUntilThePlaceHasSettled() {
+    Epochs epochs = new Epochs(10_000);
+    PlaceIndex index = new PlaceIndex(epochs, List.of(VisitsTest.place(1, 0, 300, 60_000)));
+    Holdback holdback = new Holdback(new byte[] {1}, 1);
+    Visits visits = Visits.NONE;
+    for (int epoch = 0; epoch < 50; epoch++) {
+      Visits.Step step = visits.step(epoch, index, 30_000);
+      // Each epoch's phones are new, so that 500 are always waiting.
+      for (int phone = 0; phone < 500; phone++) {
+        step.see(500L * epoch + phone, VisitsTest.units(100), 0, true, true);
+      }
+      if (epoch == 30) {
+        step.noteFault();
+      }
+      visits = step.finish();
+      PlaceNotes notes =
+          PlaceCloak.apply(
+                  K, holdback, epoch, PlaceBlock.FIRST_PARTITION, index, List.of(visits.tally()))
+              .entries()
+              .get(0)
+              .notes();
+
+      if (epoch % 30 < 13) {
+        assertThat(notes.settled()).isFalse();
+        assertThat(notes.uncounted()).isBetween(500 - 132, 499);
+      } else {
+        assertThat(notes).isEqualTo(PlaceNotes.USUAL);
+      }
+    }
   }
 
   @Test

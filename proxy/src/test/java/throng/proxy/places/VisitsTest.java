@@ -145,16 +145,48 @@ class VisitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "est-19: a phone that has walked in six times is left out for up to four hours",
-      withExceptions = AssertionError.class)
-  void aPhoneThatComesInASeventhTimeIsPresent() {
+  void aPhoneWithNoVisitLeftIsStatedWhereverItIsUntilItHasOne() {
     for (int entry = 0; entry < 6; entry++) {
+      assertThat(visits.tally().spent(1)).isZero();
       report(100, false);
       report(5000, false);
     }
 
-    assertThat(report(100, false).present(1)).isOne();
+    assertThat(visits.tally().refused(1)).isZero();
+    assertThat(report(100, false).present(1)).isZero();
+    for (int i = 0; i < 47 * EPOCHS.perSlot(); i++) {
+      assertThat(report(i % 2 == 0 ? 5000 : 100, false).spent(1)).isOne();
+      assertThat(visits.tally().refused(1)).isOne();
+    }
+    epoch += EPOCHS.perSlot();
+    assertThat(report(5000, false).spent(1)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "3, 0", "4, 1", "12, 1", "13, 2", "60, 2", "61, 3", "290, 3"})
+  void aReturnIsInOneBandUntilItsSlotEnds(int slotsAway, int band) {
+    assertThat(returns(report(100, false))).containsOnly(0);
+    report(5000, false);
+    epoch += (long) slotsAway * EPOCHS.perSlot();
+
+    assertThat(returns(report(100, false)))
+        .containsExactlyElementsOf(IntStream.range(0, 4).mapToObj(i -> i == band ? 1 : 0).toList());
+    epoch += EPOCHS.perSlot();
+    assertThat(returns(report(100, false))).containsOnly(0);
+  }
+
+  private static List<Integer> returns(PlaceTally tally) {
+    return IntStream.range(0, 4).mapToObj(band -> tally.returns(1, band)).toList();
+  }
+
+  @Test
+  void theStartAndAGapOfOverOneCarryAreFaults() {
+    long start = report(100, false).lastFault();
+    assertThat(start).isEqualTo(epoch);
+    epoch += 3;
+    assertThat(report(100, false).lastFault()).isEqualTo(start);
+    epoch += 4;
+    assertThat(report(100, false).lastFault()).isEqualTo(epoch);
   }
 
   @Test

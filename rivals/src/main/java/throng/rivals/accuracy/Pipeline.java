@@ -10,6 +10,7 @@ import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
+import throng.cloak.VagueCloak;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.question.QuestionPlan;
@@ -23,8 +24,10 @@ import throng.model.Block;
 import throng.model.ClockSource;
 import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
+import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.Partitions;
+import throng.model.VaguePhones;
 import throng.protocol.EpochSummary;
 
 /** Takes epochs from reports to what storage would hold, through the real cloak, and to answers. */
@@ -78,7 +81,12 @@ final class Pipeline {
       tiles += cloaked.releasedTiles();
     }
     EpochTotals totals =
-        new EpochTotals.V2(frame.rules(), 0, (int) rest, tiles, EpochCoverage.FULL);
+        VagueCloak.state(
+            new EpochTotals.V2(frame.rules(), 0, (int) rest, tiles, EpochCoverage.FULL)
+                .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
+            new VaguePhones((int) (keys.length + nowhere), (int) nowhere, 0),
+            holdback,
+            epoch);
     return new EpochSnapshot(
         frame,
         new EpochSummary(epoch, partitions, totals),

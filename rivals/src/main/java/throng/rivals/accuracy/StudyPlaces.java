@@ -26,6 +26,11 @@ final class StudyPlaces {
   private static final int SQUARES = 6;
   private static final double RING_METRES = 900;
 
+  private static final int SCATTERED = 48;
+  private static final List<Integer> SIDES = List.of(110, 150, 220, 300);
+  private static final double GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
+  private static final double SPIRAL_METRES = 280;
+
   /** The street stop is this many of its own widths from the station. */
   private static final int NEAREST = 4;
 
@@ -50,6 +55,26 @@ final class StudyPlaces {
       double east = RING_METRES * Math.cos(angle);
       double north = RING_METRES * Math.sin(angle);
       places.add(square(places.size() + 1, stadium, east, north, STOP_METRES * (1 + i % 2)));
+    }
+    return places;
+  }
+
+  /**
+   * Those of {@link #of}, and squares of many sizes that lie apart on a spiral around the station.
+   */
+  static List<Place> scattered(Population population) {
+    List<Place> places = of(population);
+    for (int i = 0; i < SCATTERED; i++) {
+      double angle = GOLDEN_ANGLE * i + population.seed();
+      double metres = SPIRAL_METRES * Math.sqrt(i + 2.0);
+      double side = SIDES.get(i % SIDES.size());
+      places.add(
+          square(
+              places.size() + 1,
+              population.city().station(),
+              metres * Math.cos(angle),
+              metres * Math.sin(angle),
+              side));
     }
     return places;
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.cloak.Holdback;
@@ -81,6 +82,18 @@ class PlaceAnswersTest {
     }
     assertThat(estimates).isGreaterThan(20);
     assertThat(held).isGreaterThan(estimates * 85 / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void aCountNeverFallsAsItsWindowGrows(long seed, boolean faults) {
+    live(new SplittableRandom(seed), 8000, new Holdback(Longs.toByteArray(seed), 1), faults);
+
+    for (long from : List.of(FIRST + 203, FIRST + 1000)) {
+      assertThat(
+              LongStream.range(1, 800).mapToObj(length -> ask(stored, from, from + length).count()))
+          .isSorted();
+    }
   }
 
   /** Each phone comes at most once in eight hours, so none runs out of its ration. */

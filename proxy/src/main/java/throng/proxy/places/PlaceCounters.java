@@ -1,0 +1,42 @@
+package throng.proxy.places;
+
+import throng.model.Input;
+import throng.model.Output;
+
+/**
+ * The running counts of some places, in the columns that {@link PlaceTally} names.
+ *
+ * @param today since midnight
+ * @param inSlot since the slot began
+ * @param waiting in this epoch alone
+ */
+record PlaceCounters(CountTable today, CountTable inSlot, CountTable waiting) {
+  static final PlaceCounters EMPTY =
+      new PlaceCounters(CountTable.EMPTY, CountTable.EMPTY, CountTable.EMPTY);
+
+  PlaceCounters plus(PlaceCounters other) {
+    return new PlaceCounters(
+        today.plus(other.today), inSlot.plus(other.inSlot), waiting.plus(other.waiting));
+  }
+
+  /** The places {@code [from, to)}. */
+  PlaceCounters slice(int from, int to) {
+    return new PlaceCounters(
+        today.slice(from, to), inSlot.slice(from, to), waiting.slice(from, to));
+  }
+
+  /** As if those who are present had all just come, and nobody else ever had. */
+  PlaceCounters afresh() {
+    return new PlaceCounters(today.filledFrom(PlaceTally.PRESENT), CountTable.EMPTY, waiting);
+  }
+
+  void write(Output out) {
+    today.write(out);
+    inSlot.write(out);
+    waiting.write(out);
+  }
+
+  static PlaceCounters read(Input in) {
+    return new PlaceCounters(CountTable.read(in), CountTable.read(in), CountTable.read(in));
+  }
+}
