@@ -44,6 +44,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What "all is well" means, and errors that pass](storage-health.md)
 - [Declaring lost data a gap](declared-gaps.md)
 - [Reading two versions, and rules that change](rules-by-epoch.md)
+- [Version 5: formats that grow by parts](version-5.md)
 - [Backing up servers that are running](backups.md)
 - [Tying every answer to one history](one-history.md)
 - [Holding every node to the same parameters](fixed-parameters.md)

@@ -37,4 +37,6 @@ A second model checked that argument, and found one premise unstated: that a clu
 | Have feeds remember the newest epoch | Another feed, or a feed's folder that was put back too, knows nothing. |
 | Draw new noise after each cold start | Storage still gets two cloaks. And a changing secret [shows more](holdback.md) of a person who stays at home. |
 
-`LostHistoryTest.puttingEveryDiskBackCloaksNoEpochTwice` is marked as expected to fail.
+Version 5 of the formats let the manifest and the ledger state new facts, so the case was tried again. Any fact that the cluster stores goes back with its disks.
+A refusal must then refuse the power cut as well, which is the first row above. So this is a [limit](../docs/limits.md#privacy).
+Its test, which was expected to fail, has gone: it emptied every disk, and then asked the cluster not to behave as a new one.

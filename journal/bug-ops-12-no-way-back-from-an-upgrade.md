@@ -17,7 +17,11 @@ The guide's steps and its way back were then run on real processes: from a build
 [recorded no parameters](fixed-parameters.md) beside its data. But it fitted its tiles to the service area, and each manifest's rest is a box of whole tiles, which a wider or narrower area does not have.
 So a storage server whose newest epochs are of 0.3.0 does not start if that box is off its grid (`EditedBoundsTest`). Proxies that ran meanwhile may have recorded the edit, so the message says to delete that record.
 
-**Still open.** That does not notice an area that was moved and kept its size, or any edit if the last hour has no rest.
+At first it looked only at the last hour, so an edit passed if that hour had no rest. It now goes back to the newest hour that has one (`EditedBoundsTest.norIfOnlyAnEarlierHourShowsThat`).
+That reads each empty hour's manifests at a start, until the first epoch of a later release.
+
+**A limit.** It does not notice an area that was moved and kept its size.
 No check of the data can notice a move. Two clusters of 0.3.0 were fed one crowd, the second with its bounds and its phones 0.125° further west. Their block logs were the same byte for byte; of storage's files, only the signed
 manifests and notice differed, and neither states the bounds. So bounds that were moved look like a cluster that was made there. The guide has the operator check them.
-`ParameterCheckTest.boundsThatWereEditedEverywhereBeforeAnyRecordAreNoticed` is expected to fail. Its history is a stand-in: it shows only that a node with data and no record takes its peer's word.
+`EditedBoundsTest` shows that the two have the same tiles. Asking the operator to state the bounds at the first start would not help: whoever edited them would state the edited ones.
+A test that was expected to fail has gone. Its history was one zero byte, so it showed only that a node with data and no record takes its peer's word.

@@ -74,8 +74,37 @@ If that makes a difference, or no server has a catalog, `StoredPlaces` reads the
 If the catalog is lost from every disk, folder and backup, the cluster no longer goes on with its first places.
 The fault run's check of P5 is wider by that read. It holds its epoch and partition to a stored manifest, but not which manifest that is, which of its blocks of places is read, how often, or that the ledger was empty.
 
-**Left.**
+**Left then.**
 
 - If the epoch does not tell, and every node has the same abandoned settings, they are taken. That looks just like a lost catalog with the right settings, and refusing would leave no way on (`LostCatalogTest.oldSettingsOnEveryNodeAreNotTakenIfTheBlocksAreLost`).
 - A gateway that starts while no server has a catalog goes by the first one until the proxies publish the live one. While they waited, a redrawn place's closed count read 91 for 299, and was right again after `restore`
   (the gateway's `RestoreTest.aStartingGatewayDoesNotGoBackToTheFirstPlacesIfEveryCatalogIsGone`). It would have to read the blocks too before it answers; that was not tried.
+
+## The manifest names its catalog
+
+Each fix above inferred what the proxies knew when they sealed the epoch. From [version 5](version-5.md) they state it: a manifest has its catalog's version, and a digest of the places and parameters up to its epoch.
+A change only takes effect later, so every catalog that came from that one gives the same digest. One rule replaces the votes: **a catalog goes on only if it fits the newest manifest.**
+
+| Who | Before | Now |
+|---|---|---|
+| A ledger that has lost its tail | `Witnesses`, `CatalogArbiter` and `StoredPlaces`: 530 lines | `CatalogArbiter`, about 220 lines, takes the best catalog that fits. If none does, it waits. |
+| A gateway | Voted at its start, and then believed what it had | Takes no manifest that its catalog does not fit. It chooses again, and answers 503 while none does. |
+| A gateway or a ledger that has only its settings | Went by them, with keys that a lost catalog had revoked | Waits for a catalog if the manifest names a later version. |
+
+**A race that this would have exposed.** A release could be drafted under one catalog, and commit after a change that takes effect in its epoch. Its digest would then fit no later catalog.
+The ledger now passes over such a release, and the epoch is sealed again (`ClosedPlacesTest.norIsAReleaseThatWasDraftedBeforeAChangeOfItsEpoch`).
+
+| Option | Why not |
+|---|---|
+| A digest of the whole catalog | A new key would make the live catalog differ from the newest epoch's, and a lost ledger could not tell that from a fork. |
+| The version alone | After a restore, two catalogs can have one version. |
+| Refuse a signed catalog too if it is below the manifest's version | A manifest can reach storage just before its catalog. If the ledger is lost then, nothing would let the cluster go on. |
+| Delete the reading of blocks too | A backup of 0.4.0 ends in a manifest with no digest. `UnstampedEpoch`, about 160 lines, keeps the blocks' evidence and one majority rule for it. |
+
+**Tests.** `LostCatalogTest` and `ClosedPlacesTest` now run each case twice, with the digest and without. Both tests that were expected to fail pass, and two cases that waited for an operator now go on.
+The gateway's `RestoreTest.norToAKeyThatTheLostCatalogHadRevoked` is new.
+
+**Cost.** 20 bytes a manifest, and one hash of the places for each epoch on the sealer, and for each slot on a gateway. A gateway that sees a manifest before its catalog asks again 100 ms later.
+Without a digest, a server that returns before `reopen` now brings its places only together with its epochs.
+
+**Left.** While the newest epoch is of 0.4.0, the first case of the list above is a [limit](../docs/limits.md#operations): `LostCatalogTest` has its two runs. A gateway then also goes by the first catalog while no server has one.

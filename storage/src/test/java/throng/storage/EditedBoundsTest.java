@@ -3,10 +3,12 @@ package throng.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Bounds;
+import throng.model.Grid;
 import throng.model.Rules;
 import throng.testkit.SimMachine;
 
@@ -20,15 +22,38 @@ class EditedBoundsTest {
   @ParameterizedTest
   @CsvSource({"9.621, 44.73", "9.619, 44.73", "9.62, 44.731"})
   void itDoesNotIfTheyWereMadeInAnAreaOfAnotherSize(double west, double south) {
-    Bounds then = new Bounds(west, south, UNEDITED.bounds().east(), UNEDITED.bounds().north());
-    publishUnder(new Rules(1, then, UNEDITED.k(), UNEDITED.holdback(), UNEDITED.carryMillis()));
+    publishIn(new Bounds(west, south, UNEDITED.bounds().east(), UNEDITED.bounds().north()));
 
     assertThatThrownBy(server::restart).hasMessageContaining("other bounds");
   }
 
   @Test
+  void norIfOnlyAnEarlierHourShowsThat() {
+    publishIn(new Bounds(9.621, 44.73, UNEDITED.bounds().east(), UNEDITED.bounds().north()));
+    long twoHoursOn =
+        cluster.placement().firstEpoch(cluster.placement().span(StorageCluster.FIRST) + 2);
+    cluster.publish(cluster.releases.decide(twoHoursOn, true));
+    cluster.world.runFor(20_000);
+
+    assertThatThrownBy(server::restart).hasMessageContaining("other bounds");
+  }
+
+  /** Nothing that the release stored can show a move, so that is a limit. */
+  @Test
+  void anAreaThatWasMovedAndKeptItsSizeHasTheSameTiles() {
+    Bounds was = UNEDITED.bounds();
+    Bounds moved = new Bounds(was.west() - 0.125, was.south(), was.east() - 0.125, was.north());
+    Grid here = StorageCluster.PARAMETERS.grid(UNEDITED);
+    Grid there = StorageCluster.PARAMETERS.grid(in(moved));
+
+    assertThat(IntStream.range(0, there.tiles()).mapToObj(there::tileBox))
+        .containsExactlyElementsOf(
+            IntStream.range(0, here.tiles()).mapToObj(here::tileBox).toList());
+  }
+
+  @Test
   void itDoesIfNothingWasEdited() {
-    publishUnder(UNEDITED);
+    publishIn(UNEDITED.bounds());
 
     server.restart();
     cluster.world.runFor(10_000);
@@ -36,8 +61,12 @@ class EditedBoundsTest {
     assertThat(server.service().status().ready()).isTrue();
   }
 
-  private void publishUnder(Rules rules) {
-    cluster.releases.changeRules(StorageCluster.FIRST, rules);
+  private static Rules in(Bounds bounds) {
+    return new Rules(1, bounds, UNEDITED.k(), UNEDITED.holdback(), UNEDITED.carryMillis());
+  }
+
+  private void publishIn(Bounds bounds) {
+    cluster.releases.changeRules(StorageCluster.FIRST, in(bounds));
     cluster.publish(5);
   }
 }

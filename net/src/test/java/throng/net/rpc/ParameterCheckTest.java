@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Json;
 import throng.model.Node;
 import throng.model.Role;
@@ -123,24 +122,6 @@ class ParameterCheckTest extends AbstractNetTest {
     start(node);
 
     assertThat(recordOf("it")).hasBinaryContent(whole);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "ops-12: 0.3.0 recorded no parameters, so nodes that are edited alike agree",
-      withExceptions = AssertionError.class)
-  void boundsThatWereEditedEverywhereBeforeAnyRecordAreNoticed() throws Exception {
-    Node other = fixture.node("s1", Role.STORAGE);
-    Node node = nodeBeside(Role.STORAGE, other);
-    Files.write(
-        Files.createDirectories(recordOf("it").getParent()).resolve("499768.0.segment"),
-        new byte[1]);
-    for (String folder : List.of("it", "s1")) {
-      edit(folder, "bounds", "{\"west\": 9.5, \"south\": 44.0, \"east\": 10.0, \"north\": 45.0}");
-    }
-    start(other);
-
-    assertThatThrownBy(() -> start(node)).hasMessageContaining("bounds");
   }
 
   private Node nodeBeside(Role role, Node... others) throws IOException {

@@ -124,7 +124,7 @@ final class CatalogArbiter {
     Predicate<Catalog> fits = fitting(question);
     Optional<Catalog> live = best(rivals.stream().filter(fits)).or(() -> earlier(question, fits));
     if (live.isEmpty()) {
-      return new Ruling(Optional.empty(), Optional.of(dispute()));
+      return new Ruling(Optional.empty(), Optional.of(dispute(question)));
     }
     if (settings.version() > ledgers.version() && !rivals.contains(settings)) {
       // They were given up, and other nodes that have them must take this for the later.
@@ -145,9 +145,13 @@ final class CatalogArbiter {
       return any -> true;
     }
     if (head.stamp().isPresent()) {
+      // Settings of an earlier version than the epoch's would bring revoked keys back.
+      boolean onlySettings = question.decided == null && published().findAny().isEmpty();
+      long least = onlySettings ? head.stamp().get().version() : 0;
       // The ledger refuses a release that its catalog does not fit, so that needs no digest.
       return each ->
-          (question.sealedHere && each.equals(question.decided)) || head.fits(each, epochs);
+          (question.sealedHere && each.equals(question.decided))
+              || (each.version() >= least && head.fits(each, epochs));
     }
     unstamped =
         before != null && before.isOf(head)
@@ -170,7 +174,7 @@ final class CatalogArbiter {
         .map(found -> decided == null ? found : decided.withRulesOf(found));
   }
 
-  private String dispute() {
+  private String dispute(Question question) {
     String problem = "it can't tell which places and parameters the stored epochs have, since ";
     List<String> sides =
         shown.entrySet().stream()
@@ -192,7 +196,11 @@ final class CatalogArbiter {
     return problem
         + "no storage server that answers has their catalog. Start those that are down, or restore"
         + " a backup. Or restart every proxy and storage server with the settings.json that was in"
-        + " force when the newest of those epochs closed";
+        + " force when the newest of those epochs closed"
+        + Optional.ofNullable(question.head)
+            .flatMap(Manifest::stamp)
+            .map(stamp -> ", whose catalog has version " + stamp.version() + " or more")
+            .orElse("");
   }
 
   private Optional<Catalog> best(Stream<Catalog> catalogs) {

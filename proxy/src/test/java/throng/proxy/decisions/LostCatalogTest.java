@@ -68,6 +68,21 @@ class LostCatalogTest {
   }
 
   @Test
+  void aStampAlsoKeepsTheFirstSettingsFromUndoingARevocation() {
+    Catalog revoking = new Catalog(2, first.nodes(), first.places(), List.of(), List.of("edge"));
+    count(List.of(revoking));
+    showNoCatalog(0);
+
+    startProxiesWith(first);
+    if (stamps) {
+      assertAllWait();
+    }
+
+    startProxiesWith(revoking);
+    assertEverywhere(revoking);
+  }
+
+  @Test
   void oneServerThatStillHasTheCatalogIsBelieved() {
     count(List.of(redrawn));
     Tip kept = cluster.archive.tip(server(0));

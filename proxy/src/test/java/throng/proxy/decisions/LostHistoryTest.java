@@ -3,7 +3,6 @@ package throng.proxy.decisions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.proxy.decisions.ReconcilingTest.EPOCH;
 import static throng.proxy.decisions.ReconcilingTest.assertCounts;
-import static throng.proxy.decisions.ReconcilingTest.loseTheLedger;
 import static throng.proxy.decisions.ReconcilingTest.loseTheLedgerAt;
 
 import java.util.ArrayList;
@@ -145,26 +144,6 @@ class LostHistoryTest {
     cluster.world.runFor(15_000);
 
     assertThat(cluster.storage).allMatch(server -> told.contains(server.name()));
-  }
-
-  /** Nothing is left that has seen the first cloak, and it looks like any first start. */
-  @Test
-  @ExpectedToFail(
-      value = "leak-8: under the feed clock, an epoch is cloaked again once every disk is put back",
-      withExceptions = AssertionError.class)
-  void puttingEveryDiskBackCloaksNoEpochTwice() {
-    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
-    assertCounts(cluster, EPOCH * 10_000);
-    loseTheLedger(cluster);
-    cluster.storage.forEach(at -> cluster.archive.claim(at.name(), new Tip(null, null, null)));
-    cluster.proxies.forEach(SimMachine::start);
-    cluster.awaitReady();
-
-    Feed again = cluster.feed("again");
-    cluster.sendCrowd(again, 12, EPOCH * 10_000);
-    cluster.finish(again);
-
-    assertThat(cluster.archive.manifests()).hasSize(1);
   }
 
   @Test

@@ -26,19 +26,27 @@ final class VersionOneGrid {
       return;
     }
     Grid grid = frames.of(totals).grid();
-    long span = Math.floorDiv(chain.newest(), frames.epochsPerSpan());
-    Optional<Box> newest =
-        Lists.reverse(chain.released(span)).stream()
-            .map(chained -> chained.manifest().totals().restOn(grid))
-            .filter(Objects::nonNull)
-            .map(rest -> rest.box())
-            .findFirst();
+    Optional<Box> newest = Optional.empty();
+    long first = Math.floorDiv(chain.oldest(), frames.epochsPerSpan());
+    for (long span = Math.floorDiv(chain.newest(), frames.epochsPerSpan());
+        span >= first && newest.isEmpty();
+        span--) {
+      newest = newestRest(chain, span, grid);
+    }
     if (newest.isPresent() && !isWholeTiles(newest.get(), grid)) {
       throw new IllegalArgumentException(
           "the stored epochs were made with other bounds, minCell or maxCell than settings.json has."
               + " Put back those that the cluster was created with in every folder, and delete each"
               + " node's data/parameters if it has one");
     }
+  }
+
+  private static Optional<Box> newestRest(ManifestChain chain, long span, Grid grid) {
+    return Lists.reverse(chain.released(span)).stream()
+        .map(chained -> chained.manifest().totals().restOn(grid))
+        .filter(Objects::nonNull)
+        .map(rest -> rest.box())
+        .findFirst();
   }
 
   private static boolean isWholeTiles(Box box, Grid grid) {
