@@ -19,7 +19,9 @@ public final class Holdback {
     PLACE_LADDER,
     SOURCE_PATCHES,
     SOURCE_COUNTS,
-    COVERAGE_INNER
+    COVERAGE_INNER,
+    PLACE_NOTES,
+    VAGUE_PHONES
   }
 
   /** Holds nobody back. */

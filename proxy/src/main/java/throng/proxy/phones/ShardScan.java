@@ -15,9 +15,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 import throng.client.wire.Rows;
+import throng.client.wire.Shedding;
 import throng.cloak.CellTally;
 import throng.model.Grid;
 import throng.model.Motions;
+import throng.model.VaguePhones;
 import throng.proxy.places.Visits;
 import throng.proxy.wire.TileCounts;
 
@@ -59,6 +61,8 @@ final class ShardScan {
   private final Visits.Step visits;
   private final PhoneTable.Builder next;
   private int phones;
+  private int withoutPosition;
+  private int withoutVelocity;
 
   /** The phone that the scan has come to. */
   private static final class Phone {
@@ -129,6 +133,9 @@ final class ShardScan {
     failing = context.terms().failing();
     Visits before = base == null ? Visits.NONE : base.visits();
     visits = before.step(context.epoch(), context.geography().places(), carryMillis, window::sheds);
+    if (failing.length > 0 || window.admitted() < Shedding.ALL) {
+      visits.noteFault();
+    }
     next = new PhoneTable.Builder(pool, outcomes.size() + (base == null ? 0 : base.size()));
   }
 
@@ -146,7 +153,10 @@ final class ShardScan {
     } else {
       merge(base.cursor(), (int) age, reports.words);
     }
-    return new EpochScanner.Scanned(next.build(context.epoch(), visits.finish()), outcomes, phones);
+    return new EpochScanner.Scanned(
+        next.build(context.epoch(), visits.finish()),
+        outcomes,
+        new VaguePhones(phones, withoutPosition, withoutVelocity));
   }
 
   private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
@@ -214,6 +224,7 @@ final class ShardScan {
       next.add(rank, inside ? phone.position : LEFT, motion, pack(phone.fixTime, phone.heardTime));
     } else if (phone.heardTime >= window.oldest() && (phone.stood || phone.reported())) {
       long rough = roughPosition(phone);
+      withoutPosition++;
       count(rank, phone).unplaced.addTo(nearestTile(rough), 1);
       next.add(rank, rough, motion, pack(NO_FIX, phone.heardTime));
     } else {
@@ -248,6 +259,7 @@ final class ShardScan {
       }
     }
     SourceCounts.Counts counts = count(rank, phone);
+    withoutVelocity += velocity == Rows.NO_VELOCITY ? 1 : 0;
     if (context.terms().census()) {
       counts.census.addTo(grid.tileOfCell(cell), 1);
     }

@@ -56,7 +56,7 @@ final class Releases {
         .get(draft.rules(), draft.catalog().version())
         .thenCompose(
             geography ->
-                new ReleaseBuilder(loop, peers, draft, geography, tallied, shortfall)
+                new ReleaseBuilder(loop, peers, draft, geography, tallied, shortfall, holdback)
                     .build(cloakers));
   }
 }

@@ -12,6 +12,7 @@ import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
 import throng.model.Role;
 import throng.model.Rules;
+import throng.model.VaguePhones;
 import throng.net.rpc.Codec;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
@@ -146,7 +147,7 @@ public final class ProxyProtocol {
       long name, List<ShardTally> shards, List<SourceCount> sources, List<String> unreached) {}
 
   /** A digest of the parcels that were scanned, the name of the new table, and its phones. */
-  public record ShardTally(long parcels, long table, int phones) {}
+  public record ShardTally(long parcels, long table, VaguePhones phones) {}
 
   /** Fetch what you lack from the sources, then tally. */
   public static final RpcMethod<TallyTask, Tallied> TALLY =
