@@ -410,7 +410,9 @@ public final class Feed implements AutoCloseable {
             Rows.units(lat),
             Rows.units(lon),
             moving ? (int) (speed * 100 + 0.5) : 0,
-            moving ? Math.floorMod(Math.round(heading * 100), 36_000) : 0,
+            moving
+                ? Math.floorMod(Math.round(heading * 100), 36_000)
+                : Report.headingOfStill(speed),
             session.future(epoch),
             inside);
     if (refusal != null) {

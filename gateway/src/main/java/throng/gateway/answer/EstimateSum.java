@@ -25,21 +25,6 @@ final class EstimateSum {
   /** The epochs that are not complete, and say nothing of how many they lack. */
   private long unmeasured;
 
-  /** The epochs whose numbers may lack anybody, so that only the others bound them. */
-  private long unproved;
-
-  /** Whether the last is one of them, so that no later one shows whom they lack. */
-  private boolean endsUnproved;
-
-  /** Whether the first is, after a fault, so that no earlier one does. */
-  private boolean startsInterrupted;
-
-  /** The highest that a range reaches with those who have yet to prove their stay. */
-  private double peakOnceProved;
-
-  /** The sum of those whom each epoch may lack for that reason, where it can be bounded. */
-  private long waiting;
-
   private Grounds grounds = Grounds.NONE;
 
   // The highest value, and the highest of each end of the ranges.
@@ -54,12 +39,8 @@ final class EstimateSum {
   void add(EpochEstimate estimate, Coverage coverage) {
     Approximation present = estimate.present();
     boolean measured = !coverage.isIncomplete() || coverage.share() > 0;
-    double share =
-        measured
-            ? Math.min(estimate.proved(), coverage.share() / estimate.grounds().admitted())
-            : 0;
+    double share = measured ? Math.min(1, coverage.share() / estimate.grounds().admitted()) : 0;
     unmeasured += measured ? 0 : 1;
-    startsInterrupted |= epochs == 0 && estimate.interrupted();
     epochs++;
     if (estimate.own() != null) {
       own.add(estimate.own());
@@ -68,25 +49,14 @@ final class EstimateSum {
     below += Math.round(present.below() * PARTS);
     above += Math.round(present.above() * PARTS);
     reached += Math.round(share * PARTS);
-    endsUnproved = estimate.proved() == 0;
-    unproved += endsUnproved ? 1 : 0;
-    if (!endsUnproved && estimate.proved() < 1) {
-      peakOnceProved = Math.max(peakOnceProved, present.high() / estimate.proved());
-      waiting += Math.round(present.high() / estimate.proved() - present.high());
-    }
     grounds = grounds.or(estimate.grounds());
     if (Double.isNaN(share) && grounds.basis() != Basis.COUNT) {
       grounds = grounds.or(Basis.UNKNOWN);
     }
-    addPeak(
-        present.value(),
-        present.low(),
-        present.high(),
-        estimate.proved() == 0 || !measured ? 0 : present.high() / share);
+    addPeak(present.value(), present.low(), present.high(), measured ? present.high() / share : 0);
   }
 
   void add(EstimateSum later) {
-    startsInterrupted |= epochs == 0 && later.startsInterrupted;
     epochs += later.epochs;
     own.add(later.own);
     values += later.values;
@@ -94,10 +64,6 @@ final class EstimateSum {
     above += later.above;
     reached += later.reached;
     unmeasured += later.unmeasured;
-    unproved += later.unproved;
-    waiting += later.waiting;
-    endsUnproved = later.epochs == 0 ? endsUnproved : later.endsUnproved;
-    peakOnceProved = Math.max(peakOnceProved, later.peakOnceProved);
     grounds = grounds.or(later.grounds);
     addPeak(later.peak, later.peakLow, later.peakHigh, later.peakOfAll);
   }
@@ -110,7 +76,7 @@ final class EstimateSum {
   }
 
   Grounds grounds() {
-    return startsInterrupted || endsUnproved ? grounds.or(Basis.UNKNOWN) : grounds;
+    return grounds;
   }
 
   /**
@@ -138,11 +104,6 @@ final class EstimateSum {
     return Approximation.between(Math.min(peakLow, low), peak, peakHigh);
   }
 
-  /** A number that is at least the peak, in a range that allows for stays yet to be proved. */
-  Approximation withUnproved(Approximation number) {
-    return number.holding(Math.max(number.high(), peakOnceProved));
-  }
-
   private Approximation mean() {
     double parts = PARTS * epochs;
     return own.epochs() == epochs
@@ -151,22 +112,13 @@ final class EstimateSum {
   }
 
   @Nullable Estimate statedPeak(double min, double max) {
-    Approximation all =
-        peak()
-            .holding(
-                Math.max(
-                    peakOfAll, (unproved + unmeasured == 0 ? peakHigh : peakHigh / reached())));
-    return epochs == 1 ? statedMean(min, max) : state(grounds(), withUnproved(all), min, max);
+    double most = Math.max(peakOfAll, unmeasured == 0 ? peakHigh : peakHigh / reached());
+    return epochs == 1 ? statedMean(min, max) : state(grounds, peak().holding(most), min, max);
   }
 
   @Nullable Estimate statedMean(double min, double max) {
-    Grounds all = grounds();
-    boolean blank = own.epochs() == epochs && own.isBlank() && all.basis() == Basis.RELEASED;
-    Approximation mean = mean();
-    return state(
-        blank ? all.with(Basis.BLANK) : all,
-        mean.ofShare(reached()).holding(mean.high() + (double) waiting / epochs),
-        min,
-        max);
+    boolean ownAlone = own.epochs() == epochs && grounds.basis() == Basis.RELEASED;
+    Grounds basis = ownAlone ? grounds.with(PlaceEstimator.basis(own)) : grounds;
+    return state(basis, mean().ofShare(reached()), min, max);
   }
 }

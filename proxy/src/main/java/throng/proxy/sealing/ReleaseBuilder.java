@@ -14,7 +14,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.cloak.Holdback;
 import throng.cloak.RestObject;
+import throng.cloak.VagueCloak;
 import throng.model.Completeness;
 import throng.model.Digest;
 import throng.model.EpochTotals;
@@ -43,6 +45,7 @@ final class ReleaseBuilder {
   private final Geography geography;
   private final TalliedEpoch tallied;
   private final CompletableFuture<Shortfall> shortfall;
+  private final Holdback holdback;
 
   ReleaseBuilder(
       Loop loop,
@@ -50,13 +53,15 @@ final class ReleaseBuilder {
       EpochDraft draft,
       Geography geography,
       TalliedEpoch tallied,
-      CompletableFuture<Shortfall> shortfall) {
+      CompletableFuture<Shortfall> shortfall,
+      Holdback holdback) {
     this.loop = loop;
     this.peers = peers;
     this.draft = draft;
     this.geography = geography;
     this.tallied = tallied;
     this.shortfall = shortfall;
+    this.holdback = holdback;
   }
 
   /** Uses only as many of the proxies, in order, as the epoch's size calls for. */
@@ -135,8 +140,16 @@ final class ReleaseBuilder {
     Manifest manifest =
         draft.manifest(
             digests,
-            EpochTotals.V2.of(
-                draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, completeness));
+            VagueCloak.state(
+                EpochTotals.V2.of(
+                    draft.rules(),
+                    HoldbackSecret.VERSION,
+                    restWeight,
+                    releasingTiles,
+                    completeness),
+                tallied.vague(),
+                holdback,
+                draft.epoch()));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()
