@@ -22,9 +22,6 @@ import throng.proxy.wire.TileCounts;
 public record Patches(Grid grid, SourceNoise noise) {
   static final Key WHOLE = new Key(Level.WHOLE, 0);
 
-  /** Fewer phones are under 2% of the smallest area for which anything is promised. */
-  private static final double FEW_OVER_FLOOR = 1.2;
-
   private static final double DEVIATIONS = 3;
 
   /** From the finest up. */
@@ -208,7 +205,7 @@ public record Patches(Grid grid, SourceNoise noise) {
   private boolean beyondNoise(double difference, int others) {
     return difference
         > Math.max(
-            FEW_OVER_FLOOR * noise.floor(), DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others));
+            noise.floor(), DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others));
   }
 
   private static double total(Collection<Key> keys, Map<Key, Double> counts) {

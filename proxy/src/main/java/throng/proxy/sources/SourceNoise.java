@@ -11,8 +11,7 @@ import throng.model.HoldbackSpec;
 @SuppressWarnings("EnumOrdinal") // An ordinal only keeps two counts' draws apart.
 public final class SourceNoise {
   /** A phone is in a tile, a square and a district, which together show as much as one cell. */
-  private static final HoldbackSpec OF_PATCH =
-      new HoldbackSpec(HoldbackSpec.STILL.mean(), HoldbackSpec.STILL.sd() * Math.sqrt(3));
+  public static final HoldbackSpec OF_PATCH = HoldbackSpec.STILL.scaled(Math.sqrt(3));
 
   /** An odd number, so that no two sources' keys for one patch are the same. */
   private static final long STRIDE = 0x9e3779b97f4a7c15L;

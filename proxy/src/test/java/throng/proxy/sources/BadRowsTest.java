@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -231,6 +232,19 @@ class BadRowsTest extends TwoTowns {
 
     assertThat(failed("west")).containsExactly(SourceRule.CARRY_TOO_SHORT);
     assertThat(sinceEverywhere()).allMatch(each -> !each.whole() && !each.numbered());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-26: a town whose phones seldom report is unseen in a large source",
+      withExceptions = AssertionError.class)
+  void norIfTheyAreOneSmallTown() {
+    west = town(Town.WEST, 10 * PHONES, cluster.feed("west"));
+    east = town(Town.EAST, 200, west.feed);
+    east.periodMillis = 60_000;
+    run(180_000);
+
+    assertThat(now(east).whole()).isFalse();
   }
 
   @Test

@@ -55,7 +55,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
     east.periodMillis = periodMillis;
     east.batchMillis = batchMillis;
     east.churn = 6;
-    run(20_000);
+    run(40_000);
     settle();
     run(100_000);
     east.phones /= 2;

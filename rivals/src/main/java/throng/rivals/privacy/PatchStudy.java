@@ -1,0 +1,46 @@
+package throng.rivals.privacy;
+
+import java.util.Arrays;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.stream.LongStream;
+import throng.city.City;
+import throng.city.Scenario;
+import throng.rivals.privacy.PatchObserver.View;
+
+/**
+ * Prints how often {@link PatchObserver} is rightly sure of a stay, and the mean of its log odds.
+ * The argument is the number of trials, 400 by default.
+ */
+public final class PatchStudy {
+  private static final List<Integer> STEPS = List.of(30, 360, 2880);
+
+  private PatchStudy() {}
+
+  public static void main(String[] arguments) {
+    int trials = arguments.length == 0 ? 400 : Integer.parseInt(arguments[0]);
+    System.out.println("| Read from | Holdback | 5 minutes | An hour | 8 hours |\n|---|---|---|---|---|");
+    for (View view : View.values()) {
+      for (double holdback : List.of(0.1, 1.0)) {
+        StringBuilder row = new StringBuilder("| %s | %s |".formatted(view, holdback));
+        for (int steps : STEPS) {
+          double[] odds = logOdds(view, holdback, steps, holdback < 1 ? trials / 8 : trials);
+          row.append(
+              " %.1f%% (%.2f) |"
+                  .formatted(
+                      100.0 * Arrays.stream(odds).filter(each -> each > Claim.SURE).count() / odds.length,
+                      Arrays.stream(odds).average().orElseThrow()));
+        }
+        System.out.println(row);
+      }
+    }
+  }
+
+  /** Of stays that were made. */
+  static double[] logOdds(View view, double holdback, int steps, int trials) {
+    Phones phones =
+        new Phones(City.HALVERN, City.HALVERN.bounds(), Scenario.NIGHT, LocalTime.MIDNIGHT, PrivacyStudy.FIRST_SEED, 100_000);
+    PatchObserver observer = new PatchObserver(phones, view, holdback);
+    return LongStream.range(0, trials).parallel().mapToDouble(secret -> observer.observe(steps, true, secret)).toArray();
+  }
+}
