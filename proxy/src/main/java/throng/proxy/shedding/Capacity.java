@@ -11,7 +11,7 @@ public final class Capacity {
   private static final int BYTES_PER_REPORT = 80;
 
   /** A tally of so few is not slow because of its size, and shedding would not speed it up. */
-  private static final long FEW_REPORTS = 1_000_000;
+  private static final long FEW_REPORTS = 100_000;
 
   /** A restarted proxy must be able to copy a shard within one epoch. */
   private static final long SHARD_VISITOR_BYTES = 256 << 20;
