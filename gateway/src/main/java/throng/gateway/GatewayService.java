@@ -92,7 +92,7 @@ public final class GatewayService implements Service {
           "only %d of %d storage servers answer, so open windows are refused"
               .formatted(
                   follower.majority().answering(), follower.catalog().nodes(Role.STORAGE).size()));
-    } else if (!warmUp.isOver()) {
+    } else if (warmUp.delaysReadiness()) {
       ready = false;
       problems.add("it is warming up, for at most " + Durations.text(WarmUp.MAX_MILLIS));
     }

@@ -22,7 +22,10 @@ import throng.net.loop.Loop;
  * They get its code compiled and the last hour fetched; until then a count costs several times as
  * much, and full load would put it seconds behind. Partners are answered meanwhile, and their
  * questions take the place of the short made-up ones. The long ones fetch the last week's
- * summaries, and warm every storage server. {@code journal/cold-gateway.md} has the measurements.
+ * summaries, and warm every storage server.
+ *
+ * <p>A gateway of an empty cluster is ready at once, and does the same after the first data. {@code
+ * journal/cold-gateway.md} has the measurements.
  */
 final class WarmUp {
   static final long MAX_MILLIS = 30_000;
@@ -35,6 +38,10 @@ final class WarmUp {
   private static final int LONG_HOURS = 8 * 24;
 
   private static final long WAIT_MILLIS = 20;
+  private static final long LOOK_MILLIS = 1000;
+
+  /** By then an epoch is whole, and proxies that share the machine are warm themselves. */
+  static final long AFTER_FIRST_DATA_MILLIS = 60_000;
 
   /** No secret has this hash. */
   private static final PartnerKey KEY = new PartnerKey("rehearsal", "", 1e9, 1e9, false);
@@ -46,6 +53,7 @@ final class WarmUp {
   private final CountRoute route;
   private long admittedBefore;
   private long untilMillis = Long.MAX_VALUE;
+  private boolean startedEmpty;
   private boolean over;
 
   WarmUp(Loop loop, StorageReaders readers, Partners partners, CountRoute route) {
@@ -56,24 +64,37 @@ final class WarmUp {
     this.route = route;
   }
 
-  /**
-   * Starts once storage is heard. With no recent data, or when a short question fails, it is over.
-   */
+  /** Starts once storage is heard. When a short question fails, it is over. */
   void start() {
+    if (over) {
+      return;
+    }
     if (!readers.follower().majority().everHeard()) {
       loop.schedule(WAIT_MILLIS, this::start);
     } else if (readers.follower().range().isEmpty()) {
-      end();
+      startedEmpty = true;
+      loop.schedule(LOOK_MILLIS, this::start);
+    } else if (startedEmpty) {
+      loop.schedule(AFTER_FIRST_DATA_MILLIS, this::rehearse);
     } else {
-      untilMillis = loop.elapsedMillis() + MAX_MILLIS;
-      loop.when(
-          readers.snapshots().find(readers.follower().range().newest()).thenCompose(this::sample),
-          this::begin,
-          failure -> end());
+      rehearse();
     }
   }
 
-  boolean isOver() {
+  private void rehearse() {
+    untilMillis = loop.elapsedMillis() + MAX_MILLIS;
+    loop.when(
+        readers.snapshots().find(readers.follower().range().newest()).thenCompose(this::sample),
+        this::begin,
+        failure -> end());
+  }
+
+  /** Whether a load balancer should still hold off. */
+  boolean delaysReadiness() {
+    return !startedEmpty && !isOver();
+  }
+
+  private boolean isOver() {
     return over || loop.elapsedMillis() > untilMillis;
   }
 

@@ -17,7 +17,7 @@ class WarmUpTest {
 
   /** With someone in every cell, there are objects enough for a thousand questions. */
   @BeforeEach
-  void restartInALargeCity() {
+  void publishALargeCity() {
     Grid grid = cluster.publisher.grid();
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     for (int tile = 0; tile < grid.tiles(); tile++) {
@@ -30,6 +30,9 @@ class WarmUpTest {
     }
     cluster.publisher.publish(START - 5, START);
     cluster.publisher.publish(START, objects.build());
+  }
+
+  private void restart() {
     cluster.gateways.get(0).restart();
     for (int i = 0; i < 1000 && !status().problems().toString().contains("warming up"); i++) {
       cluster.world.runFor(1);
@@ -42,6 +45,7 @@ class WarmUpTest {
 
   @Test
   void aRestartedGatewayIsReadyOnlyOnceItHoldsTheLastHour() {
+    restart();
     assertThat(status().ready()).isFalse();
     assertThat(status().problems()).singleElement().asString().contains("warming up");
 
@@ -58,8 +62,25 @@ class WarmUpTest {
 
   @Test
   void partnersAreAnsweredMeanwhile() {
+    restart();
     assertThat(cluster.count("{'place':'Quay Station'}").status()).isEqualTo(200);
     assertThat(status().ready()).isFalse();
+  }
+
+  @Test
+  void aGatewayThatStartedBeforeTheDataWarmsUpAfterItAndStaysReady() {
+    for (long waited = 0;
+        waited < WarmUp.AFTER_FIRST_DATA_MILLIS + WarmUp.MAX_MILLIS;
+        waited += 50) {
+      cluster.world.runFor(50);
+      assertThat(status().ready()).isTrue();
+    }
+    cluster.world.tap(
+        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
+
+    assertThat(cluster.count("{'place':'Quay Station','from':'-1m','to':'now'}").status())
+        .isEqualTo(200);
+    assertThat(fanOuts).isZero();
   }
 
   @Test
