@@ -14,6 +14,7 @@ import throng.cluster.NodeProcess;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus;
 import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.admin.StorageScrub;
 import throng.cluster.folder.Addresses;
 import throng.cluster.folder.ClusterFolder;
 import throng.model.Catalog;
@@ -29,8 +30,18 @@ final class StatusCommand extends ClusterCommand {
   @Option(names = "--check", description = "Exit with 1 unless the cluster is healthy.")
   private boolean check;
 
+  @Option(
+      names = "--scrub",
+      description = "First have every storage server read all its files back, to find damage.")
+  private boolean scrub;
+
   @Override
   public void run() throws IOException {
+    if (scrub) {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        StorageScrub.run(admin);
+      }
+    }
     View view;
     if (ClusterFolder.exists(dir())) {
       try (LocalCluster cluster = LocalCluster.open(dir())) {

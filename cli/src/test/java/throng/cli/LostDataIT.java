@@ -113,7 +113,7 @@ class LostDataIT {
     throng.ok("node", "stop", "--dir", DIR, "storage-5");
     throng.ok("node", "remove", "--dir", DIR, "storage-5");
     assertThat(files("", ".segment")).hasSize(allSegments());
-    throng.ok("status", "--dir", DIR, "--check");
+    throng.ok("status", "--dir", DIR, "--check", "--scrub");
   }
 
   private void aDeletedFolderHeals() throws Exception {

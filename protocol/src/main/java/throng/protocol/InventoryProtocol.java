@@ -64,5 +64,14 @@ public final class InventoryProtocol {
   public static final RpcMethod<Span, Holding> HOLDING =
       RpcMethod.of(71, "holding", Span.class, Holding.class, Role.OPERATOR);
 
+  /** Names one reading of all of a server's files. The operator picks the number. */
+  public record Scrub(long number) {}
+
+  public record Unread(int files) {}
+
+  /** Reads files back for about a second, from where the last call with that number stopped. */
+  public static final RpcMethod<Scrub, Unread> SCRUB =
+      RpcMethod.of(72, "scrub", Scrub.class, Unread.class, Role.OPERATOR);
+
   private InventoryProtocol() {}
 }

@@ -26,6 +26,7 @@ import throng.protocol.Ancestry;
 import throng.protocol.AnchoredRead;
 import throng.protocol.BackupProtocol;
 import throng.protocol.CountProtocol;
+import throng.protocol.InventoryProtocol;
 import throng.protocol.PlaceProtocol;
 import throng.protocol.PredictionProtocol;
 import throng.protocol.PublishProtocol;
@@ -54,6 +55,7 @@ import throng.storage.repair.SpanMaintenance;
 import throng.storage.repair.StartupCatchUp;
 import throng.storage.store.FolderAudit;
 import throng.storage.store.LocalStore;
+import throng.storage.store.ScrubHandler;
 import throng.storage.store.Scrubber;
 import throng.storage.store.WriteTimes;
 import throng.storage.writes.WriteHandler;
@@ -250,6 +252,7 @@ public final class StorageService implements Service {
                 catchUp.problem().isEmpty() && forks.isConfirmed()));
     new RestoreHandler(context.loop(), frames, assignment.replicas().placement(), store, writes)
         .serve(router);
+    router.on(InventoryProtocol.SCRUB, new ScrubHandler(context.loop(), store, scrubber)::scrub);
     new InventoryHandler(
             store, assignment.replicas().placement(), maintenance, audit, catchUp, this::doubts)
         .serve(router);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
@@ -20,10 +21,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Format;
+import throng.model.Role;
 import throng.model.Signed;
+import throng.net.rpc.Network;
 import throng.protocol.AnchoredRead;
+import throng.protocol.InventoryProtocol;
 import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
 import throng.protocol.Slice;
@@ -94,16 +97,27 @@ class DamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-16: damage shows only once its file is read",
-      withExceptions = AssertionError.class)
-  void aServerWithAFlippedBitIsNotWell() throws IOException {
+  void aBitThatTheDiskFlippedIsFoundByAScrub() throws IOException {
     Path file = StorageCluster.files(server, ".segment").get(0);
-    byte[] bytes = Files.readAllBytes(file);
+    byte[] sound = Files.readAllBytes(file);
+    byte[] bytes = sound.clone();
     bytes[bytes.length / 2] ^= 4;
-    Files.write(file, bytes);
+    FileTime written = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.write(file, bytes), written);
+    assertThat(server.service().status().problems()).as("nothing has read it").isEmpty();
+    cluster.servers().forEach(peer -> cluster.world.cut(server.name(), peer.name()));
 
+    Network operator = cluster.world.client("scrubbing", Role.OPERATOR).network();
+    assertThat(
+            cluster.world.await(
+                operator.call(
+                    server.node(), InventoryProtocol.SCRUB, new InventoryProtocol.Scrub(1), 5000)))
+        .isEqualTo(new InventoryProtocol.Unread(0));
     assertThat(server.service().status().problems()).isNotEmpty();
+
+    cluster.world.heal();
+    cluster.world.runFor(30_000);
+    assertThat(file).hasBinaryContent(sound);
   }
 
   @ParameterizedTest(name = "it still has its log: {0}")
