@@ -1,6 +1,7 @@
 package throng.ledger;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import throng.model.Node;
@@ -40,6 +41,9 @@ public interface Ledger extends AutoCloseable {
 
   /** Whether this member believes that it leads, and has applied all earlier leaders' entries. */
   boolean leading();
+
+  /** The member that this one takes for the leader, if any. */
+  Optional<String> leader();
 
   /** Why this member is not following a leader; empty once it is, and has caught up. */
   List<String> problems();

@@ -158,7 +158,15 @@ public final class ProxyService implements Service {
         .on(ProxyProtocol.CLOAK, new Cloaker(context, peers, geographies, secret)::cloak);
     sealer =
         new Sealer(
-            context, clock, peers, ledgerClient, reconciler, leaderCheck, geographies, secret);
+            context,
+            clock,
+            peers,
+            ledgerClient,
+            reconciler,
+            leaderCheck,
+            holder.activity(),
+            geographies,
+            secret);
     publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
     new VerdictHandler(context, clock, peers, ledgerClient, rulings, shedder)
         .serve(context.router());
@@ -221,6 +229,11 @@ public final class ProxyService implements Service {
         Sets.union(peers.lastinglySlow(), clock.hasDeadlines() ? intake.onThinLinks() : Set.of());
     if (!slow.isEmpty()) {
       problems.add("has slow links to " + String.join(", ", slow));
+    }
+    if (clock.hasDeadlines() && !sealer.slowTalliers().isEmpty()) {
+      problems.add(
+          "%s is too slow with its tallies, and other proxies do them"
+              .formatted(String.join(", ", sealer.slowTalliers())));
     }
     if (holder.underReplicated()) {
       problems.add("may have the only copy of some reports, until their epoch is published");

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -190,6 +191,13 @@ public final class ModelLedger {
     @Override
     public boolean leading() {
       return equals(leader) || believesFor > 0;
+    }
+
+    @Override
+    public Optional<String> leader() {
+      return leading()
+          ? Optional.of(name)
+          : Optional.ofNullable(healthy() ? leader : null).map(known -> known.name);
     }
 
     @Override

@@ -3,16 +3,12 @@ package throng.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.testkit.World;
 
 /** One follower answers at once, but its scans take seconds, as large ones do with little CPU. */
 class SlowTallyTest {
   @Test
-  @ExpectedToFail(
-      value = "core-45: a proxy is not passed over for slow tallies",
-      withExceptions = AssertionError.class)
   void aFollowerWhoseWorkIsSlowMakesNoReportLate() {
     assertThat(slowestWithWorkTimes(1000)).isLessThanOrEqualTo(15_000);
   }

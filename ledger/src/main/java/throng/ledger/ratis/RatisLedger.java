@@ -106,6 +106,11 @@ public final class RatisLedger implements Ledger {
   }
 
   @Override
+  public Optional<String> leader() {
+    return member().flatMap(RaftMember::leader).map(RaftMember.Leader::name);
+  }
+
+  @Override
   public List<String> problems() {
     return problems;
   }

@@ -67,6 +67,20 @@ public record Decision(
     return withMemory(all -> all.withTiles(ImmutableSortedMap.of(), ImmutableSortedMap.of()));
   }
 
+  /** With its shards' standbys named, which may be found while the epoch is being cloaked. */
+  public Decision withShards(List<Shard> named) {
+    return new Decision(
+        manifest,
+        named,
+        catalog,
+        failedBefore,
+        failing,
+        denseTiles,
+        forgotVisitors,
+        keptGone,
+        memory);
+  }
+
   Decision withClosed(Set<Integer> sources) {
     return withMemory(all -> all.withClosed(sources::contains));
   }

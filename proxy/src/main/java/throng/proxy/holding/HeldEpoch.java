@@ -2,29 +2,21 @@ package throng.proxy.holding;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
-import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import throng.client.wire.Parcel;
 import throng.client.wire.Shards;
-import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.HeldParcel;
 import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Mirror;
+import throng.proxy.wire.ProxyProtocol.ParcelList;
 import throng.proxy.wire.ProxyProtocol.Pull;
-import throng.proxy.wire.ProxyProtocol.TallyTask;
 
 /** The parcels that one proxy holds of one epoch, in memory only. */
 final class HeldEpoch {
@@ -32,24 +24,19 @@ final class HeldEpoch {
   static final int PARCEL_BYTES = 160;
 
   private final long epoch;
-  private final PeerClient peers;
   private final BufferPool.Arena arena;
   private final long openedAt;
   private final List<HeldShard> shards =
       Stream.generate(HeldShard::new).limit(Shards.COUNT).toList();
-  private final Map<Fetch, CompletableFuture<Void>> fetches = new HashMap<>();
   private boolean missed;
   private long bytes;
 
   /** The holder, until it lets go, and each piece of work that may yet touch the arena. */
   private int users = 1;
 
-  private record Fetch(String source, List<Integer> shards) {}
-
-  HeldEpoch(long epoch, long openedAt, PeerClient peers, BufferPool.Arena arena) {
+  HeldEpoch(long epoch, long openedAt, BufferPool.Arena arena) {
     this.epoch = epoch;
     this.openedAt = openedAt;
-    this.peers = peers;
     this.arena = arena;
   }
 
@@ -106,25 +93,14 @@ final class HeldEpoch {
     return found;
   }
 
-  /**
-   * Fetches missing parcels, and gives the sources that could not be asked. One source goes first,
-   * since the others mostly have what it has.
-   */
-  CompletableFuture<Set<String>> unite(TallyTask task) {
-    ListMultimap<String, Integer> wanted =
-        MultimapBuilder.linkedHashKeys().arrayListValues().build();
-    task.duties()
-        .forEach(duty -> duty.sources().forEach(source -> wanted.put(source, duty.shard())));
-    List<Fetch> all =
-        wanted.keySet().stream().map(source -> new Fetch(source, wanted.get(source))).toList();
-    int first = Math.min(1, all.size());
-    Set<String> unreached = new TreeSet<>();
-    return retaining(
-        () ->
-            fetch(all.subList(0, first), task.patient(), unreached)
-                .thenCompose(
-                    done -> fetch(all.subList(first, all.size()), task.patient(), unreached))
-                .thenApply(done -> unreached));
+  /** Which parcels some of its tallies were of. */
+  ParcelList list(Mirror tallied) {
+    Map<Integer, long[]> fingerprints = new TreeMap<>();
+    tallied
+        .digests()
+        .forEach(
+            (shard, digest) -> fingerprints.put(shard, shards.get(shard).fingerprints(digest)));
+    return new ParcelList(fingerprints);
   }
 
   /** Keeps the rows' memory until some work ends. */
@@ -140,48 +116,7 @@ final class HeldEpoch {
     }
   }
 
-  private CompletableFuture<Void> fetch(List<Fetch> some, boolean patient, Set<String> unreached) {
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (Fetch fetch : some) {
-      CompletableFuture<Void> call = pullOnce(fetch);
-      calls.add(
-          (patient ? call : peers.unlessSlow(List.of(fetch.source), call))
-              .exceptionally(
-                  failure -> {
-                    unreached.add(fetch.source);
-                    return null;
-                  }));
-    }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
-  }
-
-  /** A sealer that keeps trying must not fill a slow link with the same request. */
-  private CompletableFuture<Void> pullOnce(Fetch fetch) {
-    CompletableFuture<Void> call = fetches.get(fetch);
-    if (call == null || call.isDone()) {
-      call = pull(fetch.source, new TreeSet<>(fetch.shards));
-      fetches.put(fetch, call);
-    }
-    return call;
-  }
-
-  private CompletableFuture<Void> pull(String source, SortedSet<Integer> wanted) {
-    Pull pull =
-        new Pull(
-            epoch, new TreeMap<>(Maps.asMap(wanted, shard -> shards.get(shard).fingerprints())));
-    return peers
-        .call(source, ProxyProtocol.PULL, pull)
-        .thenCompose(
-            batch -> {
-              // Whoever asked may have given up, and the epoch be gone.
-              if (users == 0) {
-                return CompletableFuture.<Void>completedFuture(null);
-              }
-              batch.parcels().forEach(this::add);
-              long length = batch.parcels().stream().mapToLong(each -> each.rows().length).sum();
-              return length < ProxyProtocol.PULL_BYTES
-                  ? CompletableFuture.<Void>completedFuture(null)
-                  : pull(source, wanted.tailSet(Iterables.getLast(batch.parcels()).shard()));
-            });
+  boolean isReleased() {
+    return users == 0;
   }
 }

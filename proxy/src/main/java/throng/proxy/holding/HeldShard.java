@@ -4,9 +4,13 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import throng.client.wire.Parcel;
+import throng.net.CallException;
 import throng.proxy.decisions.Decision;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.HeldParcel;
@@ -18,6 +22,10 @@ import throng.proxy.phones.HeldParcel;
 final class HeldShard {
   private final List<HeldParcel> parcels = new ArrayList<>();
   private final LongSet fingerprints = new LongOpenHashSet();
+
+  /** By their digests, sets that another holder has tallied, and that are no prefix of this one. */
+  private final Map<Long, List<HeldParcel>> named = new HashMap<>();
+
   private long digest = Decision.NONE;
   private int rows;
 
@@ -55,6 +63,28 @@ final class HeldShard {
     return fingerprints.toLongArray();
   }
 
+  /** Those of a set that it has tallied. */
+  long[] fingerprints(long tallied) {
+    return asOf(tallied).orElseThrow(HeldShard::lacking).stream()
+        .mapToLong(HeldShard::fingerprint)
+        .toArray();
+  }
+
+  /** Remembers some of its parcels as a set, for {@link #asOf} to find. */
+  void name(long[] some) {
+    LongSet wanted = new LongOpenHashSet(some);
+    if (!fingerprints.containsAll(wanted)) {
+      throw lacking();
+    }
+    named.put(
+        Decision.NONE + Arrays.stream(some).sum(),
+        parcels.stream().filter(parcel -> wanted.contains(fingerprint(parcel))).toList());
+  }
+
+  private static CallException lacking() {
+    return new CallException(CallException.Code.UNAVAILABLE, "those parcels are not here");
+  }
+
   List<HeldParcel> except(long[] known) {
     LongSet skipped = new LongOpenHashSet(known);
     return parcels.stream().filter(parcel -> !skipped.contains(fingerprint(parcel))).toList();
@@ -64,13 +94,15 @@ final class HeldShard {
     return List.copyOf(parcels);
   }
 
-  /** The parcels with a digest, if this set ever was exactly those. */
+  /** The parcels with a digest, if this set ever was exactly those, or they were named. */
   Optional<List<HeldParcel>> asOf(long wanted) {
     long sum = digest;
     int size = parcels.size();
     while (sum != wanted && size > 0) {
       sum -= fingerprint(parcels.get(--size));
     }
-    return sum == wanted ? Optional.of(List.copyOf(parcels.subList(0, size))) : Optional.empty();
+    return sum == wanted
+        ? Optional.of(List.copyOf(parcels.subList(0, size)))
+        : Optional.ofNullable(named.get(wanted));
   }
 }

@@ -21,12 +21,14 @@ import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.loop.StallDetector;
 import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
 import throng.net.rpc.Router;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.peers.PeerClient;
+import throng.proxy.peers.Stragglers;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.CellCensus;
 import throng.proxy.phones.EpochScanner;
@@ -38,7 +40,6 @@ import throng.proxy.wire.ProxyProtocol.Freeze;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Tallied;
 import throng.proxy.wire.ProxyProtocol.TallyTask;
-import throng.proxy.wire.ProxyProtocol.United;
 
 /**
  * Holds reports until their epoch is decided. Then each phone's newest stays in the {@link
@@ -56,6 +57,8 @@ public final class ReportHolder {
   private final GeographyCache geography;
   private final ClusterClock clock;
   private final PeerClient peers;
+  private final Stragglers stragglers;
+  private final SealerActivity activity;
   private final SourceTracker sources;
   private final LoadShedder shedder;
   private final long startedAt;
@@ -90,6 +93,8 @@ public final class ReportHolder {
     this.shedder = shedder;
     loop = context.loop();
     self = context.self().name();
+    stragglers = new Stragglers(context, peers);
+    activity = new SealerActivity(loop);
     this.geography = geography;
     buffers =
         new BufferPool(
@@ -109,10 +114,15 @@ public final class ReportHolder {
     router.answer(
         ProxyProtocol.PULL,
         pull -> new Batch(pull.epoch(), existing(pull.epoch()).reports().parcels(pull)));
-    router.on(ProxyProtocol.TALLY, this::tally);
     router.on(
-        ProxyProtocol.UNITE,
-        task -> frozen(task.terms().epoch()).reports().unite(task).thenApply(United::new));
+        ProxyProtocol.RELAY,
+        relayed -> peers.work(relayed.source(), ProxyProtocol.PULL, relayed.pull()));
+    router.on(ProxyProtocol.TALLY, task -> activity.onTally(task.sealer(), tally(task)));
+    router.on(
+        ProxyProtocol.MIRROR,
+        mirror -> frozen(mirror.epoch()).mirror(mirror).thenApply(done -> Empty.VALUE));
+    router.answer(
+        ProxyProtocol.LIST_PARCELS, mirror -> existing(mirror.epoch()).reports().list(mirror));
     router.answer(ProxyProtocol.FETCH_TALLIES, request -> existing(request.epoch()).fetch(request));
     router.on(
         CellProtocol.FETCH_CELLS,
@@ -121,6 +131,10 @@ public final class ReportHolder {
               request.names().stream().map(existing(request.epoch())::output).toList();
           return loop.offload(() -> CellCensus.answer(request, scans));
         });
+  }
+
+  public SealerActivity activity() {
+    return activity;
   }
 
   /** To be called several times a second. */
@@ -214,6 +228,7 @@ public final class ReportHolder {
       return;
     }
     decidedThrough = decision.epoch();
+    activity.onDecided();
     if (!decision.manifest().gap()
         && decision.manifest().totals() instanceof EpochTotals.V2 totals) {
       unmeasuredShare = OptionalInt.of(totals.coverage().admitted());
@@ -224,7 +239,8 @@ public final class ReportHolder {
           .reports()
           .retaining(
               () ->
-                  fetcher.fetchBases(
+                  fetcher.rebuild(
+                      decision,
                       shard -> tallier.stoodByWithParcels(shard, decision.shards().get(shard)),
                       shard -> make(tallier, decision, totals.rules(), List.of(shard))));
     } else {
@@ -298,19 +314,20 @@ public final class ReportHolder {
   private Tallier open(long epoch) {
     return held.computeIfAbsent(
         epoch,
-        unused ->
-            new Tallier(
-                self,
-                epoch,
-                new HeldEpoch(epoch, loop.elapsedMillis(), peers, buffers.arena()),
-                tables,
-                runner));
+        unused -> {
+          HeldEpoch reports = new HeldEpoch(epoch, loop.elapsedMillis(), buffers.arena());
+          ParcelFetcher parcels = new ParcelFetcher(reports, peers, stragglers);
+          return new Tallier(self, epoch, reports, parcels, tables, runner);
+        });
   }
 
   private Inventory freeze(Freeze freeze) {
     noticeStall();
     Optional.ofNullable(freeze.decision()).map(Decision::decode).ifPresent(this::apply);
     frozenThrough = Math.max(frozenThrough, freeze.through());
+    if (freeze.after() >= decidedThrough) {
+      activity.onFreeze(freeze.sealer());
+    }
     Map.Entry<Long, Tallier> oldest = held.higherEntry(freeze.after());
     HeldEpoch reports =
         oldest == null || oldest.getKey() > freeze.through() ? null : oldest.getValue().reports();
@@ -321,6 +338,8 @@ public final class ReportHolder {
         shards.stream().mapToLong(HeldShard::digest).toArray(),
         shards.stream().mapToInt(HeldShard::rows).toArray(),
         tables.names(),
+        reports == null ? List.of() : open(reports.epoch()).begun(),
+        fetcher.rebuilding(),
         geography.catalog(),
         reports == null ? List.of() : peers.silentSince(reports.openedAt()),
         reports == null ? 0 : now - reports.openedAt(),
@@ -339,7 +358,6 @@ public final class ReportHolder {
     long epoch = task.terms().epoch();
     Tallier tallier = frozen(epoch);
     return tallier
-        .reports()
         .unite(task)
         .thenCompose(unreached -> shedder.timing(epoch, () -> tallier.tally(task, unreached)));
   }

@@ -1,5 +1,8 @@
 package throng.proxy.holding;
 
+import com.google.common.collect.BoundType;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
+import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.decisions.Decision;
@@ -21,6 +25,17 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 
 /** Runs scans off the loop, each once the tables that it starts from are there. */
 final class ScanRunner {
+  /**
+   * Nobody waits for a standby's scans, and each keeps its epoch's rows. So a proxy that is this
+   * far behind with them starts no more, and copies its tables instead.
+   */
+  private static final long FAR_BEHIND_MILLIS = 30_000;
+
+  private final Loop loop;
+
+  /** When each scan that has yet to end was asked for. */
+  private final SortedMultiset<Long> underWay = TreeMultiset.create();
+
   private final ScanQueue queue;
   private final Epochs epochs;
   private final GeographyCache geography;
@@ -50,6 +65,7 @@ final class ScanRunner {
 
   ScanRunner(NodeContext context, GeographyCache geography, BufferPool pool) {
     this.geography = geography;
+    loop = context.loop();
     queue = new ScanQueue(context.loop());
     epochs = context.settings().parameters().epochs();
     scanner = new EpochScanner(pool);
@@ -60,10 +76,18 @@ final class ScanRunner {
     past = past.with(decision.epoch(), decision.admitted(), epochs);
   }
 
+  boolean isFarBehind() {
+    return !underWay
+        .headMultiset(loop.runningMillis() - FAR_BEHIND_MILLIS, BoundType.OPEN)
+        .isEmpty();
+  }
+
   /** The caller keeps the jobs' parcels until this completes; their tables are retained here. */
   CompletableFuture<EpochScanner.Output> run(Terms terms, List<Job> jobs, boolean tally) {
     List<TableRef> bases = jobs.stream().flatMap(job -> Stream.ofNullable(job.base)).toList();
     bases.forEach(TableRef::retain);
+    long askedAt = loop.runningMillis();
+    underWay.add(askedAt);
     return CompletableFuture.allOf(
             bases.stream().map(ref -> ref.table).toArray(CompletableFuture[]::new))
         .thenCompose(made -> geography.get(terms.rules(), terms.catalog()))
@@ -82,6 +106,10 @@ final class ScanRunner {
                       .sum();
               return queue.run(rows, tally, () -> scanner.scan(context, inputs, tally));
             })
-        .whenComplete((output, failure) -> bases.forEach(TableRef::release));
+        .whenComplete(
+            (output, failure) -> {
+              underWay.remove(askedAt);
+              bases.forEach(TableRef::release);
+            });
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +17,9 @@ import throng.proxy.holding.ScanRunner.Job;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.phones.RowOutcomes;
 import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Begun;
 import throng.proxy.wire.ProxyProtocol.Duty;
+import throng.proxy.wire.ProxyProtocol.Mirror;
 import throng.proxy.wire.ProxyProtocol.PartitionTally;
 import throng.proxy.wire.ProxyProtocol.ShardTally;
 import throng.proxy.wire.ProxyProtocol.Tallied;
@@ -34,6 +37,7 @@ final class Tallier {
   private final String self;
   private final long epoch;
   private final HeldEpoch reports;
+  private final ParcelFetcher fetcher;
   private final TableStore tables;
   private final ScanRunner runner;
 
@@ -43,20 +47,50 @@ final class Tallier {
   /** By their tables' names. */
   private final Map<Long, Scan> scans = new HashMap<>();
 
+  /** The shards of each tally that it has been asked for, and whether that is done. */
+  private final Map<List<Integer>, Boolean> begun = new LinkedHashMap<>();
+
   private boolean closed;
 
   private record Scan(TableRef table, CompletableFuture<RowOutcomes> outcomes) {}
 
-  Tallier(String self, long epoch, HeldEpoch reports, TableStore tables, ScanRunner runner) {
+  Tallier(
+      String self,
+      long epoch,
+      HeldEpoch reports,
+      ParcelFetcher fetcher,
+      TableStore tables,
+      ScanRunner runner) {
     this.self = self;
     this.epoch = epoch;
     this.reports = reports;
+    this.fetcher = fetcher;
     this.tables = tables;
     this.runner = runner;
   }
 
   HeldEpoch reports() {
     return reports;
+  }
+
+  List<Begun> begun() {
+    return begun.entrySet().stream()
+        .map(each -> new Begun(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  /** Fetches the parcels that a task lacks, and gives the sources that failed or were late. */
+  CompletableFuture<Set<String>> unite(TallyTask task) {
+    begun.putIfAbsent(shards(task), false);
+    return fetcher.unite(task);
+  }
+
+  CompletableFuture<Void> mirror(Mirror mirror) {
+    return fetcher.mirror(mirror);
+  }
+
+  private static List<Integer> shards(TallyTask task) {
+    return task.duties().stream().map(Duty::shard).toList();
   }
 
   /** Some partitions of earlier tallies. */
@@ -87,7 +121,7 @@ final class Tallier {
       Decision decision, Rules rules, List<Integer> shards) {
     List<Job> jobs = new ArrayList<>();
     for (int shard : shards) {
-      if (!scans.containsKey(decision.shards().get(shard).table())) {
+      if (!scans.containsKey(decision.shards().get(shard).table()) && !runner.isFarBehind()) {
         reproduce(shard, decision.shards().get(shard)).ifPresent(jobs::add);
       }
     }
@@ -142,17 +176,21 @@ final class Tallier {
     long name = jobs.stream().mapToLong(job -> job.tableName(terms)).sum();
     CompletableFuture<EpochScanner.Output> done = tasks.get(name);
     if (done == null || done.isCompletedExceptionally()) {
+      if (runner.isFarBehind()) {
+        throw unavailable("this proxy's scans are far behind");
+      }
       done = start(terms, jobs, true);
       tasks.put(name, done);
     }
     return done.thenApply(
         output -> {
+          begun.put(shards(task), true);
           List<ShardTally> shards = new ArrayList<>();
           for (Job job : jobs) {
             int phones = output.shards().get(shards.size()).phones();
             shards.add(new ShardTally(job.digest(), job.tableName(terms), phones));
           }
-          return new Tallied(name, shards, output.sources(), List.copyOf(unreached));
+          return new Tallied(name, shards, output.sources(), unreached);
         });
   }
 

@@ -29,9 +29,6 @@ final class Peer {
   /** Whether it finds this proxy slow. */
   boolean toldSlow;
 
-  /** Whether it finds itself slow. */
-  boolean saysSlow;
-
   /** Whether its release is from before version 4 of the manifests. */
   boolean older;
 

@@ -1,8 +1,6 @@
 package throng.proxy.peers;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,9 +41,6 @@ public final class PeerClient {
   /** A peer that has sent nothing for this long says nothing about this proxy's own links. */
   static final long CONTACT_MILLIS = 3000;
 
-  /** Long enough for another to take the lead and seal an epoch. */
-  private static final long SAID_SLOW_MILLIS = 3000;
-
   private final NodeContext context;
   private final Loop loop;
   private final ClusterClock clock;
@@ -54,19 +49,16 @@ public final class PeerClient {
   private final Runnable onTime;
   private final Map<String, Peer> peers = new HashMap<>();
   private final Set<Call> calls = new LinkedHashSet<>();
-  private final Set<Reliance> reliances = new LinkedHashSet<>();
   private List<Node> nodes = List.of();
   private Shards shards = new Shards(nodes);
   private final StallDetector stalls;
   private final OwnSlowness ownSlowness = new OwnSlowness();
   private final long boot;
   private final Map<String, Long> boots = new HashMap<>();
-  private long saysSlowUntil = Long.MIN_VALUE;
   private long lastLossAt = Long.MIN_VALUE;
 
-  private record Call(Node to, CompletableFuture<?> result) {}
-
-  private record Reliance(Collection<String> proxies, CompletableFuture<?> result) {}
+  /** A wait for a proxy, which is given up once a test of that proxy fails. */
+  private record Call(Node to, Predicate<Node> alive, CompletableFuture<?> result) {}
 
   /** {@code onTime} runs whenever the cluster's time may have moved. */
   public PeerClient(
@@ -187,7 +179,7 @@ public final class PeerClient {
 
   /** The others that are up, but much slower than the rest. */
   public Set<String> slow() {
-    return slow(peer -> peer.saysSlow || peer.slowness.slow());
+    return slow(peer -> peer.slowness.slow());
   }
 
   /** The others that are up, and have long been too slow to rely on. */
@@ -197,12 +189,6 @@ public final class PeerClient {
 
   private Set<String> slow(Predicate<Peer> test) {
     return names(others().stream().filter(node -> up(node) && test.test(peer(node))));
-  }
-
-  /** Has the others pass this proxy over for a moment, before they can have found it slow. */
-  public void saySlow() {
-    saysSlowUntil = loop.elapsedMillis() + SAID_SLOW_MILLIS;
-    others().stream().filter(this::up).forEach(this::heartbeat);
   }
 
   /** Whether most of the others find this proxy slow, and not just for a moment. */
@@ -225,10 +211,9 @@ public final class PeerClient {
         && reachingMore().anyMatch(node -> node.voter() && !node.draining());
   }
 
-  /** The others that are up, and all of them if some proxy reaches more than this one. */
-  public Set<String> maybeSound() {
-    boolean all = reachingMore().findAny().isPresent();
-    return names(others().stream().filter(node -> all || up(node)));
+  /** Whether some proxy reaches more than this one, so that those it misses may be sound. */
+  public boolean othersReachMore() {
+    return reachingMore().findAny().isPresent();
   }
 
   private Stream<Node> reachingMore() {
@@ -286,28 +271,55 @@ public final class PeerClient {
 
   /** Calls a proxy, which may be this one. The call fails as soon as that proxy is not up. */
   public <Q, R> CompletableFuture<R> call(Node to, RpcMethod<Q, R> method, Q request) {
-    if (!up(to)) {
-      return CompletableFuture.failedFuture(silent(to));
-    }
-    CompletableFuture<R> result = context.network().call(to, method, request, CALL_MILLIS).copy();
-    Call call = new Call(to, result);
-    calls.add(call);
-    return result.whenComplete((response, failure) -> calls.remove(call));
+    return call(to, this::up, method, request);
   }
 
   public <Q, R> CompletableFuture<R> call(String name, RpcMethod<Q, R> method, Q request) {
+    return call(name, this::up, method, request);
+  }
+
+  /**
+   * As {@link #call}, for work that is hedged if it is late. A busy proxy may fall silent for a
+   * moment, so this fails only once it is out of contact.
+   */
+  public <Q, R> CompletableFuture<R> work(String name, RpcMethod<Q, R> method, Q request) {
+    return call(name, this::inContact, method, request);
+  }
+
+  /** As some work, but fails as soon as a proxy is not up. The work itself goes on. */
+  public <T> CompletableFuture<T> whileUp(Node proxy, CompletableFuture<T> work) {
+    return up(proxy) ? await(proxy, this::up, work) : CompletableFuture.failedFuture(silent(proxy));
+  }
+
+  /** Whether a proxy has answered lately, though it may not be up just now. */
+  public boolean inContact(String name) {
+    return find(name).filter(this::inContact).isPresent();
+  }
+
+  private boolean inContact(Node node) {
+    return isSelf(node) || silentMillis(peer(node)) < timeout(CONTACT_MILLIS);
+  }
+
+  private <Q, R> CompletableFuture<R> call(
+      String name, Predicate<Node> alive, RpcMethod<Q, R> method, Q request) {
     return find(name)
-        .map(node -> call(node, method, request))
+        .map(node -> call(node, alive, method, request))
         .orElseGet(() -> CompletableFuture.failedFuture(unknown(name)));
   }
 
-  /** As some work, but fails as soon as one of these proxies is slow. The work itself goes on. */
-  public <T> CompletableFuture<T> unlessSlow(
-      Collection<String> proxies, CompletableFuture<T> work) {
+  private <Q, R> CompletableFuture<R> call(
+      Node to, Predicate<Node> alive, RpcMethod<Q, R> method, Q request) {
+    return alive.test(to)
+        ? await(to, alive, context.network().call(to, method, request, CALL_MILLIS))
+        : CompletableFuture.failedFuture(silent(to));
+  }
+
+  private <T> CompletableFuture<T> await(
+      Node proxy, Predicate<Node> alive, CompletableFuture<T> work) {
     CompletableFuture<T> result = work.copy();
-    Reliance reliance = new Reliance(proxies, result);
-    reliances.add(reliance);
-    return result.whenComplete((response, failure) -> reliances.remove(reliance));
+    Call call = new Call(proxy, alive, result);
+    calls.add(call);
+    return result.whenComplete((response, failure) -> calls.remove(call));
   }
 
   /** Tells every peer this proxy's time at once. */
@@ -329,7 +341,7 @@ public final class PeerClient {
             context.network().call(node, ProxyProtocol.PROBE, Empty.VALUE, CALL_MILLIS));
       }
     }
-    failCallsTo(node -> !up(node));
+    failCalls(call -> !call.alive.test(call.to));
     judgeSlowness();
     ownSlowness.tick(loop.elapsedMillis(), passedOver(), stalls.check());
   }
@@ -341,21 +353,11 @@ public final class PeerClient {
         peer(node).slowness.tick(lagMillis(node.name()), usual, timeout(Slowness.LAG_MILLIS));
       }
     }
-    Set<String> slow = slow();
-    for (Reliance reliance : List.copyOf(reliances)) {
-      reliance.proxies.stream()
-          .filter(slow::contains)
-          .findFirst()
-          .ifPresent(
-              name ->
-                  reliance.result.completeExceptionally(
-                      new CallException(CallException.Code.LOST, name + " is slow")));
-    }
   }
 
-  private void failCallsTo(Predicate<Node> gone) {
+  private void failCalls(Predicate<Call> hopeless) {
     for (Call call : List.copyOf(calls)) {
-      if (gone.test(call.to)) {
+      if (hopeless.test(call)) {
         call.result.completeExceptionally(silent(call.to));
       }
     }
@@ -387,7 +389,7 @@ public final class PeerClient {
     if (!Objects.equals(before, heartbeat.boot())) {
       lastLossAt = loop.elapsedMillis();
       // A machine that lost its power may be back before it seemed silent, and resets nothing.
-      failCallsTo(node -> before != null && node.name().equals(heartbeat.proxy()));
+      failCalls(call -> before != null && call.to.name().equals(heartbeat.proxy()));
     }
     find(heartbeat.proxy())
         .map(this::peer)
@@ -399,7 +401,6 @@ public final class PeerClient {
               peer.toldRoundTripMillis = heartbeat.roundTripMillis();
               Set<String> slow = Objects.requireNonNullElse(heartbeat.slow(), Set.of());
               peer.toldSlow = slow.contains(context.self().name());
-              peer.saysSlow = slow.contains(heartbeat.proxy());
             });
     clock.heard(heartbeat, fresh);
     shedder.heard(heartbeat.proxy(), heartbeat.admitted(), heartbeat.pace());
@@ -412,8 +413,6 @@ public final class PeerClient {
   }
 
   private Heartbeat own() {
-    Set<String> itself =
-        loop.elapsedMillis() < saysSlowUntil ? Set.of(context.self().name()) : Set.of();
     return new Heartbeat(
         context.self().name(),
         boot,
@@ -421,7 +420,7 @@ public final class PeerClient {
         loop.wallMillis(),
         heldMillis.getAsLong(),
         roundTripMillis(),
-        Sets.union(slow(peer -> peer.slowness.remembered()), itself).immutableCopy(),
+        slow(peer -> peer.slowness.remembered()),
         down().size(),
         shedder.shares(),
         shedder.pace(),

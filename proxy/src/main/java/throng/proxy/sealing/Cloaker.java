@@ -54,7 +54,7 @@ public final class Cloaker {
         task.tallies().entrySet().stream()
             .map(
                 held ->
-                    peers.call(
+                    peers.work(
                         held.getKey(),
                         ProxyProtocol.FETCH_TALLIES,
                         new TallyRequest(task.terms().epoch(), held.getValue(), task.partitions())))

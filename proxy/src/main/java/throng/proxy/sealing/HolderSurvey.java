@@ -1,5 +1,6 @@
 package throng.proxy.sealing;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.Collection;
@@ -102,6 +103,11 @@ final class HolderSurvey {
                 .filter(shard -> !lost.contains(shards.preference(shard).get(0).name()))
                 .count()
             / (double) Shards.COUNT;
+  }
+
+  /** The proxies that may lack parcels of which they, or their peers, gave a receipt. */
+  Set<String> doubtful(long heldMillis) {
+    return ImmutableSortedSet.copyOf(Sets.union(doubtful, startedWithin(heldMillis)));
   }
 
   private Set<String> startedWithin(long millis) {

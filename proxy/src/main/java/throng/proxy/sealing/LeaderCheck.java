@@ -4,25 +4,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.net.loop.Loop;
 import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerState;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.publishing.LedgerReconciler;
 
 /**
- * Says whether this proxy may seal. Voters with old disks may have elected it, so a new leader asks
- * storage again. If storage does not answer, it stands aside for a proxy that may reach it. So does
- * one whose links are slow, and one that misses holders which another reaches.
+ * Says whether this proxy may decide. Voters with old disks may have elected it, so a new leader
+ * asks storage again. If storage does not answer, it stands aside for a proxy that may reach it. So
+ * does one whose links are slow.
  */
 public final class LeaderCheck {
   private static final long WAIT_MILLIS = 1500;
 
   /** The wait while storage may still be starting. */
   private static final long FIRST_WAIT_MILLIS = 30_000;
-
-  /** Proxies find one that has died at slightly different moments. */
-  private static final long OUTREACHED_MILLIS = 700;
-
-  /** If nobody takes the lead by then, a short epoch is better than none. */
-  private static final long HANDOVER_MILLIS = 10_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderCheck.class);
 
@@ -33,9 +28,6 @@ public final class LeaderCheck {
   private final LedgerReconciler reconciler;
   private boolean leading;
   private long electedAt;
-
-  /** When it last reached the holders as well as any other proxy that could lead. */
-  private long reachedAt;
 
   public LeaderCheck(
       Loop loop, PeerClient peers, LedgerClient ledgerClient, LedgerReconciler reconciler) {
@@ -63,36 +55,30 @@ public final class LeaderCheck {
 
   /** To be called several times a second. */
   public void tick() {
-    if (!leading || !peers.outreached()) {
-      reachedAt = loop.elapsedMillis();
-    } else if (loop.elapsedMillis() - reachedAt > OUTREACHED_MILLIS) {
-      ledgerClient.ledger().standAside();
-    }
-    standAsideIfSlow(false);
-  }
-
-  /** A leader on a thin link finds its peers slow one after another, and would try each in vain. */
-  void onFailedAttempt() {
-    standAsideIfSlow(true);
-  }
-
-  private void standAsideIfSlow(boolean attemptFailed) {
     long own = peers.peakRoundTripMillis();
     long best = peers.bestRoundTripMillis();
     if (slowness.shouldHandOver(
-        loop.elapsedMillis(), leading, own, best, peers.passedOver(), attemptFailed)) {
+        loop.elapsedMillis(), leading, own, best, peers.passedOver(), false)) {
       LOG.info("stands aside: its round trips take {} ms, and another voter's {} ms", own, best);
-      peers.saySlow();
       ledgerClient.ledger().standAside();
     }
   }
 
-  boolean maySeal() {
+  /** Whether this proxy leads, and may append a release or a gap. */
+  boolean mayDecide() {
     return leading
         && ledgerClient.ledger().leading()
-        && (!peers.outreached() || loop.elapsedMillis() - reachedAt > HANDOVER_MILLIS)
         && reconciler.heardMajoritySinceElection()
-        && reconciler.caughtUp()
-        && !reconciler.awaitsOperator();
+        && followsStorage();
+  }
+
+  /** Whether, as far as this proxy knows, no epoch after the ledger's last has been decided. */
+  boolean nothingLost() {
+    LedgerState now = ledgerClient.now();
+    return followsStorage() && !now.recovered() && reconciler.noticed() <= now.lastEpoch();
+  }
+
+  private boolean followsStorage() {
+    return reconciler.caughtUp() && !reconciler.awaitsOperator();
   }
 }

@@ -89,7 +89,7 @@ final class ReleaseBuilder {
       String proxy, List<Integer> partitions, boolean takeBack) {
     CloakTask task =
         new CloakTask(draft.terms(), partitions, tallied.tallies(), missing.anyMissing(), takeBack);
-    return peers.call(proxy, ProxyProtocol.CLOAK, task);
+    return peers.work(proxy, ProxyProtocol.CLOAK, task);
   }
 
   private CompletableFuture<Release> addRest(String proxy, List<Cloaked> cloaked) {

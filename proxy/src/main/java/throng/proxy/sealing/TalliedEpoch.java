@@ -20,7 +20,8 @@ import throng.proxy.wire.ProxyProtocol.Tallied;
  */
 public record TalliedEpoch(
     List<Decision.Shard> shards, Map<String, List<Long>> tallies, List<SourceCount> sources) {
-  public static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
+  /** Each shard names only its tallier as a holder. */
+  static TalliedEpoch of(List<Task> tasks, List<Tallied> replies) {
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
     Map<String, List<Long>> tallies = new TreeMap<>();
     List<SourceCount> sources = new ArrayList<>();
@@ -34,11 +35,7 @@ public record TalliedEpoch(
         ShardTally made = reply.shards().get(j);
         shards[duty.shard()] =
             new Decision.Shard(
-                made.parcels(),
-                duty.base(),
-                made.table(),
-                made.phones(),
-                plan.holders(duty.shard()));
+                made.parcels(), duty.base(), made.table(), made.phones(), List.of(task.proxy()));
       }
     }
     return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, sources);

@@ -1,58 +1,53 @@
 package throng.proxy.sealing;
 
-import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
-import throng.proxy.sealing.Attempts.BadLink;
 import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Begun;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 
 /**
- * Who should tally each shard of an epoch, and who should stand by to make the same phone table.
- * Those are the two that have the shard's last table, or else the most of its parcels.
+ * Who should tally each shard of an epoch, and who could stand by to make the same phone table.
+ * Those are the two that have the shard's last table, or else the most of its parcels. A task that
+ * any sealer has begun is kept as it is, since its result is ready or on its way.
  */
 final class TallyPlan {
   /** Some shards for one proxy to work on. */
   record Task(String proxy, List<Duty> duties) {}
 
-  private record Candidate(
-      String proxy, boolean hasTable, boolean fit, boolean began, long digest, int rows) {}
+  /** What a proxy has of a shard: its last table or not, and some parcels. */
+  record Candidate(String proxy, boolean hasTable, boolean fit, long digest, int rows) {}
 
+  private final EpochDraft draft;
   private final Shards shards;
   private final LedgerState state;
-  private final long epoch;
-  private final Set<String> answered;
-  private ImmutableSetMultimap<Integer, String> relayed = ImmutableSetMultimap.of();
-  private Set<String> passedOver = Set.of();
-  private final Map<Integer, Task> earlierTasks = new HashMap<>();
+  private final Map<String, Inventory> inventories;
 
   /** For each shard, the proxies that answered, best first. */
   private final List<List<Candidate>> candidates = new ArrayList<>();
 
+  private final List<Task> tasks = new ArrayList<>();
+  private final Set<Integer> dealt = new HashSet<>();
+
   /**
-   * Ranks the proxies for each shard.
+   * Deals the shards out.
    *
    * @param lastChoices tally only what no other proxy can tally as well
-   * @param earlier the last attempt's tasks, which are kept where they can be, since their results
-   *     are ready or on their way
+   * @param earlier tasks that were asked for after the inventories were taken
    */
   TallyPlan(
       EpochDraft draft,
@@ -60,48 +55,46 @@ final class TallyPlan {
       Map<String, Inventory> inventories,
       Set<String> lastChoices,
       List<Task> earlier) {
-    earlier.forEach(task -> task.duties().forEach(duty -> earlierTasks.put(duty.shard(), task)));
+    this.draft = draft;
     this.shards = shards;
+    this.inventories = inventories;
     state = draft.before();
-    epoch = draft.epoch();
-    answered = Set.copyOf(inventories.keySet());
     for (int shard = 0; shard < Shards.COUNT; shard++) {
-      long table = state.shard(shard).table();
-      List<Candidate> ranked = new ArrayList<>();
-      for (Node proxy : shards.preference(shard)) {
-        Inventory held = inventories.get(proxy.name());
-        if (held != null) {
-          boolean holds = held.epoch() == draft.epoch();
-          ranked.add(
-              new Candidate(
-                  proxy.name(),
-                  table != Decision.NONE && held.tables()[shard] == table,
-                  held.catalog() >= draft.catalog().version()
-                      && !lastChoices.contains(proxy.name()),
-                  earlierTask(shard, proxy.name()).isPresent(),
-                  holds ? held.digests()[shard] : Decision.NONE,
-                  holds ? held.rows()[shard] : 0));
-        }
-      }
-      ranked.sort(
-          Comparator.comparing(Candidate::hasTable)
-              .thenComparing(Candidate::fit)
-              .thenComparing(Candidate::began)
-              .thenComparingInt(Candidate::rows)
-              .reversed());
-      chooseStandby(ranked);
-      candidates.add(ranked);
+      candidates.add(rank(shard, lastChoices));
     }
+    earlier.forEach(task -> keep(task.proxy, Lists.transform(task.duties, Duty::shard)));
+    keepBegun(true);
+    keepBegun(false);
+    dealTheRest();
   }
 
-  /** Moves the best candidate of another site than the tallier's into second place. */
-  private void chooseStandby(List<Candidate> ranked) {
-    for (int i = 1; i < ranked.size(); i++) {
-      if (shards.sites().apart(ranked.get(0).proxy, ranked.get(i).proxy)) {
-        ranked.add(1, ranked.remove(i));
-        return;
-      }
-    }
+  /** The same plan, but for these proxies' tasks, which go to their shards' other holders. */
+  TallyPlan without(Set<String> late) {
+    return new TallyPlan(draft, shards, inventories, late, tasks);
+  }
+
+  List<Task> tallies() {
+    return tasks;
+  }
+
+  boolean asksAnyOf(Set<String> proxies) {
+    return tasks.stream().anyMatch(task -> proxies.contains(task.proxy));
+  }
+
+  /** The proxies that could stand by for a shard's tallier, best first: if possible, elsewhere. */
+  List<Candidate> standbys(int shard, String tallier) {
+    List<Candidate> others =
+        candidates.get(shard).stream().filter(each -> !each.proxy.equals(tallier)).toList();
+    List<Candidate> apart =
+        others.stream().filter(each -> shards.sites().apart(tallier, each.proxy)).toList();
+    return apart.isEmpty() ? others : apart;
+  }
+
+  /** The proxies that the last decision named for a shard, and that gave no inventory. */
+  List<String> absentHolders(int shard) {
+    return state.shard(shard).holders().stream()
+        .filter(proxy -> !inventories.containsKey(proxy))
+        .toList();
   }
 
   boolean hasReports() {
@@ -109,115 +102,123 @@ final class TallyPlan {
   }
 
   boolean hasAllTables() {
-    return IntStream.range(0, Shards.COUNT).allMatch(shard -> base(shard) != Decision.NONE);
+    return withoutTables().findAny().isEmpty();
   }
 
-  /** Whether one of these proxies may have a phone table that none of those that answered has. */
+  /** Whether the last decision names a phone table that none of those that answered has. */
+  boolean losesTable() {
+    return withoutTables().anyMatch(shard -> state.shard(shard).table() != Decision.NONE);
+  }
+
+  /** Whether one of these proxies may have such a table. */
   boolean needsTableOf(Set<String> unheard) {
-    return IntStream.range(0, Shards.COUNT)
+    return withoutTables()
+        .anyMatch(shard -> !Collections.disjoint(state.shard(shard).holders(), unheard));
+  }
+
+  /** Whether one that answered is rebuilding such a table. */
+  boolean awaitsTable() {
+    return withoutTables()
         .anyMatch(
             shard ->
-                base(shard) == Decision.NONE
-                    && !Collections.disjoint(state.shard(shard).holders(), unheard));
+                inventories.values().stream().anyMatch(each -> each.rebuilding().contains(shard)));
+  }
+
+  private IntStream withoutTables() {
+    return IntStream.range(0, Shards.COUNT).filter(shard -> base(shard) == Decision.NONE);
   }
 
   /** The table that a shard's scan starts from. */
-  long base(int shard) {
+  private long base(int shard) {
     return candidates.get(shard).stream().anyMatch(Candidate::hasTable)
         ? state.shard(shard).table()
         : Decision.NONE;
   }
 
-  /** A shard's tallier, then its standby. */
-  List<String> holders(int shard) {
-    return candidates.get(shard).stream().limit(2).map(Candidate::proxy).toList();
-  }
-
-  /** Has the holders fetch from a relay what it has, if it is of this epoch and has answered. */
-  TallyPlan through(Relay relay) {
-    if (relay.epoch() == epoch && answered.contains(relay.proxy())) {
-      relayed = relay.sources();
-    }
-    return this;
-  }
-
-  /** What a proxy must fetch to relay each shard whose holders need one of these links. */
-  Task relay(String proxy, Set<BadLink> links) {
-    return new Task(
-        proxy,
-        Stream.concat(tallies().stream(), unions().stream())
-            .flatMap(task -> task.duties.stream().filter(duty -> needsOneOf(links, task, duty)))
-            .map(Duty::shard)
-            .distinct()
-            .map(shard -> new Duty(shard, Decision.NONE, othersWithRows(shard, proxy)))
-            .toList());
-  }
-
-  private static boolean needsOneOf(Set<BadLink> links, Task task, Duty duty) {
-    return duty.sources().stream().anyMatch(from -> links.contains(new BadLink(task.proxy, from)));
-  }
-
-  private List<String> othersWithRows(int shard, String proxy) {
-    return candidates.get(shard).stream()
-        .filter(each -> each.rows > 0 && !each.proxy.equals(proxy))
-        .map(Candidate::proxy)
-        .toList();
-  }
-
-  List<Task> tallies() {
-    return tasks(0, duty -> true);
-  }
-
-  /** The shards whose standby lacks parcels, and can make the table once it has them. */
-  List<Task> unions() {
-    return tasks(
-        1,
-        duty ->
-            !duty.sources().isEmpty()
-                && (duty.base() == Decision.NONE
-                    || candidates.get(duty.shard()).get(1).hasTable
-                    || !Collections.disjoint(state.shard(duty.shard()).holders(), passedOver)));
-  }
-
-  /** Names the proxies that may be sound, so that a new standby could get their tables later. */
-  TallyPlan besides(Set<String> maybeSound) {
-    passedOver = Sets.difference(maybeSound, answered).immutableCopy();
-    return this;
-  }
-
-  private Optional<Task> earlierTask(int shard, String proxy) {
-    return Optional.ofNullable(earlierTasks.get(shard)).filter(task -> task.proxy.equals(proxy));
-  }
-
-  private List<Task> tasks(int rank, Predicate<Duty> wanted) {
-    ListMultimap<Task, Duty> again = MultimapBuilder.linkedHashKeys().arrayListValues().build();
-    ListMultimap<String, Duty> fresh = MultimapBuilder.treeKeys().arrayListValues().build();
-    int largest = 1;
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      List<Candidate> ranked = candidates.get(shard);
-      if (rank < ranked.size()) {
-        Candidate chosen = ranked.get(rank);
-        largest = Math.max(largest, Math.max(chosen.rows, state.shard(shard).phones()));
-        Set<String> atRelay = relayed.get(shard);
-        List<String> sources =
-            ranked.stream()
-                .filter(each -> !atRelay.contains(each.proxy))
-                .filter(each -> each.rows > 0 && each.digest != chosen.digest)
-                .map(Candidate::proxy)
-                .toList();
-        Duty duty = new Duty(shard, base(shard), sources);
-        if (wanted.test(duty)) {
-          earlierTask(shard, chosen.proxy)
-              .ifPresentOrElse(task -> again.put(task, duty), () -> fresh.put(chosen.proxy, duty));
-        }
+  private List<Candidate> rank(int shard, Set<String> lastChoices) {
+    long table = state.shard(shard).table();
+    List<Candidate> ranked = new ArrayList<>();
+    for (Node proxy : shards.preference(shard)) {
+      Inventory held = inventories.get(proxy.name());
+      if (held != null) {
+        boolean holds = held.epoch() == draft.epoch();
+        ranked.add(
+            new Candidate(
+                proxy.name(),
+                table != Decision.NONE && held.tables()[shard] == table,
+                held.catalog() >= draft.catalog().version() && !lastChoices.contains(proxy.name()),
+                holds ? held.digests()[shard] : Decision.NONE,
+                holds ? held.rows()[shard] : 0));
       }
     }
-    List<Task> tasks = new ArrayList<>();
-    again.keySet().forEach(task -> tasks.add(new Task(task.proxy, List.copyOf(again.get(task)))));
+    ranked.sort(
+        Comparator.comparing(Candidate::hasTable)
+            .thenComparing(Candidate::fit)
+            .thenComparingInt(Candidate::rows)
+            .reversed());
+    return ranked;
+  }
+
+  private void keepBegun(boolean done) {
+    inventories.forEach(
+        (proxy, held) -> {
+          for (Begun begun : held.tallies()) {
+            if (held.epoch() == draft.epoch() && begun.done() == done) {
+              keep(proxy, begun.shards());
+            }
+          }
+        });
+  }
+
+  /** A tally is of use only whole, and only if no other proxy is better placed for any of it. */
+  private void keep(String proxy, List<Integer> some) {
+    if (Collections.disjoint(dealt, some)
+        && some.stream().allMatch(each -> canTally(proxy, each))) {
+      deal(proxy, some);
+    }
+  }
+
+  private boolean canTally(String proxy, int shard) {
+    Candidate best = candidates.get(shard).get(0);
+    Candidate own = candidate(proxy, shard);
+    return own.hasTable == best.hasTable && own.fit == best.fit;
+  }
+
+  private Candidate candidate(String proxy, int shard) {
+    return candidates.get(shard).stream()
+        .filter(each -> each.proxy.equals(proxy))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void dealTheRest() {
+    ListMultimap<String, Integer> fresh = MultimapBuilder.treeKeys().arrayListValues().build();
+    int largest = 1;
+    for (int shard = 0; shard < Shards.COUNT && !inventories.isEmpty(); shard++) {
+      Candidate best = candidates.get(shard).get(0);
+      largest = Math.max(largest, Math.max(best.rows, state.shard(shard).phones()));
+      if (!dealt.contains(shard)) {
+        fresh.put(best.proxy, shard);
+      }
+    }
     for (String proxy : fresh.keySet()) {
       Lists.partition(fresh.get(proxy), 1 + ProxyProtocol.TASK_PHONES / largest)
-          .forEach(some -> tasks.add(new Task(proxy, List.copyOf(some))));
+          .forEach(some -> deal(proxy, some));
     }
-    return tasks;
+  }
+
+  private void deal(String proxy, List<Integer> some) {
+    dealt.addAll(some);
+    tasks.add(new Task(proxy, some.stream().map(shard -> duty(proxy, shard)).toList()));
+  }
+
+  private Duty duty(String proxy, int shard) {
+    long own = candidate(proxy, shard).digest;
+    List<String> sources =
+        candidates.get(shard).stream()
+            .filter(each -> each.rows > 0 && each.digest != own)
+            .map(Candidate::proxy)
+            .toList();
+    return new Duty(shard, base(shard), sources);
   }
 }

@@ -14,7 +14,6 @@ import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.FeedProtocol.Watch;
 import throng.client.wire.Shards;
 import throng.model.Catalog;
-import throng.model.Node;
 import throng.model.Parameters;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
@@ -25,6 +24,7 @@ import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.holding.RulingStore;
 import throng.proxy.peers.PeerClient;
+import throng.proxy.peers.Stragglers;
 import throng.proxy.shedding.LoadShedder;
 import throng.proxy.wire.ProxyProtocol;
 
@@ -42,6 +42,7 @@ public final class VerdictHandler {
   private final NodeContext context;
   private final ClusterClock clock;
   private final PeerClient peers;
+  private final Stragglers stragglers;
   private final LedgerClient ledgerClient;
   private final RulingStore rulings;
   private final LoadShedder shedder;
@@ -59,6 +60,7 @@ public final class VerdictHandler {
     this.ledgerClient = ledgerClient;
     this.rulings = rulings;
     this.shedder = shedder;
+    stragglers = new Stragglers(context, peers);
   }
 
   public void serve(Router router) {
@@ -116,6 +118,7 @@ public final class VerdictHandler {
     private final Map<Integer, Ruling> found = new TreeMap<>();
     private final CompletableFuture<Rulings> done = new CompletableFuture<>();
     private int calls;
+    private boolean askedOthers;
 
     Inquiry(Ask ask, @Nullable Decision decision) {
       this.ask = ask;
@@ -128,29 +131,30 @@ public final class VerdictHandler {
       }
     }
 
+    /** This proxy may be slow with its scans, and the shard's other holder done. */
     CompletableFuture<Rulings> start() {
-      return rulings.rule(unanswered()).thenCompose(this::askOthers);
+      await(stragglers.ifLate(rulings.rule(unanswered()), this::askOthers));
+      return done;
     }
 
-    private CompletableFuture<Rulings> askOthers(Rulings own) {
-      calls = 1;
-      own.rulings().forEach(ruling -> found.put(ruling.shard(), ruling));
-      Ask rest = unanswered();
-      for (Node peer : rest.shards().isEmpty() ? List.<Node>of() : peers.others()) {
-        calls++;
-        context
-            .loop()
-            .when(
-                peers.call(peer, ProxyProtocol.RULE, rest),
-                theirs -> heard(theirs.rulings()),
-                failure -> heard(List.of()));
+    private void askOthers() {
+      if (!askedOthers) {
+        askedOthers = true;
+        Ask rest = unanswered();
+        peers.others().forEach(peer -> await(peers.call(peer, ProxyProtocol.RULE, rest)));
       }
-      heard(List.of());
-      return done;
+    }
+
+    private void await(CompletableFuture<Rulings> call) {
+      calls++;
+      context.loop().when(call, some -> heard(some.rulings()), failure -> heard(List.of()));
     }
 
     private void heard(List<Ruling> rulings) {
       rulings.forEach(ruling -> found.put(ruling.shard(), ruling));
+      if (!unanswered().shards().isEmpty()) {
+        askOthers();
+      }
       if (--calls == 0 || unanswered().shards().isEmpty()) {
         done.complete(RulingStore.page(found.values()));
       }

@@ -37,8 +37,8 @@ public final class ProxyProtocol {
    * @param machineMillis what its machine's clock says
    * @param heldMillis the time since it got the first parcel of its oldest epoch, or 0
    * @param roundTripMillis within which half of the others answer it
-   * @param slow the proxies that it has found slow for more than a moment, and itself if it has
-   *     just stood aside for being so; an older release does not say
+   * @param slow the proxies that it has found slow for more than a moment; an older release does
+   *     not say
    * @param down how many of the others it can't reach
    * @param admitted the share of phones that each epoch takes, where that is not all
    * @param pace how many reports of an epoch it can tally in time
@@ -72,13 +72,15 @@ public final class ProxyProtocol {
    *
    * @param decision the ledger's last, for a holder that has yet to hear of it
    */
-  public record Freeze(long after, long through, byte @Nullable [] decision) {}
+  public record Freeze(String sealer, long after, long through, byte @Nullable [] decision) {}
 
   /**
    * What a proxy holds of one epoch; of {@link throng.model.Epochs#NONE} if it holds none.
    *
    * @param digests for each shard, a digest of which parcels it holds
    * @param tables for each shard, the name of its phone table
+   * @param tallies those of the epoch that it has been asked for
+   * @param rebuilding the shards whose newest phone tables it lacks, and may yet make
    * @param absent the proxies that it has not heard from since it got the first
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
@@ -94,6 +96,8 @@ public final class ProxyProtocol {
       long[] digests,
       int[] rows,
       long[] tables,
+      List<Begun> tallies,
+      Set<Integer> rebuilding,
       long catalog,
       List<String> absent,
       long ageMillis,
@@ -108,6 +112,9 @@ public final class ProxyProtocol {
 
   /** A source refused so many reports during an epoch, and gave no notice of their phones. */
   public record UnnamedRows(int source, long epoch, int rows) {}
+
+  /** The shards of one tally. */
+  public record Begun(List<Integer> shards, boolean done) {}
 
   public static final RpcMethod<Freeze, Inventory> FREEZE =
       cbor(121, "freeze", Freeze.class, Inventory.class).asControl();
@@ -143,17 +150,21 @@ public final class ProxyProtocol {
    */
   public record Duty(int shard, long base, List<String> sources) {}
 
-  /** Unless it is {@code patient}, a source that is slow is not waited for. */
-  public record TallyTask(Terms terms, List<Duty> duties, boolean patient) {}
+  /**
+   * Some shards to tally.
+   *
+   * @param doubtful the proxies that may have lost parcels, so that other sites must be waited for
+   */
+  public record TallyTask(String sealer, Terms terms, List<Duty> duties, Set<String> doubtful) {}
 
   /**
    * What became of a task. The tally itself stays with its holder, under its name.
    *
    * @param shards one for each duty
-   * @param unreached the sources that could not be asked
+   * @param unreached the sources that failed or were late
    */
   public record Tallied(
-      long name, List<ShardTally> shards, List<SourceCount> sources, List<String> unreached) {}
+      long name, List<ShardTally> shards, List<SourceCount> sources, Set<String> unreached) {}
 
   /** A digest of the parcels that were scanned, the name of the new table, and its phones. */
   public record ShardTally(long parcels, long table, int phones) {}
@@ -219,12 +230,25 @@ public final class ProxyProtocol {
   public static final RpcMethod<TallyTask, Tallied> TALLY =
       cbor(122, "tally", TallyTask.class, Tallied.class);
 
-  /** The sources that could not be asked. */
-  public record United(Set<String> unreached) {}
+  /** For each of some shards, the digest of the parcels that a proxy has tallied. */
+  public record Mirror(
+      long epoch, String sealer, String tallier, SortedMap<Integer, Long> digests) {}
 
-  /** Fetch what you lack from the sources, so that you too can make the tables and verdicts. */
-  public static final RpcMethod<TallyTask, United> UNITE =
-      cbor(123, "unite", TallyTask.class, United.class);
+  /** Get those very parcels, so that you too can make the tables and verdicts. */
+  public static final RpcMethod<Mirror, Empty> MIRROR =
+      cbor(123, "mirror", Mirror.class, Empty.class);
+
+  public record ParcelList(Map<Integer, long[]> fingerprints) {}
+
+  /** Say which parcels those are. */
+  public static final RpcMethod<Mirror, ParcelList> LIST_PARCELS =
+      cbor(117, "list-parcels", Mirror.class, ParcelList.class);
+
+  /** A stand-in's release, as a ledger entry, and the version of the catalog that it went by. */
+  public record Offer(byte[] release, long catalog) {}
+
+  /** Decide this, if you lead and it is the next. */
+  public static final RpcMethod<Offer, Empty> OFFER = cbor(119, "offer", Offer.class, Empty.class);
 
   /**
    * Cloak some partitions.
@@ -275,6 +299,12 @@ public final class ProxyProtocol {
 
   public static final RpcMethod<Pull, Batch> PULL =
       new RpcMethod<>(128, "pull", Codec.cbor(Pull.class), HELD, PROXIES);
+
+  public record Relayed(String source, Pull pull) {}
+
+  /** Pull from a proxy that the caller can't reach. */
+  public static final RpcMethod<Relayed, Batch> RELAY =
+      new RpcMethod<>(118, "relay", Codec.cbor(Relayed.class), HELD, PROXIES);
 
   /** The rulings that the called proxy can prove by itself. */
   public static final RpcMethod<Ask, Rulings> RULE = cbor(116, "rule", Ask.class, Rulings.class);

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
@@ -183,6 +184,8 @@ final class ModelTables {
         new long[0],
         new int[0],
         new long[0],
+        List.of(),
+        Set.of(),
         1,
         List.of(),
         0,

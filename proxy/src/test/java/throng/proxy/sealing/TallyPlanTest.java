@@ -54,8 +54,8 @@ class TallyPlanTest {
     long[] none = new long[Shards.COUNT];
     Inventory held =
         new Inventory(
-            EPOCH, none, rows, none, 1, List.of(), 0, 0, false, false, true, Map.of(), List.of(),
-            List.of(), List.of());
+            EPOCH, none, rows, none, List.of(), Set.of(), 1, List.of(), 0, 0, false, false, true,
+            Map.of(), List.of(), List.of(), List.of());
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.WALL);
     Catalog catalog = new Catalog(1, PROXIES, List.of(), List.of(), List.of());
     EpochDraft draft =

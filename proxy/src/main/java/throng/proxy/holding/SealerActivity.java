@@ -1,0 +1,57 @@
+package throng.proxy.holding;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import throng.net.loop.Loop;
+
+/** What this holder has seen of the sealers that are at work on the next decision. */
+public final class SealerActivity {
+  private final Loop loop;
+  private final Set<String> freezing = new HashSet<>();
+  private final Set<String> tallying = new HashSet<>();
+  private int tallies;
+  private long lastAt;
+
+  SealerActivity(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** The sealers that have asked what it holds. */
+  public Set<String> freezing() {
+    return Collections.unmodifiableSet(freezing);
+  }
+
+  /** The sealers that have gone on to ask for a tally. */
+  public Set<String> tallying() {
+    return Collections.unmodifiableSet(tallying);
+  }
+
+  /** When it last worked for one, by {@link Loop#elapsedMillis}. */
+  public long lastAt() {
+    return tallies > 0 ? loop.elapsedMillis() : lastAt;
+  }
+
+  /** A sealer that only freezes again and again is waiting for something, and not working. */
+  void onFreeze(String sealer) {
+    if (freezing.add(sealer)) {
+      lastAt = loop.elapsedMillis();
+    }
+  }
+
+  <T> CompletableFuture<T> onTally(String sealer, CompletableFuture<T> work) {
+    tallying.add(sealer);
+    tallies++;
+    return work.whenComplete(
+        (tally, failure) -> {
+          tallies--;
+          lastAt = loop.elapsedMillis();
+        });
+  }
+
+  void onDecided() {
+    freezing.clear();
+    tallying.clear();
+  }
+}

@@ -1,0 +1,101 @@
+package throng.proxy.holding;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.places.Visits;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.TablePart;
+import throng.proxy.wire.ProxyProtocol.TableRequest;
+
+/** Carries one phone table from a proxy to another, in parts. */
+record TableCopier(PeerClient peers, BufferPool pool) {
+  /** A megabyte, so that copies of new reports don't wait long behind it. */
+  private static final int BYTES_A_CALL = 1 << 20;
+
+  /**
+   * What came of asking for a table.
+   *
+   * @param table the caller's to free; null if nobody gave it
+   * @param unanswered the proxies that have not said that they lack it
+   */
+  record Copy(@Nullable PhoneTable table, List<String> unanswered) {}
+
+  /** Asks each source in turn, until one has the table. */
+  CompletableFuture<Copy> copy(TableRequest request, List<String> sources) {
+    CompletableFuture<Copy> result = completedFuture(new Copy(null, List.of()));
+    for (String source : sources) {
+      result =
+          result.thenCompose(
+              sofar -> sofar.table == null ? copy(request, source, sofar) : completedFuture(sofar));
+    }
+    return result;
+  }
+
+  private CompletableFuture<Copy> copy(TableRequest request, String source, Copy sofar) {
+    BufferPool.Arena arena = pool.arena();
+    return copyParts(source, request, new ArrayList<>(), new Visits.Copy(), arena)
+        .handle(
+            (table, failure) -> {
+              List<String> unanswered = new ArrayList<>(sofar.unanswered);
+              if (failure != null) {
+                unanswered.add(source);
+              }
+              if (failure != null || table.isEmpty()) {
+                arena.release();
+                return new Copy(null, unanswered);
+              }
+              return new Copy(table.get(), unanswered);
+            });
+  }
+
+  private CompletableFuture<Optional<PhoneTable>> copyParts(
+      String source,
+      TableRequest request,
+      List<ByteBuffer> chunks,
+      Visits.Copy visits,
+      BufferPool.Arena arena) {
+    return peers
+        .call(source, ProxyProtocol.FETCH_TABLE, request)
+        .thenCompose(
+            part -> {
+              if (!part.found()) {
+                return completedFuture(Optional.empty());
+              }
+              part.chunks()
+                  .forEach(bytes -> chunks.add(arena.allocate(bytes.length).put(0, bytes)));
+              part.visits().forEach(visits::add);
+              if (part.last()) {
+                return completedFuture(
+                    Optional.of(new PhoneTable(part.epoch(), chunks, visits.finish(), arena)));
+              }
+              int piece = request.firstPiece() + part.chunks().size() + part.visits().size();
+              TableRequest next =
+                  new TableRequest(request.epoch(), request.shard(), request.table(), piece);
+              return copyParts(source, next, chunks, visits, arena);
+            });
+  }
+
+  /** The part of a table that begins with one of its pieces. */
+  static TablePart part(PhoneTable table, int first) {
+    List<byte[]> chunks = new ArrayList<>();
+    List<byte[]> visits = new ArrayList<>();
+    int pieces = table.chunks() + table.visits().parts();
+    int piece = first;
+    for (long bytes = 0; piece < pieces && bytes < BYTES_A_CALL; piece++) {
+      boolean chunk = piece < table.chunks();
+      byte[] copy = chunk ? table.copyOfChunk(piece) : table.visits().part(piece - table.chunks());
+      (chunk ? chunks : visits).add(copy);
+      bytes += copy.length;
+    }
+    return new TablePart(true, table.epoch(), chunks, visits, piece == pieces);
+  }
+}

@@ -1,0 +1,105 @@
+package throng.proxy.holding;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import throng.net.loop.Loop;
+import throng.proxy.decisions.Decision;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.wire.ProxyProtocol.TableRequest;
+
+/**
+ * Makes one decision's tables on a standby that has their parcels, but not the tables before. The
+ * holder that it replaces has kept those, so neither the new tables nor the verdicts depend on the
+ * tallier alone. It goes on for as long as such a holder shows signs of life, however slow it is.
+ */
+final class TableRebuild {
+  private final Loop loop;
+  private final PeerClient peers;
+  private final TableCopier copier;
+  private final TableStore tables;
+  private final Decision decision;
+  private final Map<Integer, List<String>> keepers;
+  private final IntConsumer make;
+  private final Deque<Integer> shards;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  /**
+   * Starts at once.
+   *
+   * @param keepers for each shard, the proxies that may have its old table
+   * @param make replaces a shard's old table, once that is in the store, with the new
+   */
+  TableRebuild(
+      Loop loop,
+      TableCopier copier,
+      TableStore tables,
+      Decision decision,
+      Map<Integer, List<String>> keepers,
+      IntConsumer make) {
+    this.loop = loop;
+    this.copier = copier;
+    this.tables = tables;
+    this.decision = decision;
+    this.keepers = keepers;
+    this.make = make;
+    peers = copier.peers();
+    shards = new ArrayDeque<>(keepers.keySet());
+    next();
+  }
+
+  /** The shards whose tables it may yet make. */
+  Set<Integer> pending() {
+    return Set.copyOf(shards);
+  }
+
+  /** Completes once it needs the parcels no more. */
+  CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  void stop() {
+    shards.clear();
+    ended.complete(null);
+  }
+
+  private void next() {
+    shards.removeIf(this::isHere);
+    Integer shard = shards.peek();
+    if (shard == null) {
+      stop();
+      return;
+    }
+    long base = decision.shards().get(shard).base();
+    TableRequest request = new TableRequest(decision.manifest().previous(), shard, base, 0);
+    loop.when(
+        copier.copy(request, keepers.getOrDefault(shard, List.of())),
+        copy -> {
+          PhoneTable table = copy.table();
+          if (table == null && copy.unanswered().stream().anyMatch(peers::inContact)) {
+            loop.schedule(TableFetcher.RETRY_MILLIS, this::next);
+            return;
+          }
+          boolean wanted = shards.remove(shard) && !isHere(shard);
+          if (table != null && wanted) {
+            tables.put(shard, new TableRef(base, completedFuture(table)));
+            make.accept(shard);
+          } else if (table != null) {
+            table.free();
+          }
+          next();
+        },
+        failure -> stop());
+  }
+
+  private boolean isHere(int shard) {
+    return tables.find(shard, decision.shards().get(shard).table()).isPresent();
+  }
+}

@@ -1,0 +1,98 @@
+package throng.proxy.sealing;
+
+import java.util.concurrent.CompletableFuture;
+import throng.model.Manifest;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerEntry;
+import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.decisions.LedgerState;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Offer;
+
+/**
+ * Takes a release to the ledger. A stand-in never appends its own, since it can't know that the
+ * ledger has lost nothing, and a second cloak of a lost epoch would then leave. It offers it to the
+ * leader, which has asked storage since its election, and takes it as it would its own.
+ */
+final class Proposer {
+  /** For a committed release to be applied here, or for a leader to be elected. */
+  private static final long WAIT_MILLIS = 2000;
+
+  private static final long RETRY_MILLIS = 50;
+
+  private final Loop loop;
+  private final PeerClient peers;
+  private final LedgerClient ledgerClient;
+  private final LeaderCheck leaderCheck;
+
+  Proposer(
+      NodeContext context, PeerClient peers, LedgerClient ledgerClient, LeaderCheck leaderCheck) {
+    this.peers = peers;
+    this.ledgerClient = ledgerClient;
+    this.leaderCheck = leaderCheck;
+    loop = context.loop();
+    context.router().on(ProxyProtocol.OFFER, this::take);
+  }
+
+  /** Appends a release that this proxy began as the leader. */
+  CompletableFuture<?> append(Release release) {
+    return ledgerClient.append(release).thenCompose(done -> awaitDecision(release, WAIT_MILLIS));
+  }
+
+  /** Offers a stand-in's release, made by some version of the catalog, to whoever comes to lead. */
+  CompletableFuture<?> offer(Release release, long catalog) {
+    Offer offer = new Offer(release.encode(), catalog);
+    return offer(release, offer, loop.elapsedMillis() + WAIT_MILLIS);
+  }
+
+  private CompletableFuture<?> offer(Release release, Offer offer, long deadline) {
+    return ledgerClient
+        .ledger()
+        .leader()
+        .map(leader -> peers.call(leader, ProxyProtocol.OFFER, offer))
+        .orElseGet(() -> CompletableFuture.failedFuture(refusal("there is no leader")))
+        .handle((taken, failure) -> failure == null ? WAIT_MILLIS : RETRY_MILLIS)
+        .thenCompose(millis -> awaitDecision(release, millis))
+        .thenCompose(
+            now ->
+                follows(release, now) && loop.elapsedMillis() < deadline
+                    ? offer(release, offer, deadline).thenRun(() -> {})
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Empty> take(Offer offer) {
+    if (!leaderCheck.mayDecide() || offer.catalog() != ledgerClient.catalog().version()) {
+      throw refusal("this proxy can't decide by that catalog");
+    }
+    LedgerState now = ledgerClient.now();
+    if (!(LedgerEntry.decode(offer.release()) instanceof Release release)
+        || !follows(release, now)
+        || !leaderCheck.nothingLost()
+        || Backlog.full(now)) {
+      throw refusal("that release is not the next");
+    }
+    return ledgerClient.append(release).thenApply(done -> Empty.VALUE);
+  }
+
+  private CompletableFuture<LedgerState> awaitDecision(Release release, long millis) {
+    return ledgerClient.await(now -> !follows(release, now), millis);
+  }
+
+  /** By the digest too, since a proxy that was paused may have the history of another ledger. */
+  private static boolean follows(Release release, LedgerState state) {
+    Manifest manifest = release.decision().manifest();
+    Manifest last = state.last();
+    return last == null
+        ? manifest.previous() == state.lastEpoch()
+        : manifest.parent().equals(last.id());
+  }
+
+  private static CallException refusal(String reason) {
+    return new CallException(CallException.Code.UNAVAILABLE, reason);
+  }
+}

@@ -1,0 +1,81 @@
+package throng.proxy.sealing;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import throng.ledger.Ledger;
+import throng.model.ClockSource;
+import throng.model.Node;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.proxy.holding.SealerActivity;
+import throng.proxy.peers.PeerClient;
+
+/**
+ * Says when a proxy that is not sealing a closed epoch should stand in. It does so at once if no
+ * leader or other sealer is up, so that the work goes on during an election. Otherwise it waits
+ * until its holder has had nothing to do for a while, and then only one proxy joins the first.
+ */
+final class StandInTurn {
+  /** Or as long as the work so far took, since under load every step is slow. */
+  private static final long QUIET_MILLIS = 1000;
+
+  /** Between one proxy's turn and the next one's, so that the next hears of it. */
+  private static final long STAGGER_MILLIS = 150;
+
+  private final String self;
+  private final Loop loop;
+  private final ClockSource clock;
+  private final PeerClient peers;
+  private final Ledger ledger;
+  private final SealerActivity activity;
+  private long dueSince = Long.MAX_VALUE;
+  private long attendedAt;
+
+  StandInTurn(NodeContext context, PeerClient peers, Ledger ledger, SealerActivity activity) {
+    this.peers = peers;
+    this.ledger = ledger;
+    this.activity = activity;
+    self = context.self().name();
+    loop = context.loop();
+    clock = context.settings().parameters().clock();
+  }
+
+  /** Notes that the ledger has moved on, or that there is nothing to seal. */
+  void reset() {
+    dueSince = Long.MAX_VALUE;
+  }
+
+  /** To be asked several times a second while an epoch is due. */
+  boolean hasCome() {
+    long now = loop.elapsedMillis();
+    dueSince = Math.min(dueSince, now);
+    Optional<String> leader = ledger.leader().filter(peers::up);
+    if (leader.isEmpty() && othersAmong(activity.freezing()).findAny().isEmpty()) {
+      return now >= Math.max(dueSince, attendedAt) + stagger(leader);
+    }
+    attendedAt = now;
+    long quietSince = Math.max(dueSince, activity.lastAt());
+    long patience = Math.max(clock.timeoutMillis(QUIET_MILLIS), quietSince - dueSince);
+    return now >= quietSince + patience + stagger(leader)
+        && othersAmong(activity.tallying()).count() < 2;
+  }
+
+  /** For how long it has been asked about the same epoch. */
+  long dueMillis() {
+    return loop.elapsedMillis() - dueSince;
+  }
+
+  private Stream<String> othersAmong(Set<String> sealers) {
+    return sealers.stream().filter(proxy -> !proxy.equals(self) && peers.up(proxy));
+  }
+
+  private long stagger(Optional<String> leader) {
+    return clock.timeoutMillis(STAGGER_MILLIS)
+        * peers.all().stream()
+            .map(Node::name)
+            .takeWhile(proxy -> !proxy.equals(self))
+            .filter(proxy -> peers.up(proxy) && !leader.equals(Optional.of(proxy)))
+            .count();
+  }
+}

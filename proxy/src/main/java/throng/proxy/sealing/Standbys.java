@@ -1,0 +1,165 @@
+package throng.proxy.sealing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import throng.net.CallException;
+import throng.proxy.decisions.Decision;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.peers.Stragglers;
+import throng.proxy.sealing.TallyPlan.Candidate;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Mirror;
+
+/**
+ * Sees to it, before an epoch is decided, that each of its phone tables can be made without its
+ * tallier. That takes the last table, and the very parcels that were tallied.
+ *
+ * <p>The shard's other holder has the last table, so it is asked to fetch the parcels. If it is
+ * late, a third proxy is asked too, and the first to have them is the standby. The third can get
+ * the last table later, since the other holder keeps it.
+ */
+final class Standbys {
+  private final String self;
+  private final PeerClient peers;
+  private final Stragglers stragglers;
+  private final RollCall roll;
+  private final TallyPlan plan;
+  private final long epoch;
+
+  /** The shards' holders are named here as they become known. */
+  private final List<Decision.Shard> shards;
+
+  private final Map<String, CompletableFuture<?>> byTallier = new LinkedHashMap<>();
+
+  /** A tallier, and those to ask in turn. Only the first is known to have the last tables. */
+  private record Route(String tallier, List<String> standbys) {}
+
+  /** Starts at once, for shards that name only their talliers. */
+  Standbys(
+      String self,
+      PeerClient peers,
+      Stragglers stragglers,
+      RollCall roll,
+      TallyPlan plan,
+      long epoch,
+      List<Decision.Shard> tallied) {
+    this.self = self;
+    this.peers = peers;
+    this.stragglers = stragglers;
+    this.roll = roll;
+    this.plan = plan;
+    this.epoch = epoch;
+    shards = new ArrayList<>(tallied);
+    Map<Route, SortedMap<Integer, Long>> wanted = new LinkedHashMap<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      Route route = route(shard);
+      byTallier.putIfAbsent(route.tallier, completedFuture(null));
+      if (!route.standbys.isEmpty()) {
+        wanted
+            .computeIfAbsent(route, unused -> new TreeMap<>())
+            .put(shard, shards.get(shard).parcels());
+      }
+    }
+    wanted.forEach(
+        (route, digests) ->
+            byTallier.merge(route.tallier, race(route, digests), CompletableFuture::allOf));
+  }
+
+  /** For each tallier, when its shards have their standbys. */
+  Map<String, CompletableFuture<?>> byTallier() {
+    return byTallier;
+  }
+
+  /** The shards with both of their holders. */
+  CompletableFuture<List<Decision.Shard>> named() {
+    return CompletableFuture.allOf(byTallier.values().toArray(CompletableFuture[]::new))
+        .thenApply(done -> List.copyOf(shards));
+  }
+
+  /** Names the standby that a shard has if no race is won, and gives those that have to race. */
+  private Route route(int shard) {
+    Decision.Shard made = shards.get(shard);
+    String tallier = made.holders().get(0);
+    List<Candidate> others = plan.standbys(shard, tallier);
+    if (others.isEmpty()) {
+      return new Route(tallier, List.of());
+    }
+    Candidate best = others.get(0);
+    name(shard, best.proxy());
+    if (best.hasTable() || made.base() == Decision.NONE) {
+      long asked = best.digest() == made.parcels() ? 0 : 2;
+      return new Route(tallier, others.stream().limit(asked).map(Candidate::proxy).toList());
+    }
+    // With no second copy of the last table, the parcels are of no use. The new table is copied.
+    return plan.absentHolders(shard).stream()
+        .filter(holder -> roll.answerOf(holder).isPresent() || peers.othersReachMore())
+        .findFirst()
+        .map(holder -> new Route(tallier, List.of(holder, best.proxy())))
+        .orElseGet(() -> new Route(tallier, List.of()));
+  }
+
+  /** Ends when one has the parcels, or all have failed. */
+  private CompletableFuture<?> race(Route route, SortedMap<Integer, Long> digests) {
+    CompletableFuture<String> winner = new CompletableFuture<>();
+    Mirror mirror = new Mirror(epoch, self, route.tallier, digests);
+    String first = route.standbys.get(0);
+    String last = route.standbys.get(route.standbys.size() - 1);
+    Supplier<CompletableFuture<?>> hedge =
+        Suppliers.memoize(
+            () ->
+                first.equals(last)
+                    ? completedFuture(null)
+                    : peers
+                        .work(last, ProxyProtocol.MIRROR, mirror)
+                        .thenAccept(done -> winner.complete(last)));
+    if (!peers.up(first)) {
+      hedge.get();
+    }
+    CompletableFuture<?> ended =
+        stragglers
+            .ifLate(askHolder(first, mirror), hedge::get)
+            .thenAccept(done -> winner.complete(first))
+            .exceptionallyCompose(failure -> hedge.get().thenRun(() -> {}))
+            .handle((done, failure) -> winner.complete(last));
+    return CompletableFuture.anyOf(winner, ended)
+        .thenRun(() -> digests.keySet().forEach(shard -> name(shard, winner.join())));
+  }
+
+  /** One that is late with its inventory has yet to freeze the epoch, and to show its tables. */
+  private CompletableFuture<?> askHolder(String holder, Mirror mirror) {
+    return roll.answerOf(holder)
+        .orElseGet(() -> failedFuture(unfit(holder)))
+        .thenCompose(
+            held ->
+                mirror.digests().keySet().stream().allMatch(shard -> hasBase(held.tables(), shard))
+                    ? peers.work(holder, ProxyProtocol.MIRROR, mirror)
+                    : failedFuture(unfit(holder)));
+  }
+
+  private boolean hasBase(long[] tables, int shard) {
+    long base = shards.get(shard).base();
+    return base == Decision.NONE || tables[shard] == base;
+  }
+
+  private void name(int shard, String standby) {
+    Decision.Shard made = shards.get(shard);
+    List<String> holders = List.of(made.holders().get(0), standby);
+    shards.set(
+        shard,
+        new Decision.Shard(made.parcels(), made.base(), made.table(), made.phones(), holders));
+  }
+
+  private static CallException unfit(String holder) {
+    return new CallException(CallException.Code.UNAVAILABLE, holder + " can't make those tables");
+  }
+}
