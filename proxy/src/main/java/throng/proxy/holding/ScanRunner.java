@@ -76,10 +76,13 @@ final class ScanRunner {
     past = past.with(decision.epoch(), decision.admitted(), epochs);
   }
 
-  boolean isFarBehind() {
-    return !underWay
-        .headMultiset(loop.runningMillis() - FAR_BEHIND_MILLIS, BoundType.OPEN)
-        .isEmpty();
+  /** Whether a scan would have to wait for its table behind others that are long overdue. */
+  boolean isFarBehind(Job job) {
+    return job.base != null
+        && !job.base.table.isDone()
+        && !underWay
+            .headMultiset(loop.runningMillis() - FAR_BEHIND_MILLIS, BoundType.OPEN)
+            .isEmpty();
   }
 
   /** The caller keeps the jobs' parcels until this completes; their tables are retained here. */

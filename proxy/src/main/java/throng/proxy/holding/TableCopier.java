@@ -21,6 +21,9 @@ record TableCopier(PeerClient peers, BufferPool pool) {
   /** A megabyte, so that copies of new reports don't wait long behind it. */
   private static final int BYTES_A_CALL = 1 << 20;
 
+  /** About as many as one call carries. */
+  static final int PHONES_A_CALL = BYTES_A_CALL / 32;
+
   /**
    * What came of asking for a table.
    *

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import throng.net.loop.Loop;
@@ -28,7 +29,8 @@ final class TableRebuild {
   private final Decision decision;
   private final Map<Integer, List<String>> keepers;
   private final IntConsumer make;
-  private final Deque<Integer> shards;
+  private final Deque<Integer> queue;
+  private final Set<Integer> pending;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   /**
@@ -51,13 +53,19 @@ final class TableRebuild {
     this.keepers = keepers;
     this.make = make;
     peers = copier.peers();
-    shards = new ArrayDeque<>(keepers.keySet());
-    next();
+    queue = new ArrayDeque<>(keepers.keySet());
+    pending = new TreeSet<>(queue);
+    // It has one epoch for them all, so small tables don't wait for a round trip each.
+    int phones = decision.shards().stream().mapToInt(Decision.Shard::phones).reduce(1, Math::max);
+    int atOnce = 1 + TableCopier.PHONES_A_CALL / phones;
+    for (int started = 0; started < Math.min(atOnce, keepers.size() + 1); started++) {
+      next();
+    }
   }
 
   /** The shards whose tables it may yet make. */
   Set<Integer> pending() {
-    return Set.copyOf(shards);
+    return Set.copyOf(pending);
   }
 
   /** Completes once it needs the parcels no more. */
@@ -66,28 +74,36 @@ final class TableRebuild {
   }
 
   void stop() {
-    shards.clear();
+    queue.clear();
+    pending.clear();
     ended.complete(null);
   }
 
   private void next() {
-    shards.removeIf(this::isHere);
-    Integer shard = shards.peek();
-    if (shard == null) {
+    pending.removeIf(this::isHere);
+    queue.retainAll(pending);
+    if (pending.isEmpty()) {
       stop();
-      return;
+    } else if (!queue.isEmpty()) {
+      rebuild(queue.remove());
     }
+  }
+
+  private void rebuild(int shard) {
     long base = decision.shards().get(shard).base();
     TableRequest request = new TableRequest(decision.manifest().previous(), shard, base, 0);
     loop.when(
         copier.copy(request, keepers.getOrDefault(shard, List.of())),
         copy -> {
           PhoneTable table = copy.table();
-          if (table == null && copy.unanswered().stream().anyMatch(peers::inContact)) {
-            loop.schedule(TableFetcher.RETRY_MILLIS, this::next);
+          if (table == null
+              && pending.contains(shard)
+              && !isHere(shard)
+              && copy.unanswered().stream().anyMatch(peers::inContact)) {
+            loop.schedule(TableFetcher.RETRY_MILLIS, () -> rebuild(shard));
             return;
           }
-          boolean wanted = shards.remove(shard) && !isHere(shard);
+          boolean wanted = pending.remove(shard) && !isHere(shard);
           if (table != null && wanted) {
             tables.put(shard, new TableRef(base, completedFuture(table)));
             make.accept(shard);

@@ -121,8 +121,10 @@ final class Tallier {
       Decision decision, Rules rules, List<Integer> shards) {
     List<Job> jobs = new ArrayList<>();
     for (int shard : shards) {
-      if (!scans.containsKey(decision.shards().get(shard).table()) && !runner.isFarBehind()) {
-        reproduce(shard, decision.shards().get(shard)).ifPresent(jobs::add);
+      if (!scans.containsKey(decision.shards().get(shard).table())) {
+        reproduce(shard, decision.shards().get(shard))
+            .filter(job -> !runner.isFarBehind(job))
+            .ifPresent(jobs::add);
       }
     }
     Terms terms =
@@ -176,7 +178,7 @@ final class Tallier {
     long name = jobs.stream().mapToLong(job -> job.tableName(terms)).sum();
     CompletableFuture<EpochScanner.Output> done = tasks.get(name);
     if (done == null || done.isCompletedExceptionally()) {
-      if (runner.isFarBehind()) {
+      if (jobs.stream().anyMatch(runner::isFarBehind)) {
         throw unavailable("this proxy's scans are far behind");
       }
       done = start(terms, jobs, true);

@@ -1,6 +1,8 @@
 package throng.proxy.sealing;
 
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import throng.model.Manifest;
 import throng.net.CallException;
 import throng.net.loop.Loop;
@@ -25,6 +27,8 @@ final class Proposer {
 
   private static final long RETRY_MILLIS = 50;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
+
   private final Loop loop;
   private final PeerClient peers;
   private final LedgerClient ledgerClient;
@@ -46,6 +50,7 @@ final class Proposer {
 
   /** Offers a stand-in's release, made by some version of the catalog, to whoever comes to lead. */
   CompletableFuture<?> offer(Release release, long catalog) {
+    LOG.info("stands in as sealer of epoch {}", release.decision().epoch());
     Offer offer = new Offer(release.encode(), catalog);
     return offer(release, offer, loop.elapsedMillis() + WAIT_MILLIS);
   }

@@ -3,7 +3,7 @@ package throng.proxy.sealing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import throng.net.CallException;
 import throng.proxy.decisions.Decision;
 import throng.proxy.peers.PeerClient;
@@ -110,29 +109,30 @@ final class Standbys {
 
   /** Ends when one has the parcels, or all have failed. */
   private CompletableFuture<?> race(Route route, SortedMap<Integer, Long> digests) {
-    CompletableFuture<String> winner = new CompletableFuture<>();
     Mirror mirror = new Mirror(epoch, self, route.tallier, digests);
     String first = route.standbys.get(0);
-    String last = route.standbys.get(route.standbys.size() - 1);
-    Supplier<CompletableFuture<?>> hedge =
-        Suppliers.memoize(
-            () ->
-                first.equals(last)
-                    ? completedFuture(null)
-                    : peers
-                        .work(last, ProxyProtocol.MIRROR, mirror)
-                        .thenAccept(done -> winner.complete(last)));
-    if (!peers.up(first)) {
-      hedge.get();
-    }
-    CompletableFuture<?> ended =
+    String last = Iterables.getLast(route.standbys);
+    CompletableFuture<Void> hedge =
+        peers.up(first) ? new CompletableFuture<>() : completedFuture(null);
+    CompletableFuture<String> firstHasThem =
         stragglers
-            .ifLate(askHolder(first, mirror), hedge::get)
-            .thenAccept(done -> winner.complete(first))
-            .exceptionallyCompose(failure -> hedge.get().thenRun(() -> {}))
-            .handle((done, failure) -> winner.complete(last));
-    return CompletableFuture.anyOf(winner, ended)
-        .thenRun(() -> digests.keySet().forEach(shard -> name(shard, winner.join())));
+            .ifLate(askHolder(first, mirror), () -> hedge.complete(null))
+            .thenApply(done -> first);
+    CompletableFuture<String> lastHasThem =
+        hedge.thenCompose(
+            due ->
+                first.equals(last)
+                    ? firstHasThem
+                    : peers.work(last, ProxyProtocol.MIRROR, mirror).thenApply(done -> last));
+    CompletableFuture<String> preferred =
+        firstHasThem.exceptionallyCompose(
+            failure -> {
+              hedge.complete(null);
+              return lastHasThem.exceptionally(again -> last);
+            });
+    return preferred
+        .applyToEither(lastHasThem.exceptionallyCompose(failure -> preferred), winner -> winner)
+        .thenAccept(winner -> digests.keySet().forEach(shard -> name(shard, winner)));
   }
 
   /** One that is late with its inventory has yet to freeze the epoch, and to show its tables. */

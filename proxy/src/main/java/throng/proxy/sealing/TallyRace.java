@@ -13,6 +13,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.rpc.Empty;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -37,6 +40,8 @@ final class TallyRace {
       Stragglers stragglers,
       Releases releases,
       LateProxies lateProxies) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(TallyRace.class);
 
   private final Means means;
   private final Loop loop;
@@ -106,6 +111,10 @@ final class TallyRace {
       hedged.addAll(late);
       TallyPlan others = choice.plan.without(late);
       if (!others.asksAnyOf(late)) {
+        LOG.info(
+            "has other holders tally epoch {} too, since {} may be late",
+            choice.draft.epoch(),
+            late);
         attempt(others, late);
       }
     }
@@ -141,7 +150,9 @@ final class TallyRace {
                         means.self, choice.draft.terms(), task.duties(), choice.doubtful()))
                 .whenComplete(
                     (tallied, failure) -> {
-                      if (failure != null) {
+                      // One that refuses the work may well do so again.
+                      if (failure != null
+                          && CallException.of(failure).code() != CallException.Code.LOST) {
                         means.lateProxies.add(choice.draft.epoch(), List.of(task.proxy()));
                       }
                     }));
