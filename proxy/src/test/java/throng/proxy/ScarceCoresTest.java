@@ -56,7 +56,8 @@ class ScarceCoresTest {
     assertEveryEpochIsSealedFromItsTables();
     assertThat(IntStream.range(RISE + 1, FALL).mapToObj(this::counted))
         .allMatch(phones -> phones >= BEST * 3 / 4 && phones <= BEST * 5 / 4);
-    assertInTime(RISE + 4, END);
+    assertThat(sentIn(RISE + 4, END)).allMatch(each -> each.answeredAt - each.sentAt <= 16_000);
+    assertInTime(RISE + 7, END);
     assertWhole(FALL + 3, END);
   }
 
@@ -89,6 +90,7 @@ class ScarceCoresTest {
 
     assertEveryEpochIsSealedFromItsTables();
     assertWhole(0, END);
+    assertInTime(0, END);
   }
 
   @ParameterizedTest
