@@ -43,6 +43,9 @@ final class WarmUp {
   /** By then an epoch is whole, and proxies that share the machine are warm themselves. */
   static final long AFTER_FIRST_DATA_MILLIS = 60_000;
 
+  /** Nothing waits for that warm-up, so it rests between questions and leaves the cores free. */
+  private static final long UNHURRIED_MILLIS = 150_000;
+
   /** No secret has this hash. */
   private static final PartnerKey KEY = new PartnerKey("rehearsal", "", 1e9, 1e9, false);
 
@@ -82,7 +85,7 @@ final class WarmUp {
   }
 
   private void rehearse() {
-    untilMillis = loop.elapsedMillis() + MAX_MILLIS;
+    untilMillis = loop.elapsedMillis() + (startedEmpty ? UNHURRIED_MILLIS : MAX_MILLIS);
     loop.when(
         readers.snapshots().find(readers.follower().range().newest()).thenCompose(this::sample),
         this::begin,
@@ -156,7 +159,7 @@ final class WarmUp {
       loop.when(
           ask(questions.next()),
           // Unlike a plain task, a timer lets the loop read its sockets first.
-          response -> loop.schedule(0, () -> next(questions, enough)),
+          response -> loop.schedule(startedEmpty ? WAIT_MILLIS : 0, () -> next(questions, enough)),
           failure -> end());
     }
   }
