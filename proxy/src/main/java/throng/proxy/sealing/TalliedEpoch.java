@@ -20,7 +20,10 @@ import throng.proxy.wire.ProxyProtocol.Tallied;
  * @param tallies for each proxy, the names of the tallies that it keeps
  */
 public record TalliedEpoch(
-    List<Decision.Shard> shards, Map<String, List<Long>> tallies, List<SourceCount> sources, VaguePhones vague) {
+    List<Decision.Shard> shards,
+    Map<String, List<Long>> tallies,
+    List<SourceCount> sources,
+    VaguePhones vague) {
   /** Each shard names only its tallier as a holder. */
   static TalliedEpoch of(List<Task> tasks, List<Tallied> replies) {
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
@@ -38,7 +41,11 @@ public record TalliedEpoch(
         vague = vague.plus(made.phones());
         shards[duty.shard()] =
             new Decision.Shard(
-                made.parcels(), duty.base(), made.table(), made.phones().phones(), List.of(task.proxy()));
+                made.parcels(),
+                duty.base(),
+                made.table(),
+                made.phones().phones(),
+                List.of(task.proxy()));
       }
     }
     return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, sources, vague);
