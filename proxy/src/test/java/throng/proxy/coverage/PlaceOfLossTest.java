@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Report;
 import throng.model.Box;
-import throng.model.Format;
 import throng.model.Grid;
 import throng.proxy.ProxyCluster;
 
@@ -36,13 +35,13 @@ class PlaceOfLossTest extends TwoTowns {
   }
 
   @Test
-  void onlyAManifestThatListsALossHasVersionFour() {
+  void onlyAManifestThatListsALossHasFineCoverage() {
     startInOneTile(0.002);
-    assertThat(Format.versionOf(newest().encode())).isEqualTo(3);
+    assertThat(ProxyCluster.coverage(newest()).fine()).isFalse();
     killEast();
     run(50_000);
 
-    assertThat(Format.versionOf(newest().encode())).isEqualTo(4);
+    assertThat(ProxyCluster.coverage(newest()).fine()).isTrue();
   }
 
   @ParameterizedTest
