@@ -59,6 +59,8 @@ class TallyPlanTest {
             none,
             rows,
             none,
+            List.of(),
+            Set.of(),
             1,
             List.of(),
             0,

@@ -1,23 +1,23 @@
 package throng.rivals.privacy;
 
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
-import throng.cloak.CellTally;
-import throng.model.Motions;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import throng.client.wire.Shedding;
+import throng.cloak.CellTally;
 import throng.cloak.Holdback;
 import throng.cloak.Spectrum;
 import throng.model.Catalog;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.HoldbackSpec;
+import throng.model.Motions;
 import throng.model.Rules;
 import throng.proxy.sources.EpochFacts;
 import throng.proxy.sources.Judgement;
@@ -82,11 +82,14 @@ final class PatchObserver {
             phones,
             all,
             around,
-            step -> claimed.test(step) ? Long2DoubleMaps.singleton(key, 1) : Long2DoubleMaps.EMPTY_MAP,
+            step ->
+                claimed.test(step) ? Long2DoubleMaps.singleton(key, 1) : Long2DoubleMaps.EMPTY_MAP,
             step -> made && claimed.test(step) ? key : Phones.NOWHERE);
     List<Crowd> crowds =
         Stream.of(OWN_PHONES, OWN_PHONES + 1)
-            .map(users -> Crowd.of(phones.grid, LongStream.generate(() -> key).limit(users).toArray()))
+            .map(
+                users ->
+                    Crowd.of(phones.grid, LongStream.generate(() -> key).limit(users).toArray()))
             .toList();
     Proxies proxies = new Proxies(phones, holdback, secret);
     for (int step = 0; step < all; step++) {
@@ -98,9 +101,11 @@ final class PatchObserver {
   }
 
   private double fromPatches(int all, IntPredicate claimed, boolean made, long secret) {
-    Holdback noise = new Holdback(ByteBuffer.allocate(Long.BYTES).putLong(secret).array(), holdback);
+    Holdback noise =
+        new Holdback(ByteBuffer.allocate(Long.BYTES).putLong(secret).array(), holdback);
     HoldbackSpec spec = SourceNoise.OF_PATCH.scaled(holdback);
-    Supplier<NoiseFilter> filter = () -> new NoiseFilter(spec, Spectrum.STAYING, phones.parameters.k(), 1);
+    Supplier<NoiseFilter> filter =
+        () -> new NoiseFilter(spec, Spectrum.STAYING, phones.parameters.k(), 1);
     List<NoiseFilter> ifTrue = Stream.generate(filter).limit(3).toList();
     List<NoiseFilter> ifFalse = Stream.generate(filter).limit(3).toList();
     ToLongFunction<Patch> number = view == View.MISSING ? Patch::missing : Patch::present;
@@ -111,7 +116,8 @@ final class PatchObserver {
       Completeness stored = store(epoch, noise, made ? more : 0);
       List<List<Patch>> levels = List.of(stored.tiles(), stored.squares(), stored.districts());
       for (int level = 0; level < levels.size(); level++) {
-        int released = (int) (number.applyAsLong(levels.get(level).get(0)) - Math.round(spec.mean()));
+        int released =
+            (int) (number.applyAsLong(levels.get(level).get(0)) - Math.round(spec.mean()));
         logOdds += ifTrue.get(level).see(epoch, OWN_PHONES + more, 0, released);
         logOdds -= ifFalse.get(level).see(epoch, OWN_PHONES, 0, released);
       }
@@ -124,7 +130,8 @@ final class PatchObserver {
     Rules rules = phones.parameters.initialRules();
     TileCounts poor = TileCounts.of(Map.of(tile, OWN_PHONES + (view == View.MISSING ? more : 0)));
     SourceCount count =
-        new SourceCount(1, Map.of(), 0, 0, 0, 0, 0, 0, 0, 0, TileCounts.NONE, TileCounts.NONE, poor);
+        new SourceCount(
+            1, Map.of(), 0, 0, 0, 0, 0, 0, 0, 0, TileCounts.NONE, TileCounts.NONE, poor);
     EpochFacts facts =
         new EpochFacts(
             epoch,

@@ -1,7 +1,7 @@
 package throng.rivals.privacy;
 
-import java.util.Arrays;
 import java.time.LocalTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import throng.city.City;
@@ -19,7 +19,8 @@ public final class PatchStudy {
 
   public static void main(String[] arguments) {
     int trials = arguments.length == 0 ? 400 : Integer.parseInt(arguments[0]);
-    System.out.println("| Read from | Holdback | 5 minutes | An hour | 8 hours |\n|---|---|---|---|---|");
+    System.out.println(
+        "| Read from | Holdback | 5 minutes | An hour | 8 hours |\n|---|---|---|---|---|");
     for (View view : View.values()) {
       for (double holdback : List.of(0.1, 1.0)) {
         StringBuilder row = new StringBuilder("| %s | %s |".formatted(view, holdback));
@@ -28,7 +29,9 @@ public final class PatchStudy {
           row.append(
               " %.1f%% (%.2f) |"
                   .formatted(
-                      100.0 * Arrays.stream(odds).filter(each -> each > Claim.SURE).count() / odds.length,
+                      100.0
+                          * Arrays.stream(odds).filter(each -> each > Claim.SURE).count()
+                          / odds.length,
                       Arrays.stream(odds).average().orElseThrow()));
         }
         System.out.println(row);
@@ -39,8 +42,17 @@ public final class PatchStudy {
   /** Of stays that were made. */
   static double[] logOdds(View view, double holdback, int steps, int trials) {
     Phones phones =
-        new Phones(City.HALVERN, City.HALVERN.bounds(), Scenario.NIGHT, LocalTime.MIDNIGHT, PrivacyStudy.FIRST_SEED, 100_000);
+        new Phones(
+            City.HALVERN,
+            City.HALVERN.bounds(),
+            Scenario.NIGHT,
+            LocalTime.MIDNIGHT,
+            PrivacyStudy.FIRST_SEED,
+            100_000);
     PatchObserver observer = new PatchObserver(phones, view, holdback);
-    return LongStream.range(0, trials).parallel().mapToDouble(secret -> observer.observe(steps, true, secret)).toArray();
+    return LongStream.range(0, trials)
+        .parallel()
+        .mapToDouble(secret -> observer.observe(steps, true, secret))
+        .toArray();
   }
 }

@@ -13,7 +13,9 @@ class PatchObserverTest {
   @ParameterizedTest
   @EnumSource(names = {"PRESENT", "MISSING"})
   void itIsSureOfAStayOnlyWithNextToNoHoldback(View view) {
-    assertThat(Arrays.stream(PatchStudy.logOdds(view, 0.01, FIVE_MINUTES, 8))).allMatch(each -> each > Claim.SURE);
-    assertThat(Arrays.stream(PatchStudy.logOdds(view, 1, FIVE_MINUTES, 24))).allMatch(each -> each < Claim.SURE);
+    assertThat(Arrays.stream(PatchStudy.logOdds(view, 0.01, FIVE_MINUTES, 8)))
+        .allMatch(each -> each > Claim.SURE);
+    assertThat(Arrays.stream(PatchStudy.logOdds(view, 1, FIVE_MINUTES, 24)))
+        .allMatch(each -> each < Claim.SURE);
   }
 }
