@@ -59,11 +59,11 @@ public final class SourceTracker {
     }
   }
 
-  /** Those of some sources whose every feed has told this proxy that it has closed. */
-  Set<Integer> closedOf(Set<Integer> sources) {
+  /** Those of some sources whose every feed has closed, and left nothing for a decision to see that by. */
+  Set<Integer> closedOf(Set<Integer> sources, long decided) {
     Map<Integer, Boolean> done = new HashMap<>();
     feeds.forEach(
-        (feed, told) -> done.merge(Parcel.source(feed), told.done(), Boolean::logicalAnd));
+        (feed, told) -> done.merge(Parcel.source(feed), told.done() && !hasRowsAfter(told, decided), Boolean::logicalAnd));
     return Sets.filter(sources, source -> done.getOrDefault(source, false));
   }
 
@@ -94,6 +94,10 @@ public final class SourceTracker {
     return !awaited
         && run.accounts().stream().allMatch(each -> each.epoch() <= epoch)
         && run.due().stream().allMatch(each -> each.epoch() <= epoch);
+  }
+
+  private static boolean hasRowsAfter(Progress run, long epoch) {
+    return run.due().stream().anyMatch(each -> each.epoch() > epoch && each.rows() > 0);
   }
 
   private void keepRefusals(Decision decision) {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
-import throng.proxy.sources.Declarations.Entry;
+import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.Rhythm.Sample;
 import throng.proxy.wire.SourceCount;
 
@@ -26,7 +26,7 @@ record Arrivals(Part.First first, Rhythm rhythm) {
    * @param onePart they are of one part. Among several, a gap within one account is no gap of all.
    */
   static Optional<Arrivals> of(
-      List<Entry> entries,
+      List<Declared> entries,
       @Nullable Rhythm before,
       boolean onePart,
       SourceCount count,
@@ -43,7 +43,7 @@ record Arrivals(Part.First first, Rhythm rhythm) {
     Reach made = reach(start.newestMillis(), times);
     Sample sample =
         new Sample(
-            Entry.sum(entries, Account::received),
+            Declared.sum(entries, Account::received),
             made.gapMillis,
             arrived.gapMillis,
             Math.max(0, arrived.untilMillis - made.untilMillis));
@@ -61,12 +61,12 @@ record Arrivals(Part.First first, Rhythm rhythm) {
   private record Reach(long untilMillis, long gapMillis) {}
 
   private static List<Stretch> stretches(
-      List<Entry> entries,
+      List<Declared> entries,
       Function<Account, @Nullable Span> span,
       ToLongFunction<Account> gap,
       boolean withGaps) {
     return entries.stream()
-        .map(Entry::account)
+        .map(Declared::account)
         .flatMap(
             account ->
                 Stream.ofNullable(span.apply(account))
@@ -88,7 +88,8 @@ record Arrivals(Part.First first, Rhythm rhythm) {
   }
 
   /** A run's word on the epoch's end may be slower than its rows, which then speak for it. */
-  private static long undeclaredNewest(List<Entry> entries, SourceCount count, EpochFacts facts) {
+  private static long undeclaredNewest(
+      List<Declared> entries, SourceCount count, EpochFacts facts) {
     return entries.stream()
         .filter(each -> !each.run().passed(facts.epoch()))
         .flatMap(each -> Stream.ofNullable(count.runs().get(each.run().feed())))

@@ -13,10 +13,10 @@ import java.util.stream.Collectors;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
-import throng.proxy.sources.Patches.Key;
-import throng.proxy.sources.Patches.Level;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shortfall.Served;
-import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.TileCounts;
 
 /** Sums a {@link Shortfall} over its sources, and lists the patches that it touches. */
@@ -27,9 +27,9 @@ final class CompletenessBuilder {
   private final Shortfall shortfall;
   private final Patches patches;
   private final Completeness plain;
-  private final Map<Key, Double> present;
-  private final Map<Key, Double> missing = new HashMap<>();
-  private final Map<Key, State> states = new HashMap<>();
+  private final Map<PatchId, Double> present;
+  private final Map<PatchId, Double> missing = new HashMap<>();
+  private final Map<PatchId, State> states = new HashMap<>();
 
   /** {@code plain} is what holds everywhere. */
   CompletenessBuilder(
@@ -43,7 +43,7 @@ final class CompletenessBuilder {
     this.plain = plain;
     present =
         patches
-            .hold(Kind.PRESENT, Shortfall.ALL_SOURCES, patches.sum(TileCounts.of(tiles)))
+            .hold(Counted.PRESENT, Shortfall.ALL_SOURCES, patches.sum(TileCounts.of(tiles)))
             .shown();
     present.put(Patches.WHOLE, (double) stored);
   }
@@ -51,15 +51,15 @@ final class CompletenessBuilder {
   Completeness build() {
     addLosses();
     addRefusedAndUnplaced();
-    Set<Key> touched = new HashSet<>(missing.keySet());
+    Set<PatchId> touched = new HashSet<>(missing.keySet());
     shortfall.served.stream()
         .filter(each -> each.state().compareTo(plain.whole().state()) > 0)
         .forEach(each -> touched.addAll(each.ground()));
     if (touched.isEmpty()) {
       return plain;
     }
-    Set<Key> parents = touched.stream().flatMap(patches::upFrom).collect(Collectors.toSet());
-    Set<Key> listed = new HashSet<>(parents);
+    Set<PatchId> parents = touched.stream().flatMap(patches::upFrom).collect(Collectors.toSet());
+    Set<PatchId> listed = new HashSet<>(parents);
     // Whoever weighs a loss against the phones beside it needs their numbers too.
     if (!missing.isEmpty()) {
       present.keySet().stream()
@@ -67,15 +67,15 @@ final class CompletenessBuilder {
           .forEach(listed::add);
     }
     listed.forEach(key -> states.put(key, stateOf(key)));
-    limit(Level.SQUARE, Completeness.MAX_SQUARES);
-    limit(Level.TILE, Completeness.MAX_TILES);
+    limit(PatchLevel.SQUARE, Completeness.MAX_SQUARES);
+    limit(PatchLevel.TILE, Completeness.MAX_TILES);
     return new Completeness(
         plain.admitted(),
         plain.reached(),
         patch(Patches.WHOLE),
-        list(Level.DISTRICT),
-        list(Level.SQUARE),
-        list(Level.TILE));
+        list(PatchLevel.DISTRICT),
+        list(PatchLevel.SQUARE),
+        list(PatchLevel.TILE));
   }
 
   /**
@@ -85,8 +85,8 @@ final class CompletenessBuilder {
   private void addLosses() {
     double admitted =
         (double) plain.admitted() * plain.reached() / Completeness.WHOLE / Completeness.WHOLE;
-    Map<Key, Double> lost = new HashMap<>();
-    Map<Key, Double> then = new HashMap<>();
+    Map<PatchId, Double> lost = new HashMap<>();
+    Map<PatchId, Double> then = new HashMap<>();
     for (Loss loss : shortfall.losses) {
       patches
           .spread(loss.own(), present)
@@ -98,7 +98,7 @@ final class CompletenessBuilder {
         (key, phones) -> {
           add(key, admitted * phones);
           double left = then.getOrDefault(key, 0.0) - phones;
-          if (key.level() == Level.TILE
+          if (key.level() == PatchLevel.TILE
               && left > Math.max(LEAST_LEFT * (left + phones), 2 * patches.noise().floor())) {
             double now = present.getOrDefault(key, 0.0) + shortfall.unplaced.of(key);
             double change = phones * (now / left - admitted);
@@ -108,7 +108,7 @@ final class CompletenessBuilder {
   }
 
   private void addRefusedAndUnplaced() {
-    Map<Key, Double> out = new HashMap<>(patches.spread(shortfall.unplaced, present));
+    Map<PatchId, Double> out = new HashMap<>(patches.spread(shortfall.unplaced, present));
     double placed = Math.max(1, present.getOrDefault(Patches.WHOLE, 0.0) - shortfall.nowhere);
     if (shortfall.nowhere > 0) {
       present.forEach(
@@ -134,11 +134,11 @@ final class CompletenessBuilder {
     }
   }
 
-  private void add(Key key, double phones) {
+  private void add(PatchId key, double phones) {
     missing.merge(key, phones, Double::sum);
   }
 
-  private State stateOf(Key key) {
+  private State stateOf(PatchId key) {
     return shortfall.served.stream()
         .filter(each -> patches.within(key, each.ground()))
         .map(Served::state)
@@ -146,16 +146,17 @@ final class CompletenessBuilder {
   }
 
   /** Leaves the smallest patches of a level to their parents' rest, which takes on their state. */
-  private void limit(Level level, int most) {
-    Set<Key> smallest =
+  private void limit(PatchLevel level, int most) {
+    Set<PatchId> smallest =
         states.keySet().stream()
             .filter(key -> key.level() == level)
-            .sorted(Comparator.comparingDouble(this::phones).reversed().thenComparingInt(Key::id))
+            .sorted(
+                Comparator.comparingDouble(this::phones).reversed().thenComparingInt(PatchId::id))
             .skip(most)
             .collect(Collectors.toSet());
-    for (Key key :
+    for (PatchId key :
         Set.copyOf(Sets.filter(states.keySet(), each -> patches.within(each, smallest)))) {
-      Key heir =
+      PatchId heir =
           patches
               .upFrom(key)
               .filter(each -> each.level().compareTo(level) > 0)
@@ -165,15 +166,15 @@ final class CompletenessBuilder {
     }
   }
 
-  private double phones(Key key) {
+  private double phones(PatchId key) {
     return present.getOrDefault(key, 0.0) + missing.getOrDefault(key, 0.0);
   }
 
-  private List<Patch> list(Level level) {
+  private List<Patch> list(PatchLevel level) {
     return states.keySet().stream().filter(key -> key.level() == level).map(this::patch).toList();
   }
 
-  private Patch patch(Key key) {
+  private Patch patch(PatchId key) {
     return new Patch(
         key.id(),
         missing.isEmpty() ? 0 : Math.round(present.getOrDefault(key, 0.0)),

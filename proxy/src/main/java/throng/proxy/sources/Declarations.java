@@ -26,14 +26,14 @@ final class Declarations {
   private final EpochFacts facts;
   private final int source;
   private final List<Progress> runs;
-  private final Map<PartId, List<Entry>> entries = new LinkedHashMap<>();
+  private final Map<PartId, List<Declared>> entries = new LinkedHashMap<>();
   private final Map<PartId, Boolean> over = new HashMap<>();
 
   /** An account, and the run that gave it. */
-  record Entry(Progress run, Account account) {
-    static long sum(List<Entry> entries, ToLongFunction<Account> number) {
+  record Declared(Progress run, Account account) {
+    static long sum(List<Declared> entries, ToLongFunction<Account> number) {
       return entries.stream()
-          .map(Entry::account)
+          .map(Declared::account)
           .mapToLong(number)
           .reduce(0, LongMath::saturatedAdd);
     }
@@ -54,7 +54,7 @@ final class Declarations {
         if (undecided(account.epoch())) {
           entries
               .computeIfAbsent(PartId.of(run, account), unused -> new ArrayList<>())
-              .add(new Entry(run, account));
+              .add(new Declared(run, account));
         }
       }
     }
@@ -75,16 +75,16 @@ final class Declarations {
     return bySource;
   }
 
-  List<Entry> of(PartId part) {
+  List<Declared> of(PartId part) {
     return entries.getOrDefault(part, List.of());
   }
 
-  List<Entry> all() {
+  List<Declared> all() {
     return entries.values().stream().flatMap(List::stream).toList();
   }
 
   /** The entries in which a row came. */
-  List<Entry> withRows() {
+  List<Declared> withRows() {
     return all().stream().filter(each -> each.account.arrivals() != null).toList();
   }
 
@@ -128,7 +128,7 @@ final class Declarations {
           .filter(each -> each.part().source() == source)
           .forEach(each -> byPart.merge(each.part(), each, fuller));
     }
-    for (Entry entry : all()) {
+    for (Declared entry : all()) {
       Refusals now = Refusals.of(entry.run, entry.account);
       byPart.merge(now.part(), now, Refusals::plus);
     }
@@ -138,8 +138,8 @@ final class Declarations {
   /** The share of its rows since the last decision that was refused or skipped. */
   double refusedShare() {
     double refused =
-        (double) Entry.sum(all(), Account::refused) + Entry.sum(all(), Account::skipped);
-    return refused / Math.max(1, Entry.sum(all(), Account::received));
+        (double) Declared.sum(all(), Account::refused) + Declared.sum(all(), Account::skipped);
+    return refused / Math.max(1, Declared.sum(all(), Account::received));
   }
 
   private boolean over(Progress run) {

@@ -16,27 +16,27 @@ import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
 import throng.model.Box;
 import throng.model.Grid;
-import throng.proxy.sources.Patches.Key;
-import throng.proxy.sources.Patches.Level;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.Patches.PatchLevel;
 
 /** The ground that the operator has said a source serves. */
 final class DeclaredArea {
   private DeclaredArea() {}
 
   /** The largest patches that together are the tiles which an outline touches. */
-  static Set<Key> footprint(String wellKnownText, Patches patches) {
+  static Set<PatchId> footprint(String wellKnownText, Patches patches) {
     PreparedGeometry outline = PreparedGeometryFactory.prepare(parse(wellKnownText));
     Grid grid = patches.grid();
-    Multimap<Key, Key> children = LinkedHashMultimap.create();
+    Multimap<PatchId, PatchId> children = LinkedHashMultimap.create();
     IntStream.range(0, grid.tiles())
         .mapToObj(Patches::tile)
         .flatMap(patches::upFrom)
-        .filter(key -> key.level() != Level.WHOLE)
+        .filter(key -> key.level() != PatchLevel.WHOLE)
         .forEach(key -> children.put(patches.parent(key), key));
-    Set<Key> found = new HashSet<>();
-    Deque<Key> left = new ArrayDeque<>(List.of(Patches.WHOLE));
+    Set<PatchId> found = new HashSet<>();
+    Deque<PatchId> left = new ArrayDeque<>(List.of(Patches.WHOLE));
     while (!left.isEmpty()) {
-      Key key = left.pop();
+      PatchId key = left.pop();
       Box box = patches.box(key);
       Envelope degrees =
           new Envelope(
@@ -48,7 +48,7 @@ final class DeclaredArea {
       if (!outline.intersects(patch)) {
         continue;
       }
-      if (key.level() == Level.TILE || outline.covers(patch)) {
+      if (key.level() == PatchLevel.TILE || outline.covers(patch)) {
         found.add(key);
       } else {
         left.addAll(children.get(key));

@@ -19,7 +19,7 @@ import throng.client.wire.FeedProtocol.Progress;
 import throng.model.Catalog;
 import throng.model.Source;
 import throng.model.SourceNames;
-import throng.proxy.sources.Patches.Key;
+import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.TileCounts;
 
@@ -41,7 +41,7 @@ public final class Judgement {
     Map<String, SourceState> remembered = Maps.uniqueIndex(memory.sources(), SourceState::name);
     ListMultimap<Integer, SourceCount> counts =
         Multimaps.index(facts.counts(), SourceCount::source);
-    Supplier<Map<Key, Double>> census =
+    Supplier<Map<PatchId, Double>> census =
         Suppliers.memoize(
             () ->
                 patches.sum(
@@ -101,7 +101,7 @@ public final class Judgement {
         : Optional.empty();
   }
 
-  private void judge(Subject subject, Supplier<Map<Key, Double>> census) {
+  private void judge(Subject subject, Supplier<Map<PatchId, Double>> census) {
     Optional<Source> listed = facts.catalog().source(subject.before().name());
     boolean room = facts.catalog().sources().size() + entering.size() < Source.MAX_SOURCES;
     NextState next = new NextState(subject, new SourceJudge(subject));

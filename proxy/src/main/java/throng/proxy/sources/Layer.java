@@ -4,7 +4,7 @@ import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
-import throng.proxy.sources.Patches.Key;
+import throng.proxy.sources.Patches.PatchId;
 
 /**
  * Some phones by patch, as held back.
@@ -13,10 +13,10 @@ import throng.proxy.sources.Patches.Key;
  * @param faint the noisy count of any other patch, which may be negative; null if none was kept. It
  *     has the same draw that kept the patch from showing, so it is no second look.
  */
-record Layer(Map<Key, Double> shown, @Nullable ToDoubleFunction<Key> faint) {
+record Layer(Map<PatchId, Double> shown, @Nullable ToDoubleFunction<PatchId> faint) {
   static final Layer NONE = new Layer(Map.of(), null);
 
-  double of(Key key) {
+  double of(PatchId key) {
     return shown.getOrDefault(key, 0.0);
   }
 
@@ -25,8 +25,8 @@ record Layer(Map<Key, Double> shown, @Nullable ToDoubleFunction<Key> faint) {
   }
 
   /** With fewer phones in each patch, but never under none in one that shows. */
-  Layer less(ToDoubleFunction<Key> fewer) {
-    ToDoubleFunction<Key> noisy = faint;
+  Layer less(ToDoubleFunction<PatchId> fewer) {
+    ToDoubleFunction<PatchId> noisy = faint;
     return new Layer(
         Map.copyOf(
             Maps.transformEntries(

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import throng.model.SourceRule;
-import throng.proxy.sources.Patches.Key;
-import throng.proxy.sources.Patches.Level;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shares.Share;
 
 /**
@@ -18,7 +18,7 @@ import throng.proxy.sources.Shares.Share;
  * @param everybody the phones of all sources, then
  * @param found missing phones that the tables know the last places of
  */
-record Loss(double share, Layer own, Map<Key, Double> everybody, Layer found) {
+record Loss(double share, Layer own, Map<PatchId, Double> everybody, Layer found) {
   /** Until then, missing phones are still about where they last were. */
   private static final long FRESH_MILLIS = 180_000;
 
@@ -50,8 +50,8 @@ record Loss(double share, Layer own, Map<Key, Double> everybody, Layer found) {
     if (lost <= 0) {
       return Optional.of(NONE);
     }
-    Map<Key, Double> taken = then.shares().on(patches, facts, Share::own);
-    Map<Key, Double> beside = then.shares().on(patches, facts, Share::others);
+    Map<PatchId, Double> taken = then.shares().on(patches, facts, Share::own);
+    Map<PatchId, Double> beside = then.shares().on(patches, facts, Share::others);
     double gained = others - beside.getOrDefault(Patches.WHOLE, 0.0) - then.moved();
     if (!then.traced() && lost > patches.noise().floor() && gained > lost / 2) {
       // Its phones may be coming through another source, and no table can tell.
@@ -59,9 +59,10 @@ record Loss(double share, Layer own, Map<Key, Double> everybody, Layer found) {
     }
     double growth =
         then.phones() / Math.max(1, taken.getOrDefault(Patches.WHOLE, (double) then.phones()));
-    Map<Key, Double> own = new HashMap<>(Maps.transformValues(taken, phones -> phones * growth));
+    Map<PatchId, Double> own =
+        new HashMap<>(Maps.transformValues(taken, phones -> phones * growth));
     own.put(Patches.WHOLE, (double) then.phones());
-    Map<Key, Double> everybody = new HashMap<>(own);
+    Map<PatchId, Double> everybody = new HashMap<>(own);
     beside.forEach((key, phones) -> everybody.merge(key, phones * growth, Double::sum));
     Loss even =
         new Loss(lost / Math.max(1, then.phones()), new Layer(own, null), everybody, Layer.NONE);
@@ -109,7 +110,7 @@ record Loss(double share, Layer own, Map<Key, Double> everybody, Layer found) {
     // Those beyond the loss have switched off, as they do everywhere.
     double off = Math.max(0, absent.of(Patches.WHOLE) - lost) / Math.max(1, own.of(Patches.WHOLE));
     Layer where = absent.less(key -> off * own.of(key));
-    Map<Level, Double> excess = new EnumMap<>(Level.class);
+    Map<PatchLevel, Double> excess = new EnumMap<>(PatchLevel.class);
     double noise = DEVIATIONS * patches.noise().patchSd();
     where
         .shown()
@@ -123,7 +124,8 @@ record Loss(double share, Layer own, Map<Key, Double> everybody, Layer found) {
       return new Loss(0, Layer.NONE, Map.of(), where);
     }
     // Its shares lack the ground that its phones had come to since they were taken.
-    Map<Key, Double> strayed = Maps.filterKeys(where.shown(), key -> !own.shown().containsKey(key));
+    Map<PatchId, Double> strayed =
+        Maps.filterKeys(where.shown(), key -> !own.shown().containsKey(key));
     return new Loss(share, own, everybody, new Layer(Map.copyOf(strayed), null));
   }
 }

@@ -2,6 +2,7 @@ package throng.proxy.sources;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class NextState {
 
   private static final long MOST_AWAITED_MILLIS = 600_000;
 
+  private static final Set<SourceRule> NOT_ITS_FLOW =
+      Set.of(SourceRule.SHED, SourceRule.UNPLACED, SourceRule.UNDECLARED);
+
   private final Subject subject;
   private final EpochFacts facts;
   private final SourceState before;
@@ -29,7 +33,7 @@ final class NextState {
   private final List<Failure> failures;
   private final long phones;
 
-  /** It would be complete if nothing were shed, and it said how many rows it received. */
+  /** All its reports come as they should, whatever else it fails. */
   private final boolean sound;
 
   NextState(Subject subject, SourceJudge judge) {
@@ -43,9 +47,7 @@ final class NextState {
     sound =
         !facts.gap()
             && !judge.findings().settling()
-            && failures.stream()
-                .allMatch(
-                    each -> each.rule() == SourceRule.SHED || each.rule() == SourceRule.UNDECLARED);
+            && failures.stream().allMatch(each -> NOT_ITS_FLOW.contains(each.rule()));
   }
 
   /**
@@ -113,7 +115,8 @@ final class NextState {
     Marks last = before.marks();
     SourceCount count = subject.count();
     long awaited = last.awaitedThrough();
-    if (count.newcomers() >= MANY_PHONES && count.absentEpochs() >= count.newcomers() / 2) {
+    boolean resumed = before.rhythm() == null || judge.findings().fails(SourceRule.HOLE);
+    if (resumed && count.newcomers() >= MANY_PHONES && count.absentEpochs() >= count.newcomers() / 2) {
       long round = count.absentEpochs() / count.newcomers() + facts.carryEpochs() + 1;
       awaited = facts.epoch() + Math.min(2 * round, MOST_AWAITED_MILLIS / facts.epochMillis());
     }

@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import throng.client.wire.Account;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
-import throng.proxy.sources.Declarations.Entry;
-import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.sources.Declarations.Declared;
+import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.SourceNews.PartId;
 
 /** Follows one source's parts through an epoch: which there are, and whether each delivers. */
@@ -60,12 +60,12 @@ final class PartsJudge {
   }
 
   private Part advance(Part part) {
-    List<Entry> entries = subject.declared().of(part.id());
+    List<Declared> entries = subject.declared().of(part.id());
     Optional<Arrivals> came = Arrivals.of(entries, part.rhythm(), true, subject.count(), facts);
     if (came.isPresent() && part.rhythm() != null) {
       flow.judgeHole(part.rhythm(), came.get().rhythm().last().holeMillis(), part.index(), false);
     }
-    long received = Entry.sum(entries, Account::received);
+    long received = Declared.sum(entries, Account::received);
     boolean ended =
         facts.replay()
             && (subject.declared().closed(part.id()) || (part.ended() && came.isEmpty()));
@@ -82,7 +82,8 @@ final class PartsJudge {
         ended,
         received == 0
             ? part.delayed()
-            : subject.beyondSlack(Kind.DELAYED, Entry.sum(entries, Account::delayed), received),
+            : subject.beyondSlack(
+                Counted.DELAYED, Declared.sum(entries, Account::delayed), received),
         part.handover());
   }
 

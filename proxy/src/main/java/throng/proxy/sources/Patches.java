@@ -12,7 +12,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import throng.model.Box;
 import throng.model.Grid;
-import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -20,12 +20,12 @@ import throng.proxy.wire.TileCounts;
  * one epoch on it. A patch's count includes its children's, and has its own noise.
  */
 public record Patches(Grid grid, SourceNoise noise) {
-  static final Key WHOLE = new Key(Level.WHOLE, 0);
+  static final PatchId WHOLE = new PatchId(PatchLevel.WHOLE, 0);
 
   private static final double DEVIATIONS = 3;
 
   /** From the finest up. */
-  public enum Level {
+  public enum PatchLevel {
     TILE,
     SQUARE,
     DISTRICT,
@@ -33,36 +33,36 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   /** A patch. A square goes by its south-west tile. */
-  public record Key(Level level, int id) {}
+  public record PatchId(PatchLevel level, int id) {}
 
-  static Key tile(int tile) {
-    return new Key(Level.TILE, tile);
+  static PatchId tile(int tile) {
+    return new PatchId(PatchLevel.TILE, tile);
   }
 
-  Key parent(Key key) {
+  PatchId parent(PatchId key) {
     return switch (key.level) {
-      case TILE -> new Key(Level.SQUARE, Grid.tileOfPatch(grid.quarterPatch(key.id)));
-      case SQUARE -> new Key(Level.DISTRICT, grid.district(key.id));
+      case TILE -> new PatchId(PatchLevel.SQUARE, Grid.tileOfPatch(grid.quarterPatch(key.id)));
+      case SQUARE -> new PatchId(PatchLevel.DISTRICT, grid.district(key.id));
       case DISTRICT, WHOLE -> WHOLE;
     };
   }
 
   /** A patch, then each that holds it. */
-  Stream<Key> upFrom(Key key) {
+  Stream<PatchId> upFrom(PatchId key) {
     return key.equals(WHOLE) ? Stream.of(key) : Stream.concat(Stream.of(key), upFrom(parent(key)));
   }
 
   /** Whether a patch lies in one of some others. */
-  boolean within(Key key, Set<Key> others) {
+  boolean within(PatchId key, Set<PatchId> others) {
     return upFrom(key).anyMatch(others::contains);
   }
 
-  ImmutableListMultimap<Key, Key> byParent(Collection<Key> keys) {
+  ImmutableListMultimap<PatchId, PatchId> byParent(Collection<PatchId> keys) {
     return Multimaps.index(
         keys.stream().filter(key -> !key.equals(WHOLE)).iterator(), this::parent);
   }
 
-  Box box(Key key) {
+  Box box(PatchId key) {
     return switch (key.level) {
       case TILE -> grid.servedTileBox(key.id);
       case SQUARE -> grid.patchBox(grid.quarterPatch(key.id));
@@ -74,17 +74,17 @@ public record Patches(Grid grid, SourceNoise noise) {
   /**
    * The patches that have the ground of one of another service area, each with its share of that.
    */
-  Map<Key, Double> moved(Key key, Patches from) {
+  Map<PatchId, Double> moved(PatchId key, Patches from) {
     Box old = from.box(key);
     double west = grid.x(from.grid.longitude(old.west()));
     double east = grid.x(from.grid.longitude(old.east()));
     double south = grid.y(from.grid.latitude(old.south()));
     double north = grid.y(from.grid.latitude(old.north()));
-    Map<Key, Double> shares = new HashMap<>();
+    Map<PatchId, Double> shares = new HashMap<>();
     // A tile at the edge has a strip joined to it, which a wider area gives to the next.
     for (double x : new double[] {west + 1, east - 1}) {
       for (double y : new double[] {south + 1, north - 1}) {
-        Key now =
+        PatchId now =
             upFrom(tile(grid.nearestTile(x, y)))
                 .filter(each -> each.level == key.level)
                 .findFirst()
@@ -99,24 +99,24 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   /** Exact sums. Phones that are in no tile are only in the whole. */
-  Map<Key, Double> sum(TileCounts counts) {
-    Map<Key, Double> sums = new HashMap<>();
+  Map<PatchId, Double> sum(TileCounts counts) {
+    Map<PatchId, Double> sums = new HashMap<>();
     for (int i = 0; i < counts.tiles().length; i++) {
       add(sums, counts.tiles()[i], counts.counts()[i]);
     }
     return sums;
   }
 
-  void add(Map<Key, Double> sums, int tile, double phones) {
+  void add(Map<PatchId, Double> sums, int tile, double phones) {
     upFrom(tile == TileCounts.NO_TILE ? WHOLE : tile(tile))
         .forEach(key -> sums.merge(key, phones, Double::sum));
   }
 
   /** Held back. A patch is left out if it does not show, or its parent does not. */
-  Layer hold(Kind kind, int source, Map<Key, Double> exact) {
-    ToDoubleFunction<Key> noisy =
+  Layer hold(Counted kind, int source, Map<PatchId, Double> exact) {
+    ToDoubleFunction<PatchId> noisy =
         key -> noise.noisyIn(kind, source, key.level, ground(key), exact.getOrDefault(key, 0.0));
-    Map<Key, Double> shown = new HashMap<>();
+    Map<PatchId, Double> shown = new HashMap<>();
     exact.forEach(
         (key, count) -> {
           double phones = noisy.applyAsDouble(key);
@@ -124,7 +124,7 @@ public record Patches(Grid grid, SourceNoise noise) {
             shown.put(key, phones);
           }
         });
-    Set<Key> all = Set.copyOf(shown.keySet());
+    Set<PatchId> all = Set.copyOf(shown.keySet());
     shown.keySet().removeIf(key -> !upFrom(key).allMatch(all::contains));
     return new Layer(shown, noisy);
   }
@@ -133,8 +133,8 @@ public record Patches(Grid grid, SourceNoise noise) {
    * The ground that some held-back phones are on: each tile that shows, and each larger patch that
    * has more of them than its smaller ones account for.
    */
-  Set<Key> footprint(Map<Key, Double> shown) {
-    Set<Key> found = new HashSet<>();
+  Set<PatchId> footprint(Map<PatchId, Double> shown) {
+    Set<PatchId> found = new HashSet<>();
     cover(WHOLE, shown, byParent(shown.keySet()), found);
     return found;
   }
@@ -143,16 +143,17 @@ public record Patches(Grid grid, SourceNoise noise) {
    * Adds the patches in which some phones were too few to show, by sharing out what their parents
    * have beyond their other children. {@code present} says where people are.
    */
-  Map<Key, Double> spread(Layer layer, Map<Key, Double> present) {
-    Map<Key, Double> shown = layer.shown();
-    Map<Key, Double> all = new HashMap<>(shown);
-    ImmutableListMultimap<Key, Key> listed = byParent(shown.keySet());
-    ImmutableListMultimap<Key, Key> peopled = byParent(present.keySet());
-    for (Level level : new Level[] {Level.WHOLE, Level.DISTRICT, Level.SQUARE}) {
-      for (Key key : all.keySet().stream().filter(each -> each.level == level).toList()) {
+  Map<PatchId, Double> spread(Layer layer, Map<PatchId, Double> present) {
+    Map<PatchId, Double> shown = layer.shown();
+    Map<PatchId, Double> all = new HashMap<>(shown);
+    ImmutableListMultimap<PatchId, PatchId> listed = byParent(shown.keySet());
+    ImmutableListMultimap<PatchId, PatchId> peopled = byParent(present.keySet());
+    for (PatchLevel level :
+        new PatchLevel[] {PatchLevel.WHOLE, PatchLevel.DISTRICT, PatchLevel.SQUARE}) {
+      for (PatchId key : all.keySet().stream().filter(each -> each.level == level).toList()) {
         double rest = all.getOrDefault(key, 0.0) - total(listed.get(key), shown);
         if (!shown.containsKey(key) || beyondNoise(rest, listed.get(key).size())) {
-          List<Key> blank =
+          List<PatchId> blank =
               peopled.get(key).stream().filter(each -> !shown.containsKey(each)).toList();
           double people =
               Math.max(
@@ -171,7 +172,7 @@ public record Patches(Grid grid, SourceNoise noise) {
   /**
    * The larger a guess is beside the noise, the more does the patch's own faint count correct it.
    */
-  private double refine(Layer layer, Key key, double guess) {
+  private double refine(Layer layer, PatchId key, double guess) {
     double sd = noise.patchSd();
     double capped = Math.min(guess, noise.floor() + sd);
     if (layer.faint() == null || capped <= 0) {
@@ -185,16 +186,19 @@ public record Patches(Grid grid, SourceNoise noise) {
   private record Covered(double phones, int terms) {}
 
   private Covered cover(
-      Key key, Map<Key, Double> shown, ImmutableListMultimap<Key, Key> children, Set<Key> found) {
+      PatchId key,
+      Map<PatchId, Double> shown,
+      ImmutableListMultimap<PatchId, PatchId> children,
+      Set<PatchId> found) {
     double phones = 0;
     int terms = 0;
-    for (Key child : children.get(key)) {
+    for (PatchId child : children.get(key)) {
       Covered some = cover(child, shown, children, found);
       phones += some.phones;
       terms += some.terms;
     }
     double own = shown.getOrDefault(key, 0.0);
-    if (key.level == Level.TILE || beyondNoise(own - phones, terms)) {
+    if (key.level == PatchLevel.TILE || beyondNoise(own - phones, terms)) {
       found.add(key);
       return new Covered(own, 1);
     }
@@ -207,11 +211,11 @@ public record Patches(Grid grid, SourceNoise noise) {
         > Math.max(noise.floor(), DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others));
   }
 
-  private static double total(Collection<Key> keys, Map<Key, Double> counts) {
+  private static double total(Collection<PatchId> keys, Map<PatchId, Double> counts) {
     return keys.stream().mapToDouble(key -> counts.getOrDefault(key, 0.0)).sum();
   }
 
-  private long ground(Key key) {
+  private long ground(PatchId key) {
     return switch (key.level) {
       case TILE, SQUARE -> grid.globalTile(key.id);
       case DISTRICT -> grid.globalDistrict(key.id);

@@ -13,9 +13,9 @@ import throng.model.Completeness;
 import throng.model.Completeness.State;
 import throng.model.SourceRule;
 import throng.proxy.sources.Judgement.Judged;
-import throng.proxy.sources.Patches.Key;
+import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Shares.Share;
-import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.SourceNews.Refusals;
 import throng.proxy.wire.TileCounts;
@@ -25,7 +25,7 @@ public final class Shortfall {
   /** In place of a source's number, for a sum over all of them. */
   static final int ALL_SOURCES = 0;
 
-  private static final Set<Key> EVERYWHERE = Set.of(Patches.WHOLE);
+  private static final Set<PatchId> EVERYWHERE = Set.of(Patches.WHOLE);
 
   /** Two such deviations are the 0.02 by which a coverage may be off. */
   private static final double MOST_SD = 0.01;
@@ -48,7 +48,7 @@ public final class Shortfall {
   /** Those that are not even roughly anywhere. */
   final long nowhere;
 
-  record Served(Set<Key> ground, State state) {}
+  record Served(Set<PatchId> ground, State state) {}
 
   public Shortfall(Judgement judgement) {
     facts = judgement.facts();
@@ -56,12 +56,12 @@ public final class Shortfall {
     memory = judgement.memory();
     List<Judged> all = judgement.judged();
     double phones = all.stream().mapToLong(each -> each.state().phones()).sum();
-    Map<Key, Double> refusing = new HashMap<>();
+    Map<PatchId, Double> refusing = new HashMap<>();
     for (Judged each : all) {
       // Its loss is of the phones that it had. It may also refuse those of a town that is new to
       // it.
-      Set<Key> lossy =
-          Boolean.FALSE.equals(each.state().complete())
+      Set<PatchId> lossy =
+          each.state().lacksPhones()
               ? addIncomplete(each, phones - each.state().phones())
               : Set.of();
       addRefused(each.subject(), lossy, refusing);
@@ -78,19 +78,19 @@ public final class Shortfall {
       served.add(new Served(EVERYWHERE, State.UNDECLARED));
     } else {
       all.stream()
-          .filter(each -> each.state().complete() == null)
+          .filter(each -> each.state().fails(SourceRule.UNDECLARED))
           .forEach(each -> served.add(new Served(footprint(each), State.UNDECLARED)));
     }
     if (facts.shed()) {
       served.add(new Served(EVERYWHERE, State.SHORT));
     }
-    refused = patches.hold(Kind.REFUSED, ALL_SOURCES, refusing);
+    refused = patches.hold(Counted.REFUSED, ALL_SOURCES, refusing);
     TileCounts rough = TileCounts.sum(facts.counts().stream().map(SourceCount::unplaced).toList());
     long noTile = rough.in(TileCounts.NO_TILE);
-    Map<Key, Double> sums = patches.sum(rough);
+    Map<PatchId, Double> sums = patches.sum(rough);
     sums.merge(Patches.WHOLE, (double) -noTile, Double::sum);
-    unplaced = patches.hold(Kind.UNPLACED, ALL_SOURCES, sums);
-    nowhere = patches.noise().shown(Kind.UNPLACED, ALL_SOURCES, noTile);
+    unplaced = patches.hold(Counted.UNPLACED, ALL_SOURCES, sums);
+    nowhere = patches.noise().shown(Counted.UNPLACED, ALL_SOURCES, noTile);
   }
 
   /** What the next epoch starts from. */
@@ -152,15 +152,15 @@ public final class Shortfall {
   }
 
   /** Gives the ground that the source serves. */
-  private Set<Key> addIncomplete(Judged source, double others) {
+  private Set<PatchId> addIncomplete(Judged source, double others) {
     Optional<Loss> loss = Loss.of(source.subject(), source.state(), patches, others);
     loss.ifPresent(losses::add);
-    Set<Key> ground = footprint(source);
+    Set<PatchId> ground = footprint(source);
     served.add(new Served(ground, loss.isPresent() ? State.SHORT : State.UNKNOWN));
     return ground;
   }
 
-  private Set<Key> footprint(Judged source) {
+  private Set<PatchId> footprint(Judged source) {
     String area = source.subject().limits().area();
     if (area != null) {
       return DeclaredArea.footprint(area, patches);
@@ -171,7 +171,7 @@ public final class Shortfall {
         || baseline.phones() < NextState.MANY_PHONES) {
       return EVERYWHERE;
     }
-    Set<Key> ground = patches.footprint(baseline.shares().on(patches, facts, Share::own));
+    Set<PatchId> ground = patches.footprint(baseline.shares().on(patches, facts, Share::own));
     if (ground.isEmpty()) {
       return EVERYWHERE;
     }
@@ -186,11 +186,13 @@ public final class Shortfall {
     return Sets.union(
         ground,
         patches.footprint(
-            patches.hold(Kind.STRAYED, source.subject().number(), patches.sum(strayed)).shown()));
+            patches
+                .hold(Counted.STRAYED, source.subject().number(), patches.sum(strayed))
+                .shown()));
   }
 
   /** Turns rows into phones by the source's own ratio of the two. The sums are exact. */
-  private void addRefused(Subject subject, Set<Key> except, Map<Key, Double> sums) {
+  private void addRefused(Subject subject, Set<PatchId> except, Map<PatchId, Double> sums) {
     List<Refusals> parts = List.copyOf(subject.declared().refusals());
     double sent = parts.stream().mapToDouble(each -> each.received() - each.refused()).sum();
     long counted = subject.count().phones();

@@ -1,15 +1,17 @@
 package throng.proxy.sources;
 
+import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
+import throng.model.Completeness;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
-import throng.proxy.sources.Declarations.Entry;
+import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.EpochFacts.Tally;
-import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.SourceNews.Refusals;
 
@@ -71,7 +73,7 @@ final class SourceJudge {
     Declarations declared = subject.declared();
     long missed = declared.lost(count);
     LostRows lately = before.lost().plus(facts, declared.due(), missed, declared.sentAgain());
-    if (subject.beyondSlack(Kind.LOST, missed, declared.due()) > 0) {
+    if (subject.beyondSlack(Counted.LOST, missed, declared.due()) > 0) {
       lately = lately.lastingThrough(facts.heldThrough());
     }
     long phones = Math.max(before.phones(), count.phones());
@@ -113,24 +115,24 @@ final class SourceJudge {
     Collection<Refusals> refusals = subject.declared().refusals();
     for (Refusals each : refusals) {
       int part = each.part().named() ? (int) each.part().id() : Failure.WHOLE;
-      failBeyondSlack(SourceRule.REFUSED, part, Kind.REFUSED, each.refused(), each.received());
+      failBeyondSlack(SourceRule.REFUSED, part, Counted.REFUSED, each.refused(), each.received());
     }
     failBeyondSlack(
         SourceRule.REFUSED,
         Failure.WHOLE,
-        Kind.REFUSED,
+        Counted.REFUSED,
         refusals.stream().mapToDouble(Refusals::refused).sum(),
         refusals.stream().mapToDouble(Refusals::received).sum());
-    List<Entry> entries = subject.declared().all();
+    List<Declared> entries = subject.declared().all();
     failBeyondSlack(
         SourceRule.DELAYED,
         Failure.WHOLE,
-        Kind.DELAYED,
-        Entry.sum(entries, Account::delayed),
-        Entry.sum(entries, Account::received));
+        Counted.DELAYED,
+        Declared.sum(entries, Account::delayed),
+        Declared.sum(entries, Account::received));
   }
 
-  private void failBeyondSlack(SourceRule rule, int part, Kind kind, double some, double all) {
+  private void failBeyondSlack(SourceRule rule, int part, Counted kind, double some, double all) {
     double share = subject.beyondSlack(kind, some, all);
     if (share > 0) {
       findings.fail(new Failure(rule, part, share));
@@ -149,7 +151,7 @@ final class SourceJudge {
       return null;
     }
     now = now.plus(count.ranOut());
-    if (subject.over(Kind.RAN_OUT, now.ranOut(), Subject.SLACK, now.phones())) {
+    if (subject.over(Counted.RAN_OUT, now.ranOut(), Subject.SLACK, now.phones())) {
       findings.fail(now.cause());
     }
     return now;
@@ -158,6 +160,10 @@ final class SourceJudge {
   private void judgePhones() {
     if (!facts.gap() && subject.heldPhones() < subject.limits().minPhones()) {
       findings.hold(whole(SourceRule.MIN_PHONES, Double.NaN));
+    }
+    long unplaced = count.unplaced().total();
+    if (subject.over(Counted.UNPLACED, unplaced, Completeness.MOST_MISSING, count.phones())) {
+      findings.fail(whole(SourceRule.UNPLACED, (double) unplaced / count.phones()));
     }
     // While tables fill for a known reason, new phones say nothing more.
     if (findings.settling() || facts.leastAdmitted() < facts.admitted()) {
@@ -168,9 +174,9 @@ final class SourceJudge {
           .filter(each -> each.rule() == SourceRule.NOT_STANDING)
           .forEach(findings::fail);
     } else if (subject.over(
-        Kind.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())) {
+        Counted.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())) {
       findings.fail(whole(SourceRule.NOT_STANDING, (double) count.newcomers() / count.reporting()));
-    } else if (subject.over(Kind.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
+    } else if (subject.over(Counted.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
       findings.fail(whole(SourceRule.DELAYED, Double.NaN));
     }
   }
@@ -182,11 +188,11 @@ final class SourceJudge {
       all = all.plus(facts, count.phones(), count.absentEpochs());
     }
     // The long mean finds phones that are seldom heard, and the short one a sudden change.
-    for (Absences some : List.of(all, all.newest())) {
-      if (subject.over(Kind.OUT, some.out(), MOST_NOT_STANDING, some.phones())) {
-        findings.fail(whole(SourceRule.CARRY_TOO_SHORT, some.out() / some.phones()));
-      }
-    }
+    Stream.of(all, all.newest())
+        .filter(some -> subject.over(Counted.OUT, some.out(), MOST_NOT_STANDING, some.phones()))
+        .mapToDouble(some -> some.out() / some.phones())
+        .max()
+        .ifPresent(share -> findings.fail(whole(SourceRule.CARRY_TOO_SHORT, share)));
     return all;
   }
 

@@ -21,7 +21,7 @@ public final class SourceNoise {
   private final SmoothNoise patches;
 
   /** What is counted. Each has draws of its own. */
-  enum Kind {
+  enum Counted {
     PHONES,
     OTHERS,
     PRESENT,
@@ -46,12 +46,12 @@ public final class SourceNoise {
 
   /** A source's phones, with noise; 0 if they are fewer than k. */
   long phones(int source, double phones) {
-    long noise = Math.round(counts.spec().mean()) - counts.draw(source, Kind.PHONES.ordinal());
+    long noise = Math.round(counts.spec().mean()) - counts.draw(source, Counted.PHONES.ordinal());
     return phones < k ? 0 : Math.max(k, Math.round(phones) + noise);
   }
 
   /** A count less its holdback, with the holdback's mean put back; 0 if too few are left. */
-  long shown(Kind kind, int source, double count) {
+  long shown(Counted kind, int source, double count) {
     if (count < k) {
       return 0;
     }
@@ -60,13 +60,13 @@ public final class SourceNoise {
   }
 
   /** Whether a count is over a share of a total. The holdback never hides over half. */
-  boolean over(Kind kind, int source, double count, double share, double total) {
+  boolean over(Counted kind, int source, double count, double share, double total) {
     return (double) shown(kind, source, count) > share * total || count > total / 2;
   }
 
   /** A patch's count with its noise. {@code ground} names the patch in any service area. */
-  double noisyIn(Kind kind, int source, Patches.Level level, long ground, double count) {
-    int part = kind.ordinal() * Patches.Level.values().length + level.ordinal();
+  double noisyIn(Counted kind, int source, Patches.PatchLevel level, long ground, double count) {
+    int part = kind.ordinal() * Patches.PatchLevel.values().length + level.ordinal();
     return Math.round(count + patches.spec().mean()) - patches.draw(ground + STRIDE * source, part);
   }
 

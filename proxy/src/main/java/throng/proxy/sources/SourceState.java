@@ -71,6 +71,13 @@ public record SourceState(
     return failures.isEmpty() ? true : null;
   }
 
+  /** Whether all the ground that it serves is incomplete. Unplaced phones have their own ground. */
+  boolean lacksPhones() {
+    return failures.stream()
+        .map(Failure::rule)
+        .anyMatch(rule -> rule != SourceRule.UNDECLARED && rule != SourceRule.UNPLACED);
+  }
+
   boolean fails(SourceRule rule) {
     return failures.stream().anyMatch(each -> each.rule() == rule);
   }
@@ -80,10 +87,10 @@ public record SourceState(
     return interruption != null || failures.stream().anyMatch(SourceState::isFault);
   }
 
-  /** Whether a failure loses reports, and is not about how often phones send them. */
+  /** Whether a failure loses reports, and is not about how often phones send them, or how well. */
   static boolean isFault(Failure failure) {
     return switch (failure.rule()) {
-      case NOT_STANDING, CARRY_TOO_SHORT, UNDECLARED -> false;
+      case NOT_STANDING, CARRY_TOO_SHORT, UNPLACED, UNDECLARED -> false;
       default -> true;
     };
   }

@@ -2,7 +2,7 @@ package throng.proxy.sources;
 
 import throng.client.wire.Shedding;
 import throng.model.Source;
-import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.SourceCount;
 
 /** One source, with all that an epoch knows of it. */
@@ -32,15 +32,15 @@ record Subject(
 
   /** Where its phones were that have run out, as held back. */
   Layer absent(Patches patches) {
-    return patches.hold(Kind.ABSENT, number(), patches.sum(count.absent()));
+    return patches.hold(Counted.ABSENT, number(), patches.sum(count.absent()));
   }
 
-  boolean over(Kind kind, double some, double share, double total) {
+  boolean over(Counted kind, double some, double share, double total) {
     return noise.over(kind, number(), some, share, total);
   }
 
   /** The share that some rows or phones are, if that is over the slack; else 0. */
-  double beyondSlack(Kind kind, double some, double total) {
+  double beyondSlack(Counted kind, double some, double total) {
     return over(kind, some, SLACK, total) ? Math.min(1, some / Math.max(1, total)) : 0;
   }
 

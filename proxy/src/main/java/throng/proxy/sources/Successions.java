@@ -12,7 +12,7 @@ import throng.model.SourceStatus.Failure;
 import throng.proxy.sources.Part.First;
 import throng.proxy.sources.Part.Handover;
 import throng.proxy.sources.Rhythm.Sample;
-import throng.proxy.sources.SourceNoise.Kind;
+import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.SourceNews.PartId;
 
 /**
@@ -149,7 +149,7 @@ final class Successions {
     long fewer = handover.phones() - subject.heldPhones();
     long own = subject.phonesOf(rhythm);
     double limit = Math.min(Subject.SLACK * (double) handover.phones(), own / 2.0);
-    if (subject.noise().shown(Kind.FEWER, subject.number(), fewer) <= limit) {
+    if (subject.noise().shown(Counted.FEWER, subject.number(), fewer) <= limit) {
       return false;
     }
     // Only a run that starts from now on can be its successor.

@@ -19,6 +19,7 @@ import throng.model.Completeness;
 import throng.model.Coverage;
 import throng.model.Grid;
 import throng.model.RuleChange;
+import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -64,6 +65,7 @@ class PlaceOfLossTest extends TwoTowns {
     poor.spoil = Flaw.POOR_FIX;
     poor.spoiledPercent = percent;
     settle();
+    assertThat(failed(inTheWest ? "west" : "east")).containsExactly(SourceRule.UNPLACED);
     assertThat(now(poor).said().share()).isCloseTo(1 - percent / 101.0, within(DOUBT));
     kill(east);
     run(80_000);
