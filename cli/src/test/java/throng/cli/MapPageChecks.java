@@ -283,7 +283,10 @@ abstract class MapPageChecks {
 
   @Test
   void aWithheldPeakIsNotZero() throws Exception {
-    alterFigures("value?.over ? {...value, estimate: null, count: 0, min: 0} : value");
+    // A window that is not complete says nothing of how few are there.
+    alterFigures(
+        "value?.peak?.over ? {...value, complete: true, coverage: 1,"
+            + " peak: {...value.peak, estimate: null, count: 0, min: 0}} : value");
 
     browser.awaitText("#past", "different people", "Peak withheld");
   }
