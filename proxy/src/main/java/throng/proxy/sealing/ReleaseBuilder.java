@@ -86,7 +86,7 @@ final class ReleaseBuilder {
   private CompletableFuture<Cloaked> cloak(
       String proxy, List<Integer> partitions, boolean takeBack) {
     CloakTask task = new CloakTask(draft.terms(), partitions, tallied.tallies(), takeBack);
-    return peers.call(proxy, ProxyProtocol.CLOAK, task);
+    return peers.work(proxy, ProxyProtocol.CLOAK, task);
   }
 
   private CompletableFuture<Release> addRest(String proxy, List<Cloaked> cloaked) {
