@@ -45,7 +45,7 @@ final class AnswerText {
       table.add("withheld", "at most " + text(answer, "withheld_at_most") + ", where too few are");
     }
     if (people.path("estimate").isNull()
-        && !isShort(answer, people)
+        && answer.path("coverage").asDouble(1) == 1
         && people.path("min").asLong() == 0
         && answer.path("withheld_at_most").asLong() > 0) {
       table.add("", "too few phones are here to show, so that none stands out: try a larger area");

@@ -26,7 +26,8 @@ class EstimateIT {
       assertThat(throng.ok("count", "--dir", DIR, AROUND).out())
           .contains("no estimate", "held back", "--holdback 0");
 
-      throng.ok("feed", "--dir", DIR, crowd(1000, 1, 7));
+      // The last minute comes after the carry in which the source settles.
+      throng.ok("feed", "--dir", DIR, crowd(1000, 1, 11));
       assertThat(throng.ok("count", "--dir", DIR, AROUND).out())
           .containsPattern("people +about \\d");
       JsonNode answer =
