@@ -33,7 +33,8 @@ public final class ClosingRecorder {
     }
     Set<Integer> open =
         ledgerClient.now().lastDecision().map(Decision::openSources).orElse(Set.of());
-    Set<Integer> closed = open.isEmpty() ? open : Set.copyOf(sources.closedOf(open, ledgerClient.now().lastEpoch()));
+    Set<Integer> closed =
+        open.isEmpty() ? open : Set.copyOf(sources.closedOf(open, ledgerClient.now().lastEpoch()));
     if (!closed.isEmpty()) {
       appending = true;
       loop.when(

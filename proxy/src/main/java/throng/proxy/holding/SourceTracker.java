@@ -59,11 +59,18 @@ public final class SourceTracker {
     }
   }
 
-  /** Those of some sources whose every feed has closed, and left nothing for a decision to see that by. */
+  /**
+   * Those of some sources whose every feed has closed, and left nothing for a decision to see that
+   * by.
+   */
   Set<Integer> closedOf(Set<Integer> sources, long decided) {
     Map<Integer, Boolean> done = new HashMap<>();
     feeds.forEach(
-        (feed, told) -> done.merge(Parcel.source(feed), told.done() && !hasRowsAfter(told, decided), Boolean::logicalAnd));
+        (feed, told) ->
+            done.merge(
+                Parcel.source(feed),
+                told.done() && !hasRowsAfter(told, decided),
+                Boolean::logicalAnd));
     return Sets.filter(sources, source -> done.getOrDefault(source, false));
   }
 

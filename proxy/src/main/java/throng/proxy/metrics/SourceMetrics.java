@@ -29,7 +29,7 @@ public final class SourceMetrics {
     metrics.gauge(
         "throng_source_phones",
         "The source's phones, as held back",
-        (source, gauge) -> gauge.call(source.phones(), source.name()),
+        (source, gauge) -> gauge.call((double) source.phones(), source.name()),
         "source");
     metrics.gauge(
         "throng_source_failing",

@@ -116,7 +116,9 @@ final class NextState {
     SourceCount count = subject.count();
     long awaited = last.awaitedThrough();
     boolean resumed = before.rhythm() == null || judge.findings().fails(SourceRule.HOLE);
-    if (resumed && count.newcomers() >= MANY_PHONES && count.absentEpochs() >= count.newcomers() / 2) {
+    if (resumed
+        && count.newcomers() >= MANY_PHONES
+        && count.absentEpochs() >= count.newcomers() / 2) {
       long round = count.absentEpochs() / count.newcomers() + facts.carryEpochs() + 1;
       awaited = facts.epoch() + Math.min(2 * round, MOST_AWAITED_MILLIS / facts.epochMillis());
     }

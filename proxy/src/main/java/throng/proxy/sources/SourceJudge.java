@@ -1,9 +1,9 @@
 package throng.proxy.sources;
 
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.model.Completeness;
