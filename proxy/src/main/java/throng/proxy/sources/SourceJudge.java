@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import com.google.common.math.LongMath;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -121,8 +122,8 @@ final class SourceJudge {
         SourceRule.REFUSED,
         Failure.WHOLE,
         Counted.REFUSED,
-        refusals.stream().mapToDouble(Refusals::refused).sum(),
-        refusals.stream().mapToDouble(Refusals::received).sum());
+        refusals.stream().mapToLong(Refusals::refused).reduce(0, LongMath::saturatedAdd),
+        refusals.stream().mapToLong(Refusals::received).reduce(0, LongMath::saturatedAdd));
     List<Declared> entries = subject.declared().all();
     failBeyondSlack(
         SourceRule.DELAYED,
@@ -132,7 +133,7 @@ final class SourceJudge {
         Declared.sum(entries, Account::received));
   }
 
-  private void failBeyondSlack(SourceRule rule, int part, Counted kind, double some, double all) {
+  private void failBeyondSlack(SourceRule rule, int part, Counted kind, long some, long all) {
     double share = subject.beyondSlack(kind, some, all);
     if (share > 0) {
       findings.fail(new Failure(rule, part, share));
@@ -189,7 +190,13 @@ final class SourceJudge {
     }
     // The long mean finds phones that are seldom heard, and the short one a sudden change.
     Stream.of(all, all.newest())
-        .filter(some -> subject.over(Counted.OUT, some.out(), MOST_NOT_STANDING, some.phones()))
+        .filter(
+            some ->
+                subject.over(
+                    Counted.OUT,
+                    Math.round(some.out()),
+                    MOST_NOT_STANDING,
+                    Math.round(some.phones())))
         .mapToDouble(some -> some.out() / some.phones())
         .max()
         .ifPresent(share -> findings.fail(whole(SourceRule.CARRY_TOO_SHORT, share)));

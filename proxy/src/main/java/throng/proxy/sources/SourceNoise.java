@@ -51,17 +51,17 @@ public final class SourceNoise {
   }
 
   /** A count less its holdback, with the holdback's mean put back; 0 if too few are left. */
-  long shown(Counted kind, int source, double count) {
+  long shown(Counted kind, int source, long count) {
     if (count < k) {
       return 0;
     }
-    long left = Math.round(count) - counts.draw(source, kind.ordinal());
+    long left = count - counts.draw(source, kind.ordinal());
     return left < k ? 0 : left + Math.round(counts.spec().mean());
   }
 
   /** Whether a count is over a share of a total. The holdback never hides over half. */
-  boolean over(Counted kind, int source, double count, double share, double total) {
-    return (double) shown(kind, source, count) > share * total || count > total / 2;
+  boolean over(Counted kind, int source, long count, double share, long total) {
+    return (double) shown(kind, source, count) > share * (double) total || count > total / 2;
   }
 
   /** A patch's count with its noise. {@code ground} names the patch in any service area. */

@@ -35,13 +35,15 @@ record Subject(
     return patches.hold(Counted.ABSENT, number(), patches.sum(count.absent()));
   }
 
-  boolean over(Counted kind, double some, double share, double total) {
+  boolean over(Counted kind, long some, double share, long total) {
     return noise.over(kind, number(), some, share, total);
   }
 
   /** The share that some rows or phones are, if that is over the slack; else 0. */
-  double beyondSlack(Counted kind, double some, double total) {
-    return over(kind, some, SLACK, total) ? Math.min(1, some / Math.max(1, total)) : 0;
+  double beyondSlack(Counted kind, long some, long total) {
+    return over(kind, some, SLACK, total)
+        ? Math.min(1, (double) some / (double) Math.max(1, total))
+        : 0;
   }
 
   /** About how many of its phones came through rows with some rhythm. */

@@ -149,7 +149,7 @@ final class Successions {
     long fewer = handover.phones() - subject.heldPhones();
     long own = subject.phonesOf(rhythm);
     double limit = Math.min(Subject.SLACK * (double) handover.phones(), own / 2.0);
-    if (subject.noise().shown(Counted.FEWER, subject.number(), fewer) <= limit) {
+    if (subject.noise().shown(Counted.FEWER, subject.number(), fewer) <= (long) limit) {
       return false;
     }
     // Only a run that starts from now on can be its successor.
