@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -73,9 +74,21 @@ class OverloadIT {
                 "--json")
             .json();
     assertThat(answer.at("/people/count").asLong()).isEqualTo(counted).isLessThan(PEAK * 11L / 10);
-    assertThat(answer.get("coverage").asDouble())
-        .isCloseTo(counted / (2.0 * PEAK), withinPercentage(8));
+    assertThat(answer.get("complete").toString()).isEqualTo("false");
+    assertThat(answer.get("coverage").isNull()).as("its source was never complete").isTrue();
+    assertThat(admitted(start)).isCloseTo(counted / (2.0 * PEAK), withinPercentage(8));
     assertThat(answer.at("/people/estimate/value").asDouble())
         .isCloseTo(2 * PEAK, withinPercentage(8));
+  }
+
+  private double admitted(Instant epoch) throws Exception {
+    List<List<String>> csv =
+        throng
+            .ok("dump", "--epochs", "--dir", DIR, "--from", epoch, "--to", epoch.plusSeconds(5))
+            .out()
+            .lines()
+            .map(Splitter.on(',')::splitToList)
+            .toList();
+    return Double.parseDouble(csv.get(1).get(csv.get(0).indexOf("admitted")));
   }
 }

@@ -115,7 +115,8 @@ class RealInputsIT {
         .isEqualTo(3 * Crowd.LARGE);
     JsonNode count =
         throng.ok("count", "--dir", DIR, Crowd.CIRCLE, "--from", time, "--json").json();
-    assertThat(count.findValue("coverage").asDouble()).isOne();
+    assertThat(count.get("complete").toString()).as("a source's first epoch").isEqualTo("false");
+    assertThat(count.get("coverage").isNull()).isTrue();
   }
 
   @Test

@@ -52,6 +52,7 @@ class SimulatedPhonesIT {
           .isEqualTo(300_000);
       assertThat(new Truth(phones, epochs).present(stadium, epochs.at(start.toEpochMilli())))
           .isBetween(people.get("min").asLong(), people.get("max").asLong());
+      assertThat(run("source list --dir fed --json").at("/0/parts").asInt()).isEqualTo(3);
       assertThat(throng.refused("simulate", "--dir", "fed", "--start", start)).contains("past");
     } finally {
       throng.ok("down", "--dir", "fed");
