@@ -134,6 +134,7 @@ class CompleteAnswerTest {
       CloakedObjects.Builder objects = new CloakedObjects.Builder();
       objects.add(CloakedObjects.key(grid.regionAt(0, 3, 3), 0), 4000);
       cluster.publisher.completeness = each;
+      cluster.publisher.stamps = each != null;
       cluster.publisher.publish(next++, objects.build(), () -> null);
     }
   }

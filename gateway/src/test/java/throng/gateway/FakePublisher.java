@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import throng.model.BlockId;
@@ -38,10 +39,12 @@ import throng.model.Rest;
 import throng.model.Role;
 import throng.model.Rules;
 import throng.model.Signed;
+import throng.model.VaguePhones;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.PublishProtocol;
+import throng.testkit.VersionFour;
 import throng.testkit.VersionOne;
 import throng.testkit.World;
 
@@ -64,6 +67,7 @@ public final class FakePublisher {
   private Grid grid;
   private final Network network;
   private final NavigableMap<Long, Release> releases = new TreeMap<>();
+  private UnaryOperator<EpochTotals.V2> stating = UnaryOperator.identity();
   private Catalog catalog;
   private long newest = Epochs.NONE;
   private Digest newestDigest = Digest.NONE;
@@ -75,13 +79,13 @@ public final class FakePublisher {
   public List<EpochCoverage.District> districts = List.of();
   public boolean fine;
 
-  /** If it is null, epochs have the coverage of release 0.4.0, from the fields above. */
+  /** If it is null, no source says how many rows it received. */
   public Completeness completeness;
 
   public long expiredBefore = GatewayCluster.START - 1_000_000;
   public List<PlaceCount> places = List.of();
 
-  /** Whether manifests name their catalog, as they do from version 5. */
+  /** If not, or if shards or districts are missing, manifests are as release 0.4.0 wrote them. */
   boolean stamps = true;
 
   /** The blocks of places for an epoch of version 2. */
@@ -236,6 +240,15 @@ public final class FakePublisher {
             catalog.changes()));
   }
 
+  /** From now on its manifests name the current estimator, and state these phones. */
+  void state(VaguePhones vague) {
+    stating =
+        totals ->
+            totals
+                .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR)
+                .with(ManifestPart.VAGUE_PHONES, vague);
+  }
+
   private void publish(Catalog next) {
     catalog = next;
     broadcast(PublishProtocol.CATALOG, catalog.encode());
@@ -252,15 +265,24 @@ public final class FakePublisher {
     EpochCoverage coverage =
         new EpochCoverage(admitted, EpochCoverage.WHOLE * wholeShards / SHARDS, districts, fine);
     int weight = rest == null ? 0 : rest.weight();
-    EpochTotals.V2 totals =
-        completeness == null || blocks.isEmpty()
-            ? new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage)
-            : EpochTotals.V2.of(rules, 0, weight, releasingTiles, completeness);
-    if (stamps) {
-      totals =
-          totals.with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch));
+    if (!stamps || wholeShards != SHARDS || !districts.isEmpty()) {
+      EpochTotals.V2 old = new EpochTotals.V2(rules, 0, weight, releasingTiles, coverage);
+      return VersionFour.manifest(epoch, head(), blocks, old, expiredBefore);
     }
-    return Manifest.of(epoch, head(), blocks, totals, expiredBefore);
+    EpochTotals.V2 totals =
+        blocks.isEmpty()
+            ? EpochTotals.V2.ofGap(rules)
+            : EpochTotals.V2.of(rules, 0, weight, releasingTiles, statedCompleteness());
+    totals =
+        totals.with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch));
+    return Manifest.of(epoch, head(), blocks, stating.apply(totals), expiredBefore);
+  }
+
+  private Completeness statedCompleteness() {
+    Completeness.Patch whole = new Completeness.Patch(0, 0, 0, Completeness.State.UNDECLARED);
+    return completeness != null
+        ? completeness
+        : new Completeness(admitted, Completeness.WHOLE, whole, List.of(), List.of(), List.of());
   }
 
   private void announce(Manifest manifest) {

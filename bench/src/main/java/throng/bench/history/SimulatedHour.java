@@ -15,7 +15,7 @@ import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
 import throng.cloak.RestObject;
 import throng.model.Block;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
@@ -77,7 +77,7 @@ public record SimulatedHour(List<Release> releases) {
         IntStream.range(0, partitions.size())
             .mapToObj(i -> new Block(epoch, partitions.get(i), cloaked.get(i).objects()))
             .toList(),
-        new EpochTotals.V2(rules, 0, rest.weight(), tiles, EpochCoverage.FULL));
+        EpochTotals.V2.of(rules, 0, rest.weight(), tiles, Completeness.COMPLETE));
   }
 
   private static SortedMap<Integer, CellTally> tally(

@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import throng.city.City;
 import throng.model.Block;
 import throng.model.CloakedObjects;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
@@ -120,7 +120,7 @@ public final class OldHours {
     }
     PlaceBlock places = drawPlaces(epoch, random);
     partitions.add(places.partition());
-    EpochTotals totals = new EpochTotals.V2(rules, 0, 0, tiles, EpochCoverage.FULL);
+    EpochTotals totals = EpochTotals.V2.of(rules, 0, 0, tiles, Completeness.COMPLETE);
     return new StoredEpoch(new EpochSummary(epoch, partitions, totals), blocks, List.of(places));
   }
 

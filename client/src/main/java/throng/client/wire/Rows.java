@@ -14,7 +14,7 @@ import throng.model.Grid;
  *  8  latitude   4 bytes  1e-7 degree, rounded down; or {@link #NO_POSITION}
  * 12  longitude  4 bytes  1e-7 degree, rounded down; with no position, a {@link #rough} one
  * 16  speed      2 bytes  cm/s, unsigned
- * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned
+ * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned; or {@link #NO_VELOCITY}
  * 20  time       4 bytes  ms from the start of the batch's epoch; negative for a late report
  * </pre>
  */
@@ -32,6 +32,9 @@ public final class Rows {
 
   /** The longitude of a row that has no position, and no {@link #rough} one either. */
   public static final int NOT_EVEN_ROUGHLY = 0;
+
+  /** The heading of a report whose velocity is unknown. Its speed is 0, so it counts as still. */
+  public static final int NO_VELOCITY = 0xffff;
 
   /** A rough latitude and longitude each take 16 bits, in steps of so many to a degree. */
   private static final int LATITUDE_STEPS = 360;

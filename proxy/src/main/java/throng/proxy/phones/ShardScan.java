@@ -15,9 +15,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 import throng.client.wire.Rows;
+import throng.client.wire.Shedding;
 import throng.cloak.CellTally;
 import throng.model.Grid;
 import throng.model.Motions;
+import throng.model.VaguePhones;
 import throng.proxy.places.Visits;
 import throng.proxy.wire.TileCounts;
 
@@ -59,6 +61,8 @@ final class ShardScan {
   private final Visits.Step visits;
   private final PhoneTable.Builder next;
   private int phones;
+  private int withoutPosition;
+  private int withoutVelocity;
 
   /** The phone that the scan has come to. */
   private static final class Phone {
@@ -129,6 +133,9 @@ final class ShardScan {
     failing = context.terms().failing();
     Visits before = base == null ? Visits.NONE : base.visits();
     visits = before.step(context.epoch(), context.geography().places(), carryMillis, window::sheds);
+    if (failing.length > 0 || window.admitted() < Shedding.ALL) {
+      visits.noteFault();
+    }
     next = new PhoneTable.Builder(pool, outcomes.size() + (base == null ? 0 : base.size()));
   }
 
@@ -146,7 +153,10 @@ final class ShardScan {
     } else {
       merge(base.cursor(), (int) age, reports.words);
     }
-    return new EpochScanner.Scanned(next.build(context.epoch(), visits.finish()), outcomes, phones);
+    return new EpochScanner.Scanned(
+        next.build(context.epoch(), visits.finish()),
+        outcomes,
+        new VaguePhones(phones, withoutPosition, withoutVelocity));
   }
 
   private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
@@ -167,9 +177,15 @@ final class ShardScan {
       }
       if (reports[at + RANK] == rank) {
         noteReturn(rank, phone);
-      }
-      for (; reports[at + RANK] == rank; at += WORDS) {
-        take(phone, reports, at);
+        int from = phone.source;
+        boolean followed = phone.stood || phone.fixTime == SILENT;
+        for (; reports[at + RANK] == rank; at += WORDS) {
+          take(phone, reports, at);
+        }
+        if (followed && phone.source != from) {
+          sources.of(from).moved++;
+          sources.of(phone.source).moved--;
+        }
       }
       settle(rank, phone);
     }
@@ -214,7 +230,9 @@ final class ShardScan {
       next.add(rank, inside ? phone.position : LEFT, motion, pack(phone.fixTime, phone.heardTime));
     } else if (phone.heardTime >= window.oldest() && (phone.stood || phone.reported())) {
       long rough = roughPosition(phone);
-      count(rank, phone).unplaced.addTo(nearestTile(rough), 1);
+      int tile = nearestTile(rough);
+      count(rank, phone, tile).unplaced.addTo(tile, 1);
+      withoutPosition++;
       next.add(rank, rough, motion, pack(NO_FIX, phone.heardTime));
     } else {
       runOut(rank, phone);
@@ -247,10 +265,8 @@ final class ShardScan {
         cell = movedCell;
       }
     }
-    SourceCounts.Counts counts = count(rank, phone);
-    if (context.terms().census()) {
-      counts.census.addTo(grid.tileOfCell(cell), 1);
-    }
+    count(rank, phone, grid.tileOfCell(cell));
+    withoutVelocity += velocity == Rows.NO_VELOCITY ? 1 : 0;
     if (row != NO_ROW) {
       outcomes.place(row, grid.tileOfCell(cell));
     }
@@ -262,10 +278,13 @@ final class ShardScan {
   }
 
   /** Adds a phone to the epoch's total, and to its source's. */
-  private SourceCounts.Counts count(long rank, Phone phone) {
+  private SourceCounts.Counts count(long rank, Phone phone, int tile) {
     phones++;
     SourceCounts.Counts counts = sources.of(phone.source);
     counts.phones++;
+    if (context.terms().census()) {
+      counts.census.addTo(tile, 1);
+    }
     counts.neverShed += window.neverShed(rank) ? 1 : 0;
     if (phone.reported()) {
       counts.reporting++;

@@ -9,7 +9,6 @@ import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
-import throng.model.Headcount;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.ManifestPart;
@@ -134,7 +133,6 @@ record EpochDraft(
         totals
             .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
             .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
-        new ExpiryMark(parameters, catalog).at(epoch, last),
-        Headcount.NONE);
+        new ExpiryMark(parameters, catalog).at(epoch, last));
   }
 }
