@@ -24,7 +24,8 @@ record TalliedEpoch(
     Map<String, List<Long>> tallies,
     List<SourceCount> sources,
     VaguePhones vague) {
-  static TalliedEpoch of(TallyPlan plan, List<Task> tasks, List<Tallied> replies) {
+  /** Each shard names only its tallier as a holder. */
+  static TalliedEpoch of(List<Task> tasks, List<Tallied> replies) {
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
     Map<String, List<Long>> tallies = new TreeMap<>();
     List<SourceCount> sources = new ArrayList<>();
@@ -44,7 +45,7 @@ record TalliedEpoch(
                 duty.base(),
                 made.table(),
                 made.phones().phones(),
-                plan.holders(duty.shard()));
+                List.of(task.proxy()));
       }
     }
     return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, sources, vague);
