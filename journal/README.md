@@ -11,6 +11,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Estimates for areas](area-estimates.md)
 - [Sharpness: widening, motion tables, cell sizes and `visits`](accuracy.md)
 - [Counting named places by their own outline](named-places.md)
+- [Facts that the proxies state, in place of the gateways' guesses](stated-facts.md)
 - [The forecast](forecast.md)
 - [Measuring a region against an area](area-shares.md)
 - [Clients that are generated from the OpenAPI document](generated-clients.md)

@@ -1,6 +1,6 @@
 # est-19: a named place dropped phones that had dozed six times
 
-**Partly fixed.** **Found by** the `t-clients` tester, a model.
+**Fixed, up to [a limit](../docs/limits.md#estimates).** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** 1,000 people sat in a place, and each phone was silent for three minutes, six times. Then all reported again, and the place read `null` with a `max` of 151, at a coverage of 1, for hours.
 
@@ -33,3 +33,12 @@ The privacy study now has the first case, with other visitors, and gives 27%.
 
 **Tests.** `VisitsTest.aPhoneThatDozesIsPresentWheneverItReports`, `wakingWithNoEntryLeftIsNoVisitButIsInTheLadder` and `onlyASilenceInThePlaceLetsAPhoneWithNoEntryLeftBePresent`, and `PlaceVisitorsTest.aCrowdThatWakesWithNoVisitIsWithinTheBounds`.
 `aPhoneOnItsLastEntryOutlastsNoMoreSilenceThanAnother` fails with the first attempt.
+
+## Stating whom the ration leaves out
+
+The ration stays, but its answers are no longer sure of themselves. The proxies [state two held-back counts](stated-facts.md): the phones that have been refused a visit, and all that have none left.
+A phone stays in each until it has a visit again, wherever it goes, so neither follows its comings and goings. The first is added to `max` and `high` of every number. The second is added to those of the visitors after a window's last ladder.
+
+`crowdsThatWakeInTurnWithNoVisitAreAllVisitors` now passes. `aPhoneThatComesInASeventhTimeIsPresent` asked for what the ration forbids. It gave way to `aPhoneWithNoVisitLeftIsStatedWhereverItIsUntilItHasOne` and `aCrowdThatWalksInASeventhTimeIsWithinTheBounds`.
+
+**The limit.** Storage gets the same whether a refused crowd comes again or stays away, so `value` lacks it. Under about 90 such phones are blank, and taken for none.

@@ -1,6 +1,6 @@
 # est-21: phones with coarse fixes were left out of their city, and given to empty land
 
-**Partly fixed.** **Found by** the `t-clients` tester, a model.
+**Fixed, up to [a limit](../docs/limits.md#estimates).** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** A quarter of a city's 20,000 phones had only coarse fixes. The city read 15,717 (15,128 to 16,422), and 5 km around a village of 500 read 1,380 (719 to 2,173).
 
@@ -21,3 +21,11 @@ The simulated cities have at most 48 beyond the first leftover from 200,000 phon
 
 **Cost.** Wider ranges where many tiles are blank: in a city of 20,000, `high` can be half as much again as the value. In the study's rows of 100 answers or more, no median width of those present changed. Its rows at 4 million phones were measured with the reach still added to the other errors,
 which moved no such row's share in range by more than 0.3 points.
+
+## Stating them
+
+The manifest now [states the phones with no position](stated-facts.md), held back. They are taken out of the rest object before it is shared among tiles, and are shared out by people.
+The centre in the test above now reads within 3% of its 16,000, and the village within 3% of its share (`whereTheyAreStatedTheValueHasThemToo`). Named places, which ignored such phones, are scaled likewise (`aPlaceHasItsShareOfThePhonesWithNoPosition`).
+Older epochs keep the allowance above, in `UnstatedPositions`.
+
+**The limit.** A phone with no position sends the same wherever it is. The range holds from none to twice the area's share.

@@ -1,6 +1,6 @@
 # est-25: phones that were taken again after an overload were new visitors
 
-**Partly fixed.** **Found by** the `t-clients` tester, a model.
+**Fixed.** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** 3,000 people sat in a named place through a minute of overload. Their `distinct` count was 5,052, in a window that ended before the next ladder. The estimate was as high.
 
@@ -20,3 +20,10 @@ The rise now explains only the like of those who have been present since before 
 
 **What is left.** A crowd so small that the overload leaves it blank still counts again, as do some of one that others pass through meanwhile. It can't be told from a crowd that was replaced. `aSmallCrowdThatIsTakenAgainCountsOnce` is expected to fail.
 Its range does hold the truth: for crowds of 150, 200 and 280 it did in all 24 trials, while the value was up to double.
+
+## Stating the returns
+
+The proxies know which visits are returns, and now [say so](stated-facts.md). That covers a small crowd, a crowd that stepped out and one that fell silent, and `Shedding` is gone.
+`ShedVisitorsTest.aSmallCrowdThatIsTakenAgainCountsOnce` passes. Under about 90 returns in a slot are blank, and the range allows for them.
+
+**Cost.** Epochs with no notes take every visit in the minute after an overload for a return. So a crowd that replaced another in that minute is short in their `count` until the next ladder. Their range holds it.

@@ -1,6 +1,6 @@
 # est-35: a place whose stays have yet to be proved reads as one with too few
 
-**Partly fixed.** **Found by** the `t-clients` tester, a model.
+**Fixed.** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** 3,000 sat in a place with a `min_stay` through a restart. Until it had passed again, the map and `throng count` said that up to 151 were withheld for privacy.
 And if 2,500 left in that time, a window from a minute after the restart had a peak of 534 (450 to 876).
@@ -16,3 +16,10 @@ And if 2,500 left in that time, a window from a minute after the restart had a p
   Giving no estimate there would take it from every day that has a restart, and from every replay that is asked about from its start.
 
 **Cost.** More windows have no estimate after a restart.
+
+## Stating the unproved stays
+
+While a place is not settled, the proxies [state how many phones inside have yet to prove their stay](stated-facts.md), held back. That bounds what nothing stored had bounded.
+The 3,000 now have a `max` and a `withheld_at_most` over 3,000, and the crowd that left is in the range of any window around it. Both tests pass, and windows around a restart have an estimate again.
+
+**Cost.** After a fault anywhere, such a place's `high` also holds its passers-by. Epochs with no notes have no estimate in any window that holds an unsettled one.

@@ -26,3 +26,23 @@ And 1,000 people who replace 1,000 others while the proxies are down read 961, w
 **The margin again,** found by the `v-late` tester, a model. It had been mended in `count` alone, and the `estimate` was 1,779 (953 to 2,109) for 1,000. Both now go by `PeopleSum.kept`, and the test checks both.
 That takes off no more than the old shape last held: with 3,000 others in the margin, 8,000 visitors had a `count` of 4,949 (`thoseInTheMarginAreNewVisitors`).
 With a `min_stay`, `count` still had the crowd twice, as the `v-est` tester found: nobody is present in a new shape's first epoch. It now looks a `min_stay` on, as the estimate does (`aCrowdThatProvesItsStayAgainInANewShapeCountsOnce`).
+
+## A restart in which the feeds take their time
+
+**How it showed.** On a real cluster with 400,000 phones, 5,950 people sat in the stadium through a restart of all proxies, and `count` was 10,160.
+
+**Cause.** The fix above took off those present in the first epoch after the restart. Feeds start in the middle of an epoch, so that epoch held a tenth of the crowd. The test had everybody back at once.
+
+**Fix.** The cut takes off the smaller of the two sides' peaks. That needs no rule for when the feeds are back, and it also holds if one feed stopped long before the restart.
+The same run now gives 5,795 for a true 5,923. `PlaceVisitorsTest.soAreThoseWhoseFeedsStopAndStartInTheirOwnTime` has both cases.
+
+| Option | Why not |
+|---|---|
+| Look a carry past the restart | A feed that returns a minute later doubles its share. |
+| Look to the first epoch with full coverage | After a restart coverage can be unknown for an hour, and `count` would rest on another estimate. |
+| The larger part alone | A restart at noon would halve a station's day. |
+
+**Cost.** At a place that people pass through, `count` loses up to one peak for each restart. Two different crowds on either side count as one, as before.
+
+**That last is a limit.** The proxies may keep no phone on disk, so one crowd and two store the same bytes. `oneCrowdOrTwoOnEitherSideOfARestartAreBothInRange` shows the same answer for both, and that its range and bounds hold both.
+It replaces the test that was expected to fail.

@@ -23,3 +23,11 @@ how many reports had no velocity, which the wire format does not tell from a spe
 But quiet 1 km squares, which already held 88%, went from 124% to 175% wide. And one vector from any other feed would switch it off, so it would not make the range true.
 
 **Cost.** Holding the walkers took the median width of visits to 250 m squares in Halvern, at 4 million phones, from 257% to 323%. No other row of 100 answers grew by over 5%. A crowd that really stands has the same wide range of visitors. An area of many pieces is followed to single cells, which takes storage longer.
+
+## Stating the phones with no velocity
+
+A report whose velocity is unknown now has a mark on the wire, and the manifest [states how many such phones there are](stated-facts.md). A phone that gives a speed under 0.5 m/s and no heading is known to be still.
+The range of visitors holds twice their share of the area's people driving through, so `peopleWithoutVectorsMayBeDriving` passes. With none stated, the range is as it was.
+
+**Still open.** The count is of the whole service area. A small feed with a town to itself is far over twice its share there: `soMayThoseOfASmallFeedThatHasATownToItself` is expected to fail.
+Taking every such phone to be in the area would hold that, but one phone in a hundred with no velocity would then widen every area of a city eightfold. It needs the count by squares, or by source. That was not built.

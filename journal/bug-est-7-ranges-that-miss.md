@@ -211,3 +211,11 @@ Named places on seeds 301 to 304. "Before" is commit 7c27ba6e, asked about the s
 | Port Ansel, 4,000,000 | Forecast: The stadium, filling and emptying | 93% / 90% | 93% / 91% | 53.5% / 91.7% | 54.3% / 92.5% |
 | Port Ansel, 4,000,000 | Forecast: The main station | 98% / 88% | 100% / 98% | 16.5% / 23.9% | 19.0% / 26.9% |
 | Port Ansel, 4,000,000 | Forecast: Anywhere else | 98% / 89% | 99% / 96% | 41.6% / 46.3% | 21.9% / 89.7% |
+
+## A table of measured errors
+
+[A generated table](stated-facts.md#a-table-of-measured-errors-lost) was tried in place of the fit, on 114 squares, and lost. At equal width it missed at about twice as many squares.
+That study also gives the size of what is open: the fit's range of visitors holds under 70% of the time at 6 of the 114, and the worst read five times too high.
+
+This is no limit. One fix can't tell a road outside from one inside, but a day of fixes could. The proxies could state, held back, how many visits were one fix of a moving phone within 10 m of the outline.
+A range could then be wide just where that number is large. That was not tried.

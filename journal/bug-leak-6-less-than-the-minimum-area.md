@@ -36,3 +36,13 @@ tile, patch and district, is at least `min-cell` each way. The cloak and the ind
 
 **Cost.** A new version of the manifest, so storage servers and gateways are upgraded before proxies. The hour of that upgrade keeps version 2 to its end, since an hour has one grid.
 Cells along the edge are up to twice as wide, and change shape when `bbox` is widened.
+
+## The rest is a limit
+
+The check of a place gets only its outline. The same square hectare may be a hall or a field with one room, so no rule on outlines can refuse the second and take the first.
+A rule that refused paths would only move the room into the field. Nor does Throng store anything that shows the room: `PlaceCloakTest.aCrowdInOneRoomIsStoredJustAsOneThatFillsThePlace` gets the same block for both.
+A reader learns of the room only from what it already knows of the ground.
+
+Blanking a place whose phones all stand in a small part was weighed, and not built. That blank would itself tell storage that they do, and an observer's own phones could switch it.
+
+That test replaces `soIsARoomWithAPathToAFieldNearby`, which asked for the refusal.

@@ -9,7 +9,7 @@ import com.google.common.primitives.ImmutableIntArray;
  *
  * @param settled false if the place has a {@code min_stay}, and a fault or its own start is too
  *     recent for all who are there to have proved theirs
- * @param uncounted the phones that its {@code present} may lack: those that were refused a visit
+ * @param uncounted the phones that its {@code present} may lack: those that stopped inside without a visit
  *     and still have none left and, unless it is settled, those inside that have yet to prove their
  *     stay
  * @param spent all the phones with no visit left there. One that wakes there is present, but makes

@@ -77,7 +77,7 @@ public final class PlaceTally {
     return counters.inSlot().get(place, SPENT);
   }
 
-  /** Those of them that have come in since they were last present, and were left out. */
+  /** Those of them that have stopped inside since they were last present, and were left out. */
   public int refused(int place) {
     return counters.inSlot().get(place, REFUSED);
   }

@@ -42,10 +42,6 @@ final class VisitCounter {
     boolean free = driven && (!known || VisitorRecord.lastSlot(record, slot) < slot - 1);
     boolean visits = free || hasEntry(record);
     if (!visits && !VisitorRecord.isDozing(record)) {
-      if (!VisitorRecord.isRefused(record)) {
-        change(phone, VisitorRecord.refused(record));
-        inSlot.row(place)[PlaceTally.REFUSED]++;
-      }
       return false;
     }
     long full = fullSlot(record) + (visits && !free ? REFILL_SLOTS : 0);
@@ -64,6 +60,18 @@ final class VisitCounter {
       counts[PlaceTally.VISITORS]++;
     }
     return true;
+  }
+
+  /**
+   * Notes a phone that is at rest inside, and that {@link #enter} has refused. Those that only pass
+   * are not noted: a fleet of taxis has few inside at once, and would double the place's range.
+   */
+  void refuse(long phone, int place) {
+    long record = log.find(phone, place);
+    if (record != VisitorRecord.NONE && !VisitorRecord.isRefused(record)) {
+      change(phone, VisitorRecord.refused(record));
+      inSlot.row(place)[PlaceTally.REFUSED]++;
+    }
   }
 
   private void countReturn(int place, long slotsAway) {

@@ -10,7 +10,7 @@ package throng.proxy.places;
  * <p>The slot is the last in which the phone was present or, while it is, that in which it came.
  * The debt is the slots after that until its ration of entries is full again. It is dozing if it
  * fell silent there with no entry left, and has not been present since. It is refused if it has
- * come in with none left since then.
+ * stopped there with none left since then.
  */
 final class VisitorRecord {
   /** There is no record. */

@@ -261,7 +261,13 @@ final class WatchedPhone {
       return stay;
     }
     if (stay >= RATIONED) {
-      return stay == COUNTED || (newSlot && counter.enter(phone, place, false)) ? COUNTED : stay;
+      if (stay == COUNTED || (newSlot && counter.enter(phone, place, false))) {
+        return COUNTED;
+      }
+      if (sign == Sign.SHOWN && away == 0) {
+        counter.refuse(phone, place);
+      }
+      return RATIONED;
     }
     int lasted = sign == Sign.SHED ? stay : stay + elapsedSeconds;
     int seconds = stay < 0 || (unseen && stay < LONG_ENOUGH) ? 0 : Math.min(LONG_ENOUGH, lasted);

@@ -153,7 +153,9 @@ class VisitsTest {
     }
 
     assertThat(visits.tally().refused(1)).isZero();
-    assertThat(report(100, false).present(1)).isZero();
+    for (int i = 0; i < 4; i++) {
+      assertThat(report(100, false).present(1)).isZero();
+    }
     for (int i = 0; i < 47 * EPOCHS.perSlot(); i++) {
       assertThat(report(i % 2 == 0 ? 5000 : 100, false).spent(1)).isOne();
       assertThat(visits.tally().refused(1)).isOne();
