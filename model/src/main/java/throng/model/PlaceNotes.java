@@ -9,9 +9,9 @@ import com.google.common.primitives.ImmutableIntArray;
  *
  * @param settled false if the place has a {@code min_stay}, and a fault or its own start is too
  *     recent for all who are there to have proved theirs
- * @param uncounted the phones that its {@code present} may lack: those that stopped inside without a visit
- *     and still have none left and, unless it is settled, those inside that have yet to prove their
- *     stay
+ * @param uncounted the phones that its {@code present} may lack: those that stopped inside without
+ *     a visit and still have none left and, unless it is settled, those inside that have yet to
+ *     prove their stay
  * @param spent all the phones with no visit left there. One that wakes there is present, but makes
  *     no visit.
  * @param returns this slot's visits so far by phones that had been there before, for each of the

@@ -43,9 +43,12 @@ public final class NotesStudy {
   private NotesStudy() {
     City city = City.CITIES.get(0);
     phones = new Phones(city, city.bounds(), Scenario.NIGHT, LocalTime.of(23, 0), SEED, PHONES);
-    Neighbourhood sleepers = new Neighbourhood(phones, phones.keys(phones.all(), 0), new SplittableRandom(SEED));
+    Neighbourhood sleepers =
+        new Neighbourhood(phones, phones.keys(phones.all(), 0), new SplittableRandom(SEED));
     List<Visit> visits =
-        Stream.of(Visit.values()).flatMap(visit -> Collections.nCopies(NESTS_A_VISIT, visit).stream()).toList();
+        Stream.of(Visit.values())
+            .flatMap(visit -> Collections.nCopies(NESTS_A_VISIT, visit).stream())
+            .toList();
     places = new NestedPlaces(phones, sleepers, visits);
   }
 
@@ -55,14 +58,18 @@ public final class NotesStudy {
 
   private void print() {
     PlaceObserver observer = new PlaceObserver(phones, places);
-    List<double[]> counts = IntStream.range(0, SECRETS).parallel().mapToObj(i -> observer.observe(1, i)).toList();
+    List<double[]> counts =
+        IntStream.range(0, SECRETS).parallel().mapToObj(i -> observer.observe(1, i)).toList();
     List<double[]> notes = IntStream.range(0, SECRETS).parallel().mapToObj(this::observe).toList();
-    System.out.println("| Claim | Trials | Sure, from the counts | With the notes |\n|---|---|---|---|");
+    System.out.println(
+        "| Claim | Trials | Sure, from the counts | With the notes |\n|---|---|---|---|");
     for (Visit visit : Visit.values()) {
       int without = 0;
       int with = 0;
       for (int i = 0; i < SECRETS; i++) {
-        for (int nest = places.visits.indexOf(visit); nest <= places.visits.lastIndexOf(visit); nest++) {
+        for (int nest = places.visits.indexOf(visit);
+            nest <= places.visits.lastIndexOf(visit);
+            nest++) {
           without += counts.get(i)[nest] >= SURE ? 1 : 0;
           with += counts.get(i)[nest] + notes.get(i)[nest] >= SURE ? 1 : 0;
         }
@@ -84,8 +91,12 @@ public final class NotesStudy {
         filters.keySet().removeIf(key -> key.get(1) < BANDS);
       }
       SmoothNoise noise =
-          holdback.noise(Holdback.Stream.PLACE_NOTES, PlaceHoldback.NOTES.spec(Place.MAX_DEPTH), epoch);
-      int slotsLast = Math.min(NestedPlaces.STEPS - 1, (int) ((slot + 1) * phones.epochs.perSlot() - 1 - epoch) + step);
+          holdback.noise(
+              Holdback.Stream.PLACE_NOTES, PlaceHoldback.NOTES.spec(Place.MAX_DEPTH), epoch);
+      int slotsLast =
+          Math.min(
+              NestedPlaces.STEPS - 1,
+              (int) ((slot + 1) * phones.epochs.perSlot() - 1 - epoch) + step);
       for (int place = 1; place <= logOdds.length * Place.MAX_DEPTH; place++) {
         for (int number = 0; number < NUMBERS; number++) {
           if (number < BANDS && count(places.claimed.get(slotsLast), place, number) == OWN_PHONES) {
@@ -93,9 +104,12 @@ public final class NotesStudy {
           }
           int yes = count(places.claimed.get(step), place, number);
           int no = count(places.otherwise.get(step), place, number);
-          int released = yes - noise.draw(number < BANDS ? slot << Integer.SIZE | place : place, number);
+          int released =
+              yes - noise.draw(number < BANDS ? slot << Integer.SIZE | place : place, number);
           NoiseFilter[] both =
-              filters.computeIfAbsent(List.of(place, number), unused -> new NoiseFilter[] {filter(noise), filter(noise)});
+              filters.computeIfAbsent(
+                  List.of(place, number),
+                  unused -> new NoiseFilter[] {filter(noise), filter(noise)});
           logOdds[(place - 1) / Place.MAX_DEPTH] +=
               both[0].see(epoch, yes, 0, released) - both[1].see(epoch, no, 0, released);
         }
