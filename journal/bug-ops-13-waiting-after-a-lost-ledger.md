@@ -33,6 +33,10 @@ That was not tried: it changes how every answer is read, to save a wait that tak
 A second way was worked out on paper, and not built. The notice could carry the signed manifests. A manifest leaves only once each block has three copies, so a new ledger could publish one whose blocks the live servers all have,
 and make a gap of one that lacks any. It needs a new version of the notice and a call for blocks that no manifest names yet. And it errs if the same disaster has emptied the other two copies' disks, which the wait does not.
 
+A third way would end the wait and keep every answer, so this stays a bug and is no limit. It has not been built. Once the blocks have their copies, the proxy would store the manifest on a majority as *prepared*,
+where no reader looks, and only then publish it. A new ledger that hears a majority then either finds it and publishes it, or knows that it never left. It can't go into the notice, which a proxy that stands in may overwrite with a later one.
+It costs one more synced round to a majority in every epoch, a file on each server, and a call.
+
 What did change: `status` names the commands that end the wait, and they now work. Changes of the catalog went only to proxies that were ready, which these are not.
 
 Test: `ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait, and `LostHistoryTest.removingTheDeadServerAsStatusSaysEndsTheWaitAfterALostLedger` its end. `LostHistoryTest.sealingGoesOnAfterALostLedgerThoughOneServerIsDead` is marked as expected to fail.
