@@ -42,8 +42,8 @@ camara /region-device-count/v0.2/count \
 # A replayed city has its own clock, so ask the gateway what time it is.
 info=$(bearer "$THRONG_KEY" | call /v1/info --header @-)
 
-echo "# How many are in each cell near the point, on average in this hour so far?"
+echo "# How many will be in each cell near the point, on average in the rest of this hour?"
 camara /population-density-data/v1/retrieve "{
   \"area\": {\"areaType\": \"POLYGON\",
     \"boundary\": [$(point -0.001 -0.001), $(point -0.001 0.001), $(point 0.001 0)]},
-  \"precision\": 6, \"startTime\": \"$(field newest "$info")\", \"endTime\": \"$(field now "$info")\"}"
+  \"precision\": 6, \"startTime\": \"$(field now "$info")\", \"endTime\": \"$(field now "$info")\"}"
