@@ -44,6 +44,7 @@ import throng.proxy.intake.JsonIntake;
 import throng.proxy.intake.ReportIntake;
 import throng.proxy.metrics.ProxyMetrics;
 import throng.proxy.peers.CallAdmission;
+import throng.proxy.peers.Gossip;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.publishing.LedgerReconciler;
 import throng.proxy.publishing.Publisher;
@@ -84,6 +85,7 @@ public final class ProxyService implements Service {
   private final ClusterClock clock;
   private final LoadShedder shedder;
   private final PeerClient peers;
+  private final Gossip gossip;
   private final ReportHolder holder;
   private final ReportIntake intake;
   private final LedgerClient ledgerClient;
@@ -143,7 +145,8 @@ public final class ProxyService implements Service {
     storage = new StorageClient(context, ledgerClient);
     clock = ClusterClock.of(context, storage);
     shedder = new LoadShedder(epochs, capacity, clock.hasDeadlines(), loop::elapsedMillis);
-    peers = new PeerClient(context, clock, shedder, this::heldMillis, this::onTime);
+    peers = new PeerClient(context);
+    gossip = new Gossip(context, peers, clock, shedder, this::heldMillis, this::onTime);
     sources = new SourceTracker(epochs, clock);
     closings = new ClosingRecorder(context, sources, ledgerClient);
     RulingStore rulings = new RulingStore(context, metrics);
@@ -151,7 +154,7 @@ public final class ProxyService implements Service {
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
     intake = new ReportIntake(context, clock, peers, holder, sources, metrics);
     reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
-    leaderCheck = new LeaderCheck(loop, peers, ledgerClient, reconciler);
+    leaderCheck = new LeaderCheck(loop, peers.links(), ledgerClient, reconciler);
     HoldbackSecret secret = new HoldbackSecret(signingKey);
     context
         .router()
@@ -224,9 +227,7 @@ public final class ProxyService implements Service {
     }
     LedgerRisks.ofLinks(ledgerClient.ledger().unreachableVoters(), peers::up)
         .ifPresent(problems::add);
-    // Under the feed clock, feeds send as fast as the links allow, and nothing can be late.
-    Set<String> slow =
-        Sets.union(peers.lastinglySlow(), clock.hasDeadlines() ? intake.onThinLinks() : Set.of());
+    Set<String> slow = Sets.union(peers.links().lastinglySlow(), intake.onThinLinks());
     if (!slow.isEmpty()) {
       problems.add("has slow links to " + String.join(", ", slow));
     }
@@ -292,7 +293,7 @@ public final class ProxyService implements Service {
 
   private void tick() {
     if (clock.tick()) {
-      peers.announce();
+      gossip.announce();
     }
     holder.tick();
     closings.tick();
@@ -318,7 +319,7 @@ public final class ProxyService implements Service {
     // Before time moves, since that may close the epoch that this accounts for.
     sources.heard(progress);
     if (moved) {
-      peers.announce();
+      gossip.announce();
     }
     return Empty.VALUE;
   }
@@ -341,6 +342,7 @@ public final class ProxyService implements Service {
     if (!catalog.equals(adopted)) {
       adopted = catalog;
       peers.adopt(catalog.nodes(Role.PROXY));
+      clock.voters(peers.all().stream().filter(Node::voter).map(Node::name).toList());
       ledgerClient.ledger().members(catalog.nodes(Role.PROXY));
       context.onCatalog().accept(catalog);
     }

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -243,9 +242,6 @@ class SlowNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-41: a thin link that is also long passes for well",
-      withExceptions = AssertionError.class)
   void soIsOneInADistantSite() {
     ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
     spreadSites(cluster.world);

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import throng.client.wire.Batch;
 import throng.client.wire.Parcel;
 import throng.client.wire.Receipt;
@@ -47,11 +46,11 @@ final class ParcelReplicator {
     this.peers = peers;
     loop = context.loop();
     hedgeMillis = context.settings().parameters().clock().timeoutMillis(HEDGE_MILLIS);
-    thinLinks = new ThinLinks(loop);
+    thinLinks = new ThinLinks(context, peers);
   }
 
   Set<String> onThinLinks() {
-    return thinLinks.among(peers.apart().stream().map(Node::name).collect(Collectors.toSet()));
+    return thinLinks.thin();
   }
 
   /** Gives whether every parcel has a second copy. */
@@ -65,11 +64,9 @@ final class ParcelReplicator {
       return completedFuture(false);
     }
     // More copies would only lengthen the queue before a holder that is behind.
-    Set<String> slow = peers.slow();
     boolean congested = congested();
     Comparator<Node> promptFirst =
-        Comparator.<Node, Boolean>comparing(node -> slow.contains(node.name()))
-            .thenComparing(node -> !congested && overdue.contains(node));
+        Comparator.comparing(node -> !congested && overdue.contains(node));
     Map<Node, List<Parcel>> shares = new LinkedHashMap<>();
     for (Parcel parcel : batch.parcels()) {
       Node holder =
@@ -104,7 +101,7 @@ final class ParcelReplicator {
         Suppliers.memoize(() -> copy(batch, Sets.union(tried, Set.of(holder))));
     CompletableFuture<Receipt> call = peers.call(holder, ProxyProtocol.HOLD, batch);
     long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
-    thinLinks.time(holder.name(), bytes, peers.probeMillis(holder), call);
+    thinLinks.time(holder, bytes, call);
     Runnable onSlow =
         () -> {
           overdue.add(holder);

@@ -1,142 +1,180 @@
 package throng.proxy.intake;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.math.Quantiles;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToDoubleFunction;
+import throng.model.ClockSource;
+import throng.model.Node;
 import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Padding;
 
 /**
  * The holders whose links carry their share of this proxy's copies, but could not carry what
- * another proxy's loss would add. The copies themselves are timed, and only {@code status} goes by
- * the result.
+ * another proxy's loss would add. Only {@code status} goes by the result.
+ *
+ * <p>A copy that is quick for its size proves its link. A slow one may be too small to tell, as
+ * when the link is long. Then the link is measured, with padding that doubles until it can tell.
  */
 final class ThinLinks {
-  /** In each such time, the largest copy that had its link to itself is the link's sample. */
+  /** In each such time, the largest call on a link is its sample. */
   private static final long SAMPLE_MILLIS = 1000;
 
-  /** A busy machine can only make a sample slower, so the best of so many counts. */
+  /** For so many samples a copy's proof stands, and a link that is thin is left alone. */
   private static final int SAMPLES = 8;
 
-  /**
-   * A link is thin if all of this proxy's copies would keep it busy for this share of the time. The
-   * loss of one proxy in three overloads it from a quarter on.
-   */
-  private static final double BUSY = 0.2;
+  /** Padding costs traffic, so its proof stands for longer. */
+  private static final int PADDED_SAMPLES = 60;
 
-  /** A copy that is quicker than this and so many round trips may only have been ramping up. */
+  /** A busy machine can only make a sample slower, so it takes so many, and no proof between. */
+  private static final int FAILURES = 3;
+
+  /**
+   * A link must carry so many times all of this proxy's copies. The loss of one proxy in three
+   * overloads it under four times.
+   */
+  private static final int NEEDED_TIMES = 5;
+
+  /** A call that is quicker than this and so many round trips may only have been ramping up. */
   private static final long NOISE_MILLIS = 10;
 
   private static final int NOISE_ROUND_TRIPS = 5;
+  private static final int MAX_PADDING_BYTES = 32 << 20;
 
   /** When all are slow the cause is load, and no link is to blame. */
   private static final int TIMES_SLOWER = 3;
 
   private final Loop loop;
-  private final Map<String, Link> links = new HashMap<>();
+  private final PeerClient peers;
+  private final Map<Node, Link> links = new LinkedHashMap<>();
   private final Queue<Long> sentBytes = EvictingQueue.create(SAMPLES);
   private long bytesNow;
 
-  private record Sample(long bytes, long millis, long emptyMillis) {
-    static final Sample NONE = new Sample(0, 0, 0);
-
-    double millisAByte(long empty) {
-      return (double) (millis - empty) / bytes;
-    }
+  private record Sample(long bytes, long millis, boolean padded) {
+    static final Sample NONE = new Sample(0, 0, false);
   }
 
   private static final class Link {
-    final Queue<Sample> samples = EvictingQueue.create(SAMPLES);
+    final Queue<Long> emptyMillis = EvictingQueue.create(SAMPLES);
+
+    /** In bytes a millisecond. */
+    final Queue<Double> rates = EvictingQueue.create(SAMPLES);
+
     Sample largest = Sample.NONE;
     int underWay;
+    int provenFor = SAMPLES;
+    int failures;
+    int restsFor;
+    long paddingBytes;
+    boolean padding;
 
-    /**
-     * For each byte, at best; 0 unless every large sample was clearly slower than an empty call.
-     */
-    double leastMillis() {
-      long empty = emptyMillis();
-      double tooSmall = median(Sample::bytes) / 2;
-      return samples.stream()
-          .filter(each -> each.bytes > tooSmall)
-          .mapToDouble(
-              each ->
-                  each.millis < NOISE_MILLIS + NOISE_ROUND_TRIPS * empty
-                      ? 0
-                      : each.millisAByte(empty))
-          .min()
-          .orElse(0);
+    double bestRate() {
+      return rates.isEmpty() ? 0 : Collections.max(rates);
     }
 
-    double usualMillis() {
-      long empty = emptyMillis();
-      return median(each -> each.millisAByte(empty));
-    }
-
-    private long emptyMillis() {
-      return samples.stream().mapToLong(Sample::emptyMillis).min().orElseThrow();
-    }
-
-    boolean known() {
-      return samples.size() == SAMPLES;
-    }
-
-    private double median(ToDoubleFunction<Sample> value) {
-      return Quantiles.median().compute(samples.stream().mapToDouble(value).toArray());
+    void judge(double neededRate) {
+      long empty = Collections.min(emptyMillis);
+      long millis = Math.max(0, largest.millis - empty);
+      // The clock may have cut a millisecond off.
+      double rate = largest.bytes / (millis + 1.0);
+      rates.add(rate);
+      if (rate >= neededRate) {
+        provenFor = Math.max(provenFor, largest.padded ? PADDED_SAMPLES : SAMPLES);
+        failures = 0;
+        paddingBytes = 0;
+      } else if (millis >= NOISE_MILLIS + NOISE_ROUND_TRIPS * empty) {
+        restsFor = ++failures < FAILURES ? 1 : SAMPLES;
+        paddingBytes = Math.max(paddingBytes, largest.bytes);
+      } else {
+        paddingBytes = Math.max(paddingBytes, 2 * largest.bytes);
+      }
     }
   }
 
-  ThinLinks(Loop loop) {
-    this.loop = loop;
-    loop.repeat(SAMPLE_MILLIS, this::tick);
+  /** Under the feed clock, feeds send as fast as the links allow, so none is thin. */
+  ThinLinks(NodeContext context, PeerClient peers) {
+    this.peers = peers;
+    loop = context.loop();
+    if (context.settings().parameters().clock() == ClockSource.WALL) {
+      loop.repeat(SAMPLE_MILLIS, this::tick);
+      context.router().answer(ProxyProtocol.PAD, padding -> Empty.VALUE);
+    }
   }
 
-  /** Times a copy that has just been sent, beside the time that an empty call takes. */
-  void time(String holder, long bytes, long emptyMillis, CompletableFuture<?> call) {
-    Link link = links.computeIfAbsent(holder, unused -> new Link());
-    boolean alone = link.underWay++ == 0;
-    long sentAt = loop.elapsedMillis();
+  /** Times a copy that has just been sent. */
+  void time(Node holder, long bytes, CompletableFuture<?> call) {
     bytesNow += bytes;
+    time(links.computeIfAbsent(holder, unused -> new Link()), bytes, false, call);
+  }
+
+  Set<String> thin() {
+    double best = links.values().stream().mapToDouble(Link::bestRate).max().orElse(0);
+    Set<String> thin = new TreeSet<>();
+    links.forEach(
+        (holder, link) -> {
+          if (link.provenFor == 0
+              && link.failures >= FAILURES
+              && TIMES_SLOWER * link.bestRate() < best) {
+            thin.add(holder.name());
+          }
+        });
+    return thin;
+  }
+
+  /** A copy that shares its link says nothing. Padding is so large that it does. */
+  private void time(Link link, long bytes, boolean padded, CompletableFuture<?> call) {
+    boolean alone = link.underWay++ == 0;
+    long sentAt = loop.runningMillis();
     loop.when(
         call,
         answer -> {
           link.underWay--;
-          if (alone && bytes > link.largest.bytes) {
-            link.largest = new Sample(bytes, loop.elapsedMillis() - sentAt, emptyMillis);
+          if ((alone || padded) && bytes > link.largest.bytes) {
+            link.largest = new Sample(bytes, loop.runningMillis() - sentAt, padded);
           }
         },
         failure -> link.underWay--);
   }
 
-  /** The thin ones among some proxies. */
-  Set<String> among(Set<String> holders) {
-    double bytesAMilli =
-        sentBytes.stream().mapToDouble(Long::doubleValue).sum() / (SAMPLES * SAMPLE_MILLIS);
-    Map<String, Link> known = new HashMap<>(links);
-    known.keySet().retainAll(holders);
-    known.values().removeIf(link -> !link.known());
-    double best = known.values().stream().mapToDouble(Link::usualMillis).min().orElse(0);
-    known
-        .values()
-        .removeIf(
-            link ->
-                link.leastMillis() * bytesAMilli < BUSY
-                    || link.leastMillis() <= TIMES_SLOWER * best);
-    return ImmutableSortedSet.copyOf(known.keySet());
-  }
-
   private void tick() {
     sentBytes.add(bytesNow);
     bytesNow = 0;
-    for (Link link : links.values()) {
-      if (link.largest.bytes > 0) {
-        link.samples.add(link.largest);
-      }
-      link.largest = Sample.NONE;
+    double neededRate =
+        NEEDED_TIMES
+            * sentBytes.stream().mapToDouble(Long::doubleValue).sum()
+            / (SAMPLES * SAMPLE_MILLIS);
+    links.keySet().retainAll(neededRate == 0 ? Set.of() : peers.apart());
+    links.forEach((holder, link) -> tick(holder, link, neededRate));
+  }
+
+  private void tick(Node holder, Link link, double neededRate) {
+    link.emptyMillis.add(peers.links().probeMillis(holder));
+    link.provenFor = Math.max(0, link.provenFor - 1);
+    link.restsFor = Math.max(0, link.restsFor - 1);
+    if (link.largest.bytes > 0) {
+      link.judge(neededRate);
+    }
+    link.largest = Sample.NONE;
+    if (link.provenFor == 0 && link.restsFor == 0 && !link.padding) {
+      int bytes =
+          (int) Math.min(MAX_PADDING_BYTES, Math.max(link.paddingBytes, neededRate * NOISE_MILLIS));
+      link.padding = true;
+      link.restsFor = bytes == MAX_PADDING_BYTES ? PADDED_SAMPLES : 0;
+      time(
+          link,
+          bytes,
+          true,
+          peers
+              .call(holder, ProxyProtocol.PAD, new Padding(new byte[bytes]))
+              .whenComplete((answer, failure) -> link.padding = false));
     }
   }
 }

@@ -1,6 +1,10 @@
 package throng.proxy.peers;
 
+import com.google.common.collect.EvictingQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import throng.net.loop.Loop;
+import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
 /** What this proxy has measured of another, and what that one has told it. */
 final class Peer {
@@ -9,7 +13,8 @@ final class Peer {
   /** These share the work's connection. Heartbeats stay quick while copies pile up on it. */
   final RoundTrips probes;
 
-  final Slowness slowness = new Slowness();
+  /** The slower of the two at each of the last heartbeats' ticks, oldest first. */
+  final Queue<Long> roundTrips = EvictingQueue.create(SlowLinks.LASTING_TICKS);
 
   /** When it last answered a heartbeat. Moments here are by {@link Loop#runningMillis}. */
   long heardAt;
@@ -17,30 +22,15 @@ final class Peer {
   boolean failed;
   long heldMillis;
 
-  /** When its last heartbeat came, whether as a call or as an answer. */
+  /** Its last heartbeat, whether that came as a call or as an answer. */
+  @Nullable Heartbeat told;
+
   long toldAt;
-
-  /** Its own {@link #roundTripMillis()}. */
-  long toldRoundTripMillis;
-
-  /** How many proxies it can't reach. */
-  int toldDown;
-
-  /** Whether it finds this proxy slow. */
-  boolean toldSlow;
-
-  /** Whether its release is from before version 4 of the manifests. */
-  boolean older;
 
   /** A peer is taken to be up until it has had the time to say so. */
   Peer(Loop loop) {
     heartbeats = new RoundTrips(loop);
     probes = new RoundTrips(loop);
     heardAt = loop.runningMillis();
-    toldAt = heardAt - PeerClient.CONTACT_MILLIS;
-  }
-
-  long roundTripMillis() {
-    return Math.max(heartbeats.millis(), probes.millis());
   }
 }

@@ -1,83 +1,52 @@
 package throng.proxy.peers;
 
-import com.google.common.collect.ImmutableSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import throng.client.wire.Shards;
 import throng.model.Node;
-import throng.model.Quorum;
 import throng.net.CallException;
 import throng.net.loop.Loop;
-import throng.net.loop.StallDetector;
 import throng.net.node.NodeContext;
-import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
-import throng.proxy.clock.ClusterClock;
-import throng.proxy.shedding.LoadShedder;
-import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
 /**
- * The proxies, which of them answer, and which are slow. Calls between proxies may be long, so they
- * end not by a short timeout but as soon as the peer's heartbeats stop. A wrong guess here only
- * costs time.
+ * The proxies, which of them answer, and calls to them. Such calls may be long, so they end not by
+ * a short timeout but when the peer's heartbeats stop. A wrong guess here only costs time.
  */
 public final class PeerClient {
-  static final long HEARTBEAT_MILLIS = 200;
-  private static final long SILENCE_MILLIS = 700;
-  private static final long CALL_MILLIS = 20_000;
-  private static final long HEARTBEAT_CALL_MILLIS = 2000;
+  static final long SILENCE_MILLIS = 700;
+  static final long CALL_MILLIS = 20_000;
 
-  /** A peer that has sent nothing for this long says nothing about this proxy's own links. */
-  static final long CONTACT_MILLIS = 3000;
+  /** A peer that has been silent for this long is not just busy. */
+  private static final long CONTACT_MILLIS = 3000;
 
   private final NodeContext context;
   private final Loop loop;
-  private final ClusterClock clock;
-  private final LoadShedder shedder;
-  private final LongSupplier heldMillis;
-  private final Runnable onTime;
+  private final SlowLinks links;
   private final Map<String, Peer> peers = new HashMap<>();
   private final Set<Call> calls = new LinkedHashSet<>();
+  private final long boot;
   private List<Node> nodes = List.of();
   private Shards shards = new Shards(nodes);
-  private final StallDetector stalls;
-  private final OwnSlowness ownSlowness = new OwnSlowness();
-  private final long boot;
-  private final Map<String, Long> boots = new HashMap<>();
   private long lastLossAt = Long.MIN_VALUE;
 
   /** A wait for a proxy, which is given up once a test of that proxy fails. */
   private record Call(Node to, Predicate<Node> alive, CompletableFuture<?> result) {}
 
-  /** {@code onTime} runs whenever the cluster's time may have moved. */
-  public PeerClient(
-      NodeContext context,
-      ClusterClock clock,
-      LoadShedder shedder,
-      LongSupplier heldMillis,
-      Runnable onTime) {
+  /** It learns who answers from a {@link Gossip}. */
+  public PeerClient(NodeContext context) {
     this.context = context;
-    this.clock = clock;
-    this.shedder = shedder;
-    this.heldMillis = heldMillis;
-    this.onTime = onTime;
     loop = context.loop();
-    stalls = new StallDetector(loop, 2 * HEARTBEAT_MILLIS);
+    links = new SlowLinks(this, context.settings().parameters().clock());
     boot = context.random().nextLong(1, Long.MAX_VALUE);
-    loop.repeat(HEARTBEAT_MILLIS, this::tick);
-    context.router().answer(ProxyProtocol.HEARTBEAT, heartbeat -> onHeartbeat(heartbeat, false));
-    context.router().answer(ProxyProtocol.PROBE, nothing -> nothing);
   }
 
   public void adopt(List<Node> proxies) {
@@ -89,7 +58,6 @@ public final class PeerClient {
     }
     nodes = proxies;
     shards = new Shards(proxies);
-    clock.voters(proxies.stream().filter(Node::voter).map(Node::name).toList());
   }
 
   public List<Node> all() {
@@ -104,7 +72,11 @@ public final class PeerClient {
     return shards;
   }
 
-  boolean isSelf(Node node) {
+  public SlowLinks links() {
+    return links;
+  }
+
+  private boolean isSelf(Node node) {
     return node.name().equals(context.self().name());
   }
 
@@ -140,66 +112,9 @@ public final class PeerClient {
         .reduce(0, Math::max);
   }
 
-  /** The time within which half of the others answer. */
-  private long roundTripMillis() {
-    return median(Peer::roundTripMillis);
-  }
-
-  /** The same, by each one's worst of the last second. A thin link is slow only on and off. */
-  public long peakRoundTripMillis() {
-    return median(peer -> Math.max(peer.heartbeats.peakMillis(), peer.probes.peakMillis()));
-  }
-
-  private long median(ToLongFunction<Peer> millis) {
-    long[] sorted = inContact().map(this::peer).mapToLong(millis).sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
-  }
-
-  /** The least {@link #roundTripMillis} of any other that could lead, or {@link Long#MAX_VALUE}. */
-  public long bestRoundTripMillis() {
-    return inContact()
-        .filter(node -> node.voter() && !node.draining())
-        .mapToLong(node -> peer(node).toldRoundTripMillis)
-        .reduce(Long.MAX_VALUE, Math::min);
-  }
-
-  /** How slowly a proxy answers this one, or most others answer it, whichever is worse. */
-  public long lagMillis(String name) {
-    return find(name)
-        .filter(node -> !isSelf(node))
-        .map(this::peer)
-        .map(peer -> Math.max(peer.roundTripMillis(), peer.toldRoundTripMillis))
-        .orElse(0L);
-  }
-
-  /** How long the last empty call to another proxy took. */
-  public long probeMillis(Node node) {
-    return peer(node).probes.millis();
-  }
-
-  /** The others that are up, but much slower than the rest. */
-  public Set<String> slow() {
-    return slow(peer -> peer.slowness.slow());
-  }
-
-  /** The others that are up, and have long been too slow to rely on. */
-  public Set<String> lastinglySlow() {
-    return slow(peer -> peer.slowness.lasting());
-  }
-
-  private Set<String> slow(Predicate<Peer> test) {
-    return names(others().stream().filter(node -> up(node) && test.test(peer(node))));
-  }
-
-  /** Whether most of the others find this proxy slow, and not just for a moment. */
-  public boolean passedOver() {
-    List<Peer> judges = inContact().map(this::peer).toList();
-    return Quorum.reached(judges.stream().filter(peer -> peer.toldSlow).count(), judges.size());
-  }
-
   /** Whether reports that are sent on from here can get their second copy in time. */
   public boolean passesReportsOn() {
-    return !apart().isEmpty() && !ownSlowness.slow();
+    return !apart().isEmpty() && !links.slowToPassOn();
   }
 
   /**
@@ -207,8 +122,7 @@ public final class PeerClient {
    * that could lead reaches more.
    */
   public boolean outreached() {
-    return shards.sites().span(down())
-        && reachingMore().anyMatch(node -> node.voter() && !node.draining());
+    return shards.sites().span(down()) && reachingMore().anyMatch(this::couldLead);
   }
 
   /** Whether some proxy reaches more than this one, so that those it misses may be sound. */
@@ -216,17 +130,17 @@ public final class PeerClient {
     return reachingMore().findAny().isPresent();
   }
 
-  private Stream<Node> reachingMore() {
+  private Stream<String> reachingMore() {
     int down = down().size();
-    return inContact().filter(node -> up(node) && peer(node).toldDown < down);
+    return recentWords().filter(told -> told.down() < down).map(Heartbeat::proxy).filter(this::up);
   }
 
-  private static Set<String> names(Stream<Node> nodes) {
-    return nodes.map(Node::name).collect(ImmutableSet.toImmutableSet());
+  List<String> down() {
+    return others().stream().filter(node -> !up(node)).map(Node::name).toList();
   }
 
-  private Set<String> down() {
-    return names(others().stream().filter(node -> !up(node)));
+  boolean couldLead(String name) {
+    return find(name).filter(node -> node.voter() && !node.draining()).isPresent();
   }
 
   /** The proxies that are up in other sites, and so may hold a second copy. */
@@ -236,14 +150,24 @@ public final class PeerClient {
         .toList();
   }
 
-  private Stream<Node> inContact() {
+  /** The last heartbeats of the others, but for those that are too old to go by. */
+  Stream<Heartbeat> recentWords() {
     return others().stream()
-        .filter(node -> loop.runningMillis() - peer(node).toldAt < CONTACT_MILLIS);
+        .map(this::peer)
+        .filter(peer -> loop.runningMillis() - peer.toldAt < CONTACT_MILLIS)
+        .flatMap(peer -> Stream.ofNullable(peer.told));
+  }
+
+  /** Whether a peer's heartbeats come, even if this proxy's own are stuck on a thin link. */
+  boolean isTalking(Peer peer) {
+    return loop.runningMillis() - peer.toldAt < timeout(SILENCE_MILLIS);
   }
 
   /** Whether some proxy, when it was last heard, could not read manifests of version 4. */
   public boolean anyOlder() {
-    return others().stream().anyMatch(node -> peer(node).older);
+    return others().stream()
+        .map(node -> peer(node).told)
+        .anyMatch(told -> told != null && !told.fine());
   }
 
   /** Names this run of this proxy. */
@@ -259,7 +183,7 @@ public final class PeerClient {
   /** The others that are down, or have yet to be heard from. */
   public List<String> unreachable() {
     return others().stream()
-        .filter(node -> !up(node) || !boots.containsKey(node.name()))
+        .filter(node -> !up(node) || peer(node).told == null)
         .map(Node::name)
         .toList();
   }
@@ -322,36 +246,19 @@ public final class PeerClient {
     return result.whenComplete((response, failure) -> calls.remove(call));
   }
 
-  /** Tells every peer this proxy's time at once. */
-  public void announce() {
-    others().stream().filter(this::up).forEach(this::heartbeat);
-    onTime.run();
-  }
-
-  private void tick() {
-    for (Node node : others()) {
-      Peer peer = peer(node);
-      peer.heartbeats.tick();
-      peer.probes.tick();
-      if (peer.heartbeats.idle()) {
-        heartbeat(node);
-      }
-      if (peer.probes.idle()) {
-        peer.probes.time(
-            context.network().call(node, ProxyProtocol.PROBE, Empty.VALUE, CALL_MILLIS));
-      }
-    }
+  void failSilentCalls() {
     failCalls(call -> !call.alive.test(call.to));
-    judgeSlowness();
-    ownSlowness.tick(loop.elapsedMillis(), passedOver(), stalls.check());
   }
 
-  private void judgeSlowness() {
-    long usual = roundTripMillis();
-    for (Node node : others()) {
-      if (up(node)) {
-        peer(node).slowness.tick(lagMillis(node.name()), usual, timeout(Slowness.LAG_MILLIS));
-      }
+  void told(Heartbeat heartbeat) {
+    Peer peer = peer(heartbeat.proxy());
+    Heartbeat before = peer.told;
+    peer.told = heartbeat;
+    peer.toldAt = loop.runningMillis();
+    if (before == null || before.boot() != heartbeat.boot()) {
+      lastLossAt = loop.elapsedMillis();
+      // A machine that lost its power may be back before it seemed silent, and resets nothing.
+      failCalls(call -> before != null && call.to.name().equals(heartbeat.proxy()));
     }
   }
 
@@ -363,76 +270,20 @@ public final class PeerClient {
     }
   }
 
-  private void heartbeat(Node node) {
-    Peer peer = peer(node);
-    long sentAt = loop.elapsedMillis();
-    CompletableFuture<Heartbeat> call =
-        context
-            .network()
-            .call(node, ProxyProtocol.HEARTBEAT, own(), timeout(HEARTBEAT_CALL_MILLIS));
-    loop.when(
-        call,
-        heartbeat -> {
-          peer.failed = false;
-          peer.heldMillis = heartbeat.heldMillis();
-          peer.heardAt = loop.runningMillis();
-          onHeartbeat(heartbeat, loop.elapsedMillis() - sentAt < SILENCE_MILLIS);
-        },
-        failure -> peer.failed = true);
-    if (peer.heartbeats.idle()) {
-      peer.heartbeats.time(call);
-    }
-  }
-
-  private Heartbeat onHeartbeat(Heartbeat heartbeat, boolean fresh) {
-    Long before = boots.put(heartbeat.proxy(), heartbeat.boot());
-    if (!Objects.equals(before, heartbeat.boot())) {
-      lastLossAt = loop.elapsedMillis();
-      // A machine that lost its power may be back before it seemed silent, and resets nothing.
-      failCalls(call -> before != null && call.to.name().equals(heartbeat.proxy()));
-    }
-    find(heartbeat.proxy())
-        .map(this::peer)
-        .ifPresent(
-            peer -> {
-              peer.toldAt = loop.runningMillis();
-              peer.toldDown = heartbeat.down();
-              peer.older = !heartbeat.fine();
-              peer.toldRoundTripMillis = heartbeat.roundTripMillis();
-              Set<String> slow = Objects.requireNonNullElse(heartbeat.slow(), Set.of());
-              peer.toldSlow = slow.contains(context.self().name());
-            });
-    clock.heard(heartbeat, fresh);
-    shedder.heard(heartbeat.proxy(), heartbeat.admitted(), heartbeat.pace());
-    onTime.run();
-    return own();
-  }
-
   private long timeout(long liveMillis) {
     return context.settings().parameters().clock().timeoutMillis(liveMillis);
-  }
-
-  private Heartbeat own() {
-    return new Heartbeat(
-        context.self().name(),
-        boot,
-        clock.ownMillis(),
-        loop.wallMillis(),
-        heldMillis.getAsLong(),
-        roundTripMillis(),
-        slow(peer -> peer.slowness.remembered()),
-        down().size(),
-        shedder.shares(),
-        shedder.pace(),
-        true);
   }
 
   private Optional<Node> find(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
-  private Peer peer(Node node) {
-    return peers.computeIfAbsent(node.name(), unused -> new Peer(loop));
+  Peer peer(Node node) {
+    return peer(node.name());
+  }
+
+  Peer peer(String name) {
+    return peers.computeIfAbsent(name, unused -> new Peer(loop));
   }
 
   private static CallException silent(Node node) {

@@ -1,39 +1,22 @@
 package throng.proxy.peers;
 
-import com.google.common.collect.EvictingQueue;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import throng.net.loop.Loop;
 
 /** Times short calls on one connection to a peer, one call at a time, by the running clock. */
 final class RoundTrips {
-  private static final int RECENT_TICKS = 5;
-
   private final Loop loop;
-  private final Queue<Long> recent = EvictingQueue.create(RECENT_TICKS);
   private boolean underWay;
   private long sentAt;
-  private long millis;
+  private long lastMillis;
 
   RoundTrips(Loop loop) {
     this.loop = loop;
   }
 
-  /** The last round trip, or how long the next had taken at the last tick, if that is more. */
+  /** The last round trip, or how long the next has taken so far, if that is more. */
   long millis() {
-    return millis;
-  }
-
-  /** The most that {@link #millis} has been in the last few ticks. */
-  long peakMillis() {
-    return recent.stream().reduce(millis, Math::max);
-  }
-
-  void tick() {
-    if (underWay) {
-      millis = Math.max(millis, waited());
-    }
-    recent.add(millis);
+    return underWay ? Math.max(lastMillis, waited()) : lastMillis;
   }
 
   boolean idle() {
@@ -48,7 +31,7 @@ final class RoundTrips {
         call,
         answer -> {
           underWay = false;
-          millis = waited();
+          lastMillis = waited();
         },
         failure -> underWay = false);
   }

@@ -5,13 +5,13 @@ import org.slf4j.LoggerFactory;
 import throng.net.loop.Loop;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerState;
-import throng.proxy.peers.PeerClient;
+import throng.proxy.peers.SlowLinks;
 import throng.proxy.publishing.LedgerReconciler;
 
 /**
  * Says whether this proxy may decide. Voters with old disks may have elected it, so a new leader
  * asks storage again. If storage does not answer, it stands aside for a proxy that may reach it. So
- * does one whose links are slow.
+ * does one that would be slow to commit.
  */
 public final class LeaderCheck {
   private static final long WAIT_MILLIS = 1500;
@@ -22,18 +22,17 @@ public final class LeaderCheck {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderCheck.class);
 
   private final Loop loop;
-  private final PeerClient peers;
-  private final SlowLeaderDetector slowness;
+  private final SlowLinks links;
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private boolean leading;
   private long electedAt;
+  private boolean stoodAside;
 
   public LeaderCheck(
-      Loop loop, PeerClient peers, LedgerClient ledgerClient, LedgerReconciler reconciler) {
+      Loop loop, SlowLinks links, LedgerClient ledgerClient, LedgerReconciler reconciler) {
     this.loop = loop;
-    this.peers = peers;
-    slowness = new SlowLeaderDetector(loop.elapsedMillis());
+    this.links = links;
     this.ledgerClient = ledgerClient;
     this.reconciler = reconciler;
   }
@@ -42,6 +41,7 @@ public final class LeaderCheck {
     if (leading != ledgerClient.ledger().leading()) {
       leading = !leading;
       electedAt = loop.elapsedMillis();
+      stoodAside = false;
       reconciler.onElection();
     }
     if (leading && !reconciler.heardMajoritySinceElection()) {
@@ -55,11 +55,12 @@ public final class LeaderCheck {
 
   /** To be called several times a second. */
   public void tick() {
-    long own = peers.peakRoundTripMillis();
-    long best = peers.bestRoundTripMillis();
-    if (slowness.shouldHandOver(
-        loop.elapsedMillis(), leading, own, best, peers.passedOver(), false)) {
-      LOG.info("stands aside: its round trips take {} ms, and another voter's {} ms", own, best);
+    if (leading && !stoodAside && links.slowToLead()) {
+      LOG.info(
+          "stands aside: its round trips take {} ms, and another voter's {} ms",
+          links.lagMillis(),
+          links.bestLagMillis());
+      stoodAside = true;
       ledgerClient.ledger().standAside();
     }
   }

@@ -36,9 +36,8 @@ public final class ProxyProtocol {
    *     throng.proxy.clock.ClusterClock#NO_TIME}
    * @param machineMillis what its machine's clock says
    * @param heldMillis the time since it got the first parcel of its oldest epoch, or 0
-   * @param roundTripMillis within which half of the others answer it
-   * @param slow the proxies that it has found slow for more than a moment; an older release does
-   *     not say
+   * @param roundTripMillis its recent round trip to the proxy that this is for
+   * @param lagMillis its recent round trip to half of the others
    * @param down how many of the others it can't reach
    * @param admitted the share of phones that each epoch takes, where that is not all
    * @param pace how many reports of an epoch it can tally in time
@@ -51,7 +50,7 @@ public final class ProxyProtocol {
       long machineMillis,
       long heldMillis,
       long roundTripMillis,
-      @Nullable Set<String> slow,
+      long lagMillis,
       int down,
       Map<Long, Integer> admitted,
       long pace,
@@ -62,6 +61,11 @@ public final class ProxyProtocol {
 
   /** Does nothing, behind whatever waits on the same connection. */
   public static final RpcMethod<Empty, Empty> PROBE = cbor(111, "probe", Empty.class, Empty.class);
+
+  public record Padding(byte[] bytes) {}
+
+  /** Does nothing, with enough bytes to measure a link by. */
+  public static final RpcMethod<Padding, Empty> PAD = cbor(112, "pad", Padding.class, Empty.class);
 
   /** A second copy of some parcels. */
   public static final RpcMethod<Batch, Receipt> HOLD =

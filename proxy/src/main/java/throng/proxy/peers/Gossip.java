@@ -1,0 +1,116 @@
+package throng.proxy.peers;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import throng.model.Node;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
+import throng.proxy.clock.ClusterClock;
+import throng.proxy.shedding.LoadShedder;
+import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Heartbeat;
+
+/** Trades heartbeats with every other proxy, and hands what they say to whom it concerns. */
+public final class Gossip {
+  private static final long HEARTBEAT_MILLIS = 200;
+  private static final long HEARTBEAT_CALL_MILLIS = 2000;
+
+  private final NodeContext context;
+  private final Loop loop;
+  private final PeerClient peers;
+  private final ClusterClock clock;
+  private final LoadShedder shedder;
+  private final LongSupplier heldMillis;
+  private final Runnable onTime;
+
+  /** {@code onTime} runs whenever the cluster's time may have moved. */
+  public Gossip(
+      NodeContext context,
+      PeerClient peers,
+      ClusterClock clock,
+      LoadShedder shedder,
+      LongSupplier heldMillis,
+      Runnable onTime) {
+    this.context = context;
+    this.peers = peers;
+    this.clock = clock;
+    this.shedder = shedder;
+    this.heldMillis = heldMillis;
+    this.onTime = onTime;
+    loop = context.loop();
+    loop.repeat(HEARTBEAT_MILLIS, this::tick);
+    context
+        .router()
+        .answer(
+            ProxyProtocol.HEARTBEAT,
+            heartbeat -> {
+              take(heartbeat, false);
+              return own(heartbeat.proxy());
+            });
+    context.router().answer(ProxyProtocol.PROBE, nothing -> nothing);
+  }
+
+  /** Tells every peer this proxy's time at once. */
+  public void announce() {
+    peers.others().stream().filter(peers::up).forEach(this::heartbeat);
+    onTime.run();
+  }
+
+  private void tick() {
+    peers.links().tick();
+    for (Node node : peers.others()) {
+      Peer peer = peers.peer(node);
+      if (peer.heartbeats.idle()) {
+        heartbeat(node);
+      }
+      if (peer.probes.idle()) {
+        peer.probes.time(
+            context.network().call(node, ProxyProtocol.PROBE, Empty.VALUE, PeerClient.CALL_MILLIS));
+      }
+    }
+    peers.failSilentCalls();
+  }
+
+  private void heartbeat(Node node) {
+    Peer peer = peers.peer(node);
+    long sentAt = loop.elapsedMillis();
+    long timeout = context.settings().parameters().clock().timeoutMillis(HEARTBEAT_CALL_MILLIS);
+    CompletableFuture<Heartbeat> call =
+        context.network().call(node, ProxyProtocol.HEARTBEAT, own(node.name()), timeout);
+    loop.when(
+        call,
+        heartbeat -> {
+          peer.failed = false;
+          peer.heldMillis = heartbeat.heldMillis();
+          peer.heardAt = loop.runningMillis();
+          take(heartbeat, loop.elapsedMillis() - sentAt < PeerClient.SILENCE_MILLIS);
+        },
+        failure -> peer.failed = true);
+    if (peer.heartbeats.idle()) {
+      peer.heartbeats.time(call);
+    }
+  }
+
+  private void take(Heartbeat heartbeat, boolean fresh) {
+    peers.told(heartbeat);
+    clock.heard(heartbeat, fresh);
+    shedder.heard(heartbeat.proxy(), heartbeat.admitted(), heartbeat.pace());
+    onTime.run();
+  }
+
+  private Heartbeat own(String addressee) {
+    return new Heartbeat(
+        context.self().name(),
+        peers.boot(),
+        clock.ownMillis(),
+        loop.wallMillis(),
+        heldMillis.getAsLong(),
+        peers.links().meanMillis(addressee),
+        peers.links().lagMillis(),
+        peers.down().size(),
+        shedder.shares(),
+        shedder.pace(),
+        true);
+  }
+}

@@ -1,0 +1,124 @@
+package throng.proxy.peers;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import throng.model.ClockSource;
+import throng.model.Node;
+import throng.proxy.wire.ProxyProtocol.Heartbeat;
+
+/**
+ * What the round trips between proxies show. No sealer goes by them, since it races the work
+ * itself. They serve for what can't be raced: the ledger's commits, a JSON client's choice of
+ * proxy, and the operator's warning.
+ *
+ * <p>A proxy's <em>lag</em> is its round trip to half of the others, which is what a commit costs
+ * while it leads.
+ */
+public final class SlowLinks {
+  /** A lag is the mean of so many heartbeats' ticks, since a thin link is slow only on and off. */
+  private static final int LAG_TICKS = 15;
+
+  /** The operator is told of a link that was slow in three quarters of so many. */
+  static final int LASTING_TICKS = 25;
+
+  /** One pause of a process must not pass for a lasting lag. */
+  private static final long LONGEST_SAMPLE_MILLIS = 1000;
+
+  /** Deciding and publishing take a dozen round trips, and have about 2 s. */
+  private static final long SLOW_TO_LEAD_MILLIS = 150;
+
+  /** After the leader's loss, an election and those round trips would be too slow. */
+  private static final long SLOW_TO_STAND_IN_MILLIS = 200;
+
+  /** A JSON request makes several in a row before its epoch closes. */
+  private static final long SLOW_TO_PASS_ON_MILLIS = 300;
+
+  /** When all are slow the cause is load or distance, and no other proxy would do better. */
+  private static final int TIMES_SLOWER = 3;
+
+  private final PeerClient peers;
+  private final ClockSource clock;
+  private int laggingTicks;
+
+  SlowLinks(PeerClient peers, ClockSource clock) {
+    this.peers = peers;
+    this.clock = clock;
+  }
+
+  /** Whether this proxy would be slow to commit, and another voter much quicker. */
+  public boolean slowToLead() {
+    return isSlow(lagMillis(), SLOW_TO_LEAD_MILLIS);
+  }
+
+  /**
+   * Whether reports that are sent on from here would be late, unlike those from another. A lag that
+   * only the others measure comes of this process's stalls, and is over with them unless it lasts.
+   */
+  boolean slowToPassOn() {
+    return laggingTicks > LASTING_TICKS
+        || isSlow(median(told -> meanMillis(told.proxy())), SLOW_TO_PASS_ON_MILLIS);
+  }
+
+  /** The others that are up, but have long been too slow to take another's place. */
+  public Set<String> lastinglySlow() {
+    long limit =
+        Math.max(clock.timeoutMillis(SLOW_TO_STAND_IN_MILLIS), TIMES_SLOWER * lagMillis() + 1);
+    return peers.others().stream()
+        .filter(peers::up)
+        .filter(
+            node ->
+                4 * peers.peer(node).roundTrips.stream().filter(each -> each >= limit).count()
+                    > 3 * LASTING_TICKS)
+        .map(Node::name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Each link counts by its slower end's measure, since a proxy can't time its own stalls. */
+  public long lagMillis() {
+    return median(told -> Math.max(meanMillis(told.proxy()), told.roundTripMillis()));
+  }
+
+  private long median(ToLongFunction<Heartbeat> millis) {
+    long[] sorted = peers.recentWords().mapToLong(millis).sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  /** The least lag of any other that could lead, or {@link Long#MAX_VALUE}. */
+  public long bestLagMillis() {
+    return peers
+        .recentWords()
+        .filter(told -> peers.couldLead(told.proxy()))
+        .mapToLong(Heartbeat::lagMillis)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** How long the last empty call to another proxy took. */
+  public long probeMillis(Node node) {
+    return peers.peer(node).probes.millis();
+  }
+
+  long meanMillis(String proxy) {
+    List<Long> all = List.copyOf(peers.peer(proxy).roundTrips);
+    return all.stream().skip(Math.max(0, all.size() - LAG_TICKS)).reduce(0L, Long::sum) / LAG_TICKS;
+  }
+
+  /** To be called as often as heartbeats are sent. A peer that is silent is down, and not slow. */
+  void tick() {
+    for (Node node : peers.others()) {
+      Peer peer = peers.peer(node);
+      if (peers.isTalking(peer)) {
+        long millis = Math.max(peer.heartbeats.millis(), peer.probes.millis());
+        peer.roundTrips.add(Math.min(millis, clock.timeoutMillis(LONGEST_SAMPLE_MILLIS)));
+      }
+    }
+    laggingTicks = isSlow(lagMillis(), SLOW_TO_STAND_IN_MILLIS) ? laggingTicks + 1 : 0;
+  }
+
+  private boolean isSlow(long lagMillis, long limitMillis) {
+    return lagMillis >= clock.timeoutMillis(limitMillis)
+        && lagMillis / TIMES_SLOWER > bestLagMillis();
+  }
+}
