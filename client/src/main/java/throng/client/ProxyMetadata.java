@@ -101,6 +101,7 @@ final class ProxyMetadata {
 
     boolean believed;
     int owed;
+    int batches;
     long quietSince;
     boolean failed;
     boolean tried;
@@ -236,14 +237,18 @@ final class ProxyMetadata {
     if (link.owed++ == 0) {
       link.quietSince = loop.runningMillis();
     }
+    int batch = method.equals(FeedProtocol.SUBMIT) ? 1 : 0;
+    link.batches += batch;
     return network
         .call(proxy, method, request, CALL_MILLIS)
         .whenComplete(
             (response, failure) -> {
               long now = loop.runningMillis();
-              if (method.equals(FeedProtocol.SUBMIT) && now - link.quietSince >= timeoutMillis) {
+              // The silence may end with the answer to a call that was queued behind the batch.
+              if (link.batches > 0 && now - link.quietSince >= timeoutMillis) {
                 link.late(now);
               }
+              link.batches -= batch;
               link.owed--;
               link.quietSince = now;
               link.failed |= failure != null;
