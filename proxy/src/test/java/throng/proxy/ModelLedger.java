@@ -30,6 +30,7 @@ public final class ModelLedger {
   private final Set<String> voters = new HashSet<>();
   private Member leader;
   private long electAt;
+  private long noElectionUntil;
   private long commitGapMillis;
   private long nextCommitAt;
 
@@ -87,6 +88,15 @@ public final class ModelLedger {
     commitGapMillis = gapMillis;
   }
 
+  /** Elects nobody for so long, as when every core is busy. */
+  public void holdElections(long millis) {
+    noElectionUntil = world.nowMillis() + millis;
+  }
+
+  public int size() {
+    return log.size();
+  }
+
   public void elect(String member) {
     leader = members.get(member);
   }
@@ -108,7 +118,9 @@ public final class ModelLedger {
       leader = null;
       electAt = world.nowMillis() + world.random().nextInt(500, 1400);
     }
-    if (leader == null && world.nowMillis() >= electAt && 2 * healthy.size() > members.size()) {
+    if (leader == null
+        && world.nowMillis() >= Math.max(electAt, noElectionUntil)
+        && 2 * healthy.size() > members.size()) {
       leader = healthy.get(world.random().nextInt(healthy.size()));
     }
     for (Member member : members.values()) {
