@@ -1,10 +1,11 @@
 package throng.proxy.peers;
 
-import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import throng.model.ClockSource;
 import throng.model.Node;
 import throng.proxy.wire.ProxyProtocol.Heartbeat;
@@ -23,6 +24,12 @@ public final class SlowLinks {
 
   /** The operator is told of a link that was slow in three quarters of so many. */
   static final int LASTING_TICKS = 25;
+
+  /** A link is slow, and not its ends busy, if no call was quick in so many. */
+  private static final int STEADY_TICKS = 5;
+
+  /** A lag that lasts for more than so many is not the burst of one epoch. */
+  private static final int BUSY_TICKS = 50;
 
   /** One pause of a process must not pass for a lasting lag. */
   private static final long LONGEST_SAMPLE_MILLIS = 1000;
@@ -48,9 +55,15 @@ public final class SlowLinks {
     this.clock = clock;
   }
 
-  /** Whether this proxy would be slow to commit, and another voter much quicker. */
+  /**
+   * Whether this proxy would be slow to commit, and another voter much quicker. A slow link delays
+   * every call. A busy process answers some at once, and is best left to finish the epoch in hand,
+   * since a change of leader then takes seconds.
+   */
   public boolean slowToLead() {
-    return isSlow(lagMillis(), SLOW_TO_LEAD_MILLIS);
+    return laggingTicks > BUSY_TICKS
+        || (isSlow(lagMillis(), SLOW_TO_LEAD_MILLIS)
+            && isSlow(median(told -> leastMillis(told.proxy())), SLOW_TO_LEAD_MILLIS));
   }
 
   /**
@@ -101,8 +114,16 @@ public final class SlowLinks {
   }
 
   long meanMillis(String proxy) {
-    List<Long> all = List.copyOf(peers.peer(proxy).roundTrips);
-    return all.stream().skip(Math.max(0, all.size() - LAG_TICKS)).reduce(0L, Long::sum) / LAG_TICKS;
+    return last(proxy, LAG_TICKS).sum() / LAG_TICKS;
+  }
+
+  private long leastMillis(String proxy) {
+    return last(proxy, STEADY_TICKS).min().orElse(0);
+  }
+
+  private LongStream last(String proxy, int ticks) {
+    Queue<Long> all = peers.peer(proxy).roundTrips;
+    return all.stream().mapToLong(Long::longValue).skip(Math.max(0, all.size() - ticks));
   }
 
   /** To be called as often as heartbeats are sent. A peer that is silent is down, and not slow. */

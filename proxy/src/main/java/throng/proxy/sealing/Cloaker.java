@@ -1,11 +1,14 @@
 package throng.proxy.sealing;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
@@ -33,11 +36,21 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 
 /** Cloaks some partitions of an epoch for its sealer, from the tallies that the holders keep. */
 public final class Cloaker {
+  private static final int REMEMBERED = 16;
+
   private final Loop loop;
   private final Parameters parameters;
   private final PeerClient peers;
   private final GeographyCache geographies;
   private final HoldbackSecret secret;
+
+  /** The last pieces of work, which any further attempt or sealer joins. */
+  private final Cache<Work, CompletableFuture<Cloaked>> recent =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(REMEMBERED).build();
+
+  /** {@code tables} sums the names of the tallies, so it is the same whoever made them. */
+  private record Work(
+      Rules rules, long tables, List<Integer> partitions, boolean thinTiles, boolean takeBack) {}
 
   public Cloaker(
       NodeContext context, PeerClient peers, GeographyCache geographies, HoldbackSecret secret) {
@@ -50,6 +63,13 @@ public final class Cloaker {
 
   public CompletableFuture<Cloaked> cloak(CloakTask task) {
     Terms terms = task.terms();
+    long tables = task.tallies().values().stream().flatMap(List::stream).reduce(0L, Long::sum);
+    Work work =
+        new Work(terms.rules(), tables, task.partitions(), task.thinTiles(), task.takeBack());
+    CompletableFuture<Cloaked> begun = recent.getIfPresent(work);
+    if (begun != null) {
+      return begun;
+    }
     List<CompletableFuture<Tallies>> fetches =
         task.tallies().entrySet().stream()
             .map(
@@ -64,7 +84,14 @@ public final class Cloaker {
             fetched ->
                 geographies
                     .get(terms.rules(), terms.catalog())
-                    .thenCompose(known -> loop.offload(() -> cloak(task, known, fetched))));
+                    .thenCompose(known -> once(work, () -> cloak(task, known, fetched))));
+  }
+
+  /**
+   * Fetching is not shared, since another attempt may have the same tallies from a quicker proxy.
+   */
+  private CompletableFuture<Cloaked> once(Work work, Callable<Cloaked> cloak) {
+    return recent.asMap().computeIfAbsent(work, unused -> loop.offload(cloak));
   }
 
   private Cloaked cloak(CloakTask task, Geography geography, List<Tallies> fetched) {

@@ -68,14 +68,18 @@ final class ReleaseBuilder {
     noise = new TileNoise(holdback, geography.grid(), draft.rules().k(), draft.epoch());
   }
 
-  /** Uses only as many of the proxies, in order, as the epoch's size calls for. */
+  /** Gives each of the proxies a task, or more if the epoch's size calls for that. */
   CompletableFuture<Release> build(List<String> proxies) {
     List<Integer> partitions =
         Stream.concat(
                 Partitions.cells(geography.grid()).stream(),
                 geography.places().partitions(draft.epoch()).stream())
             .toList();
-    int tasks = (int) Math.min(partitions.size(), 1 + tallied.phones() / ProxyProtocol.TASK_PHONES);
+    int tasks =
+        (int)
+            Math.min(
+                partitions.size(),
+                Math.max(proxies.size(), 1 + tallied.phones() / ProxyProtocol.TASK_PHONES));
     List<CompletableFuture<Cloaked>> calls = new ArrayList<>();
     for (int task = 0; task < tasks; task++) {
       List<Integer> some =

@@ -62,7 +62,7 @@ final class TallyPlan {
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       candidates.add(rank(shard, lastChoices));
     }
-    earlier.forEach(task -> keep(task.proxy, Lists.transform(task.duties, Duty::shard)));
+    earlier.forEach(this::keep);
     keepBegun(true);
     keepBegun(false);
     dealTheRest();
@@ -164,17 +164,18 @@ final class TallyPlan {
         (proxy, held) -> {
           for (Begun begun : held.tallies()) {
             if (held.epoch() == draft.epoch() && begun.done() == done) {
-              keep(proxy, begun.shards());
+              keep(task(proxy, begun.shards()));
             }
           }
         });
   }
 
   /** A tally is of use only whole, and only if no other proxy is better placed for any of it. */
-  private void keep(String proxy, List<Integer> some) {
-    if (Collections.disjoint(dealt, some)
-        && some.stream().allMatch(each -> canTally(proxy, each))) {
-      deal(proxy, some);
+  private void keep(Task task) {
+    if (task.duties.stream()
+        .map(Duty::shard)
+        .allMatch(shard -> !dealt.contains(shard) && canTally(task.proxy, shard))) {
+      deal(task);
     }
   }
 
@@ -203,13 +204,17 @@ final class TallyPlan {
     }
     for (String proxy : fresh.keySet()) {
       Lists.partition(fresh.get(proxy), 1 + ProxyProtocol.TASK_PHONES / largest)
-          .forEach(some -> deal(proxy, some));
+          .forEach(some -> deal(task(proxy, some)));
     }
   }
 
-  private void deal(String proxy, List<Integer> some) {
-    dealt.addAll(some);
-    tasks.add(new Task(proxy, some.stream().map(shard -> duty(proxy, shard)).toList()));
+  private void deal(Task task) {
+    task.duties.forEach(duty -> dealt.add(duty.shard()));
+    tasks.add(task);
+  }
+
+  private Task task(String proxy, List<Integer> some) {
+    return new Task(proxy, some.stream().map(shard -> duty(proxy, shard)).toList());
   }
 
   private Duty duty(String proxy, int shard) {

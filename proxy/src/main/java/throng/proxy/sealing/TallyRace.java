@@ -2,9 +2,11 @@ package throng.proxy.sealing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import throng.model.Node;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.rpc.Empty;
@@ -42,6 +44,9 @@ final class TallyRace {
       LateProxies lateProxies) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TallyRace.class);
+
+  /** Fewer are cloaked at once even by cold code, and sharing them out would only add calls. */
+  private static final long SHARED_CLOAK_PHONES = 200_000;
 
   private final Means means;
   private final Loop loop;
@@ -205,13 +210,19 @@ final class TallyRace {
     watch(work);
   }
 
-  /** This proxy, then the talliers. */
+  /**
+   * Every proxy has its own share of a large epoch, whoever seals it. So the code is warm wherever
+   * it runs, and another sealer finds the work begun. Talliers take the shares of the others.
+   */
   private List<String> cloakers(TalliedEpoch tallied, Set<String> late) {
-    return cloaksAlone
-        ? List.of(means.self)
-        : Stream.concat(Stream.of(means.self), tallied.tallies().keySet().stream())
-            .filter(proxy -> !late.contains(proxy))
-            .distinct()
-            .toList();
+    List<String> talliers = List.copyOf(tallied.tallies().keySet());
+    if (cloaksAlone || tallied.phones() < SHARED_CLOAK_PHONES) {
+      return List.of(late.contains(means.self) ? talliers.get(0) : means.self);
+    }
+    Iterator<String> spare = Iterators.cycle(talliers);
+    return peers.all().stream()
+        .map(Node::name)
+        .map(proxy -> talliers.contains(proxy) ? proxy : spare.next())
+        .toList();
   }
 }
