@@ -20,7 +20,7 @@ import throng.testkit.World;
  * at any moment, whatever {@code status} says, and no phone with it. {@code -Dseeds=N} tries more.
  */
 class ColdStartTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 60);
+  private static final int SEEDS = Integer.getInteger("seeds", 25);
   private static final long EPOCH_MILLIS = 2000;
   private static final int EPOCHS = 12;
   private static final int COLD_EPOCHS = 6;

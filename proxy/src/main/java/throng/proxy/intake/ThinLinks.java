@@ -165,7 +165,10 @@ final class ThinLinks {
     link.largest = Sample.NONE;
     if (link.provenFor == 0 && link.restsFor == 0 && !link.padding) {
       int bytes =
-          (int) Math.min(MAX_PADDING_BYTES, Math.max(link.paddingBytes, neededRate * NOISE_MILLIS));
+          (int)
+              Math.min(
+                  MAX_PADDING_BYTES,
+                  Math.max(link.paddingBytes, (long) (neededRate * NOISE_MILLIS)));
       link.padding = true;
       link.restsFor = bytes == MAX_PADDING_BYTES ? PADDED_SAMPLES : 0;
       time(
