@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.model.Epochs;
 
 /** Real proxies that are offered twice what they take, as a feed and a partner see them. */
 class OverloadIT {
@@ -47,11 +49,17 @@ class OverloadIT {
   @Test
   void halfThePhonesAreShedAndTheEstimateIsOfThemAll() throws Exception {
     List<Verdict> verdicts = new ArrayList<>();
+    AtomicLong countedIn = new AtomicLong();
     Instant start;
     try (Feed feed =
         Feed.connect(
             home.resolve(DIR).resolve("feed"),
-            (tag, epoch, verdict, sent, answered) -> verdicts.add(verdict))) {
+            (tag, epoch, verdict, sent, answered) -> {
+              verdicts.add(verdict);
+              if (verdict == Verdict.COUNTED) {
+                countedIn.set(epoch);
+              }
+            })) {
       start = feed.parameters().epochs().start(feed.clockEpoch() + 1);
       for (int phone = 0; phone < 2 * PEAK; phone++) {
         feed.send(phone, new Report("p" + phone, start.toEpochMilli(), 45.1004, 10.2004, 0, 0));
@@ -76,7 +84,8 @@ class OverloadIT {
     assertThat(answer.at("/people/count").asLong()).isEqualTo(counted).isLessThan(PEAK * 11L / 10);
     assertThat(answer.get("complete").toString()).isEqualTo("false");
     assertThat(answer.get("coverage").isNull()).as("its source was never complete").isTrue();
-    assertThat(admitted(start)).isCloseTo(counted / (2.0 * PEAK), withinPercentage(8));
+    assertThat(admitted(new Epochs(5000).start(countedIn.get())))
+        .isCloseTo(counted / (2.0 * PEAK), withinPercentage(8));
     assertThat(answer.at("/people/estimate/value").asDouble())
         .isCloseTo(2 * PEAK, withinPercentage(8));
   }
