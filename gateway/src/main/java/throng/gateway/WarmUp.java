@@ -44,7 +44,9 @@ final class WarmUp {
   static final long AFTER_FIRST_DATA_MILLIS = 60_000;
 
   /** Nothing waits for that warm-up, so it rests between questions and leaves the cores free. */
-  private static final long UNHURRIED_MILLIS = 150_000;
+  private static final long UNHURRIED_MILLIS = 300_000;
+
+  private static final int REST_TIMES_WORK = 15;
 
   /** No secret has this hash. */
   private static final PartnerKey KEY = new PartnerKey("rehearsal", "", 1e9, 1e9, false);
@@ -156,12 +158,17 @@ final class WarmUp {
     } else if (partnersAsk || partners.inFlight() > 0) {
       loop.schedule(WAIT_MILLIS, () -> next(questions, enough));
     } else {
+      long askedAt = loop.elapsedMillis();
       loop.when(
           ask(questions.next()),
           // Unlike a plain task, a timer lets the loop read its sockets first.
-          response -> loop.schedule(startedEmpty ? WAIT_MILLIS : 0, () -> next(questions, enough)),
+          response -> loop.schedule(restAfter(askedAt), () -> next(questions, enough)),
           failure -> end());
     }
+  }
+
+  private long restAfter(long askedAt) {
+    return startedEmpty ? REST_TIMES_WORK * (loop.elapsedMillis() - askedAt + 1) : 0;
   }
 
   private CompletableFuture<Response> ask(byte[] body) {
