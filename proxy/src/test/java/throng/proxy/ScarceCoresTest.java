@@ -47,17 +47,28 @@ class ScarceCoresTest {
     assertWhole(FALL + 3, END);
   }
 
-  /** Its first tally takes two epochs, and the next few share the core with its second scans. */
   @Test
-  void aTenfoldLeapIsShedWhileItsFirstEpochIsStillInHand() {
+  void aTenfoldLeapIsShedFromItsFirstEpoch() {
     start("abc");
-    run(epoch -> epoch >= RISE && epoch < FALL ? 10 * BEST : 300);
+    run(epoch -> epoch > RISE && epoch < FALL ? 10 * BEST : 300);
 
     assertEveryEpochIsSealedFromItsTables();
     assertThat(IntStream.range(RISE + 1, FALL).mapToObj(this::counted))
-        .allMatch(phones -> phones >= BEST * 3 / 4 && phones <= BEST * 5 / 4);
-    assertThat(sentIn(RISE + 4, END)).allMatch(each -> each.answeredAt - each.sentAt <= 16_000);
-    assertInTime(RISE + 7, END);
+        .allMatch(phones -> phones >= BEST * 8 / 10 && phones <= 2 * BEST);
+    assertInTime(0, END);
+    assertWhole(FALL + 3, END);
+  }
+
+  /** Its first tally takes two epochs, and the next few share the core with its second scans. */
+  @Test
+  void oneThatComesBeforeAnyTallyIsShedWhileItsFirstEpochIsInHand() {
+    start("abc");
+    run(epoch -> epoch < FALL ? 10 * BEST : 300);
+
+    assertEveryEpochIsSealedFromItsTables();
+    assertThat(IntStream.range(1, FALL).mapToObj(this::counted))
+        .allMatch(phones -> phones >= BEST * 8 / 10 && phones <= 2 * BEST);
+    assertInTime(FALL - 2, END);
     assertWhole(FALL + 3, END);
   }
 

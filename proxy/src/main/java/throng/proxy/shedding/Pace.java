@@ -19,6 +19,9 @@ final class Pace {
   /** A fault or a cold start slows one or two tallies. */
   private static final int REMEMBERED = 3;
 
+  private static final double TRUST = 1.5;
+  private static final int TELLING_TIMES_FEW = 10;
+
   private final long fewReports;
   private final long inTimeMillis;
 
@@ -26,6 +29,9 @@ final class Pace {
   private final long overrunMillis;
 
   private final Queue<Tally> last = EvictingQueue.create(REMEMBERED);
+
+  /** The most that has been tallied in time since the last overrun. */
+  private long proved;
 
   /** An epoch's reports on this proxy, and for how long it was busy tallying them. */
   record Tally(long reports, long millis, boolean shed) {
@@ -42,17 +48,27 @@ final class Pace {
 
   /**
    * Takes a decided epoch's tally, and how long after the decision before it began. In a backlog it
-   * shares the cores with that epoch's second scans, so it tells nothing unless it overran.
+   * shares the cores with that epoch's second scans, so unless it overran it can only be good news.
    */
   void add(Tally tally, long restMillis) {
-    if (tally.millis > 0 && (restMillis >= overrunMillis || overran(tally))) {
+    if (tally.millis == 0) {
+      return;
+    }
+    if (restMillis >= overrunMillis
+        || overran(tally)
+        || reportsInTime(tally) > reports(Tally.NONE)) {
       last.add(tally);
+    }
+    if (overran(tally)) {
+      proved = 0;
+    } else if (tally.millis <= inTimeMillis) {
+      proved = Math.max(proved, tally.reports);
     }
   }
 
   /**
-   * There is no limit while some tally was easy, unless one has overrun since. The tally in hand
-   * counts as soon as it overruns, since it may not end until the load falls.
+   * The tally in hand counts as soon as it overruns, since it may not end until the load falls. An
+   * overrun also ends the trust in easy tallies, and all belief in those that promised as much.
    */
   long reports(Tally inHand) {
     List<Tally> tallies = new ArrayList<>(last);
@@ -60,17 +76,29 @@ final class Pace {
       tallies.add(inHand);
     }
     List<Tally> believed = new ArrayList<>();
-    boolean easy = false;
+    long trusted = 0;
     for (Tally tally : tallies) {
       if (overran(tally)) {
         believed.removeIf(earlier -> reportsInTime(earlier) >= tally.reports);
+        trusted = 0;
+      } else if (easy(tally)) {
+        trusted = Math.max(trusted, reportsOnTrust(tally));
       }
       believed.add(tally);
-      easy = easy(tally) || (easy && !overran(tally));
     }
-    return easy
+    return believed.stream()
+        .mapToLong(this::reportsInTime)
+        .reduce(Math.max(fewReports, trusted), Math::max);
+  }
+
+  /**
+   * An easy tally has more overhead and fewer threads than a full one, so it understates the pace.
+   * It still keeps out a leap that would take many epochs to work off. A small one says nothing.
+   */
+  private long reportsOnTrust(Tally easy) {
+    return easy.reports / TELLING_TIMES_FEW < fewReports
         ? UNLIMITED
-        : believed.stream().mapToLong(this::reportsInTime).reduce(fewReports, Math::max);
+        : (long) (TRUST * Math.max(proved, easy.reports * inTimeMillis / easy.millis));
   }
 
   /** More reports also take longer to come in, so past twice as many it rises with care. */
@@ -79,7 +107,6 @@ final class Pace {
     return (long) (tally.reports * Math.min(room, Math.sqrt(2 * room)));
   }
 
-  /** A quick tally is mostly overhead, and says nothing about the limit. */
   private boolean easy(Tally tally) {
     return !tally.shed && tally.millis < inTimeMillis / 2;
   }

@@ -2,6 +2,7 @@ package throng.proxy.shedding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.proxy.shedding.Pace.Tally;
 
@@ -11,14 +12,32 @@ class PaceTest {
   private final Pace pace = new Pace(1000, 10_000);
 
   @Test
-  void onlyThreeSlowTalliesInARowSetALimitAndOneEasyOneLiftsIt() {
+  void onlyThreeSlowTalliesInARowSetALimitAndOneEasyOneRaisesIt() {
     whole(40_000, 4500);
     whole(40_000, 4000);
     assertThat(pace.reports(Tally.NONE)).isEqualTo(Pace.UNLIMITED);
     whole(40_000, 4900);
     assertThat(pace.reports(Tally.NONE)).isEqualTo(20_000);
     whole(20_000, 500);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(120_000);
+  }
+
+  @Test
+  void smallTalliesSetNoLimitAndALullDoesNotLowerIt() {
+    whole(100_000, 1500);
+    IntStream.range(0, 3).forEach(epoch -> whole(10_000, 900));
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(150_000);
+    whole(9000, 900);
     assertThat(pace.reports(Tally.NONE)).isEqualTo(Pace.UNLIMITED);
+  }
+
+  @Test
+  void aTallyInABacklogCanOnlyRaiseIt() {
+    whole(40_000, 8000);
+    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true), 0));
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(10_000);
+    pace.add(new Tally(10_000, 1000, true), 0);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(20_000);
   }
 
   @Test
