@@ -49,8 +49,7 @@ public final class Cloaker {
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(REMEMBERED).build();
 
   /** {@code tables} sums the names of the tallies, so it is the same whoever made them. */
-  private record Work(
-      Rules rules, long tables, List<Integer> partitions, boolean thinTiles, boolean takeBack) {}
+  private record Work(Rules rules, long tables, List<Integer> partitions, boolean takeBack) {}
 
   public Cloaker(
       NodeContext context, PeerClient peers, GeographyCache geographies, HoldbackSecret secret) {
@@ -64,8 +63,7 @@ public final class Cloaker {
   public CompletableFuture<Cloaked> cloak(CloakTask task) {
     Terms terms = task.terms();
     long tables = task.tallies().values().stream().flatMap(List::stream).reduce(0L, Long::sum);
-    Work work =
-        new Work(terms.rules(), tables, task.partitions(), task.thinTiles(), task.takeBack());
+    Work work = new Work(terms.rules(), tables, task.partitions(), task.takeBack());
     CompletableFuture<Cloaked> begun = recent.getIfPresent(work);
     if (begun != null) {
       return begun;
