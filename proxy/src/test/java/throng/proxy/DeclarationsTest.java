@@ -149,13 +149,13 @@ class DeclarationsTest {
     Feed feed = cluster.feed("edge");
     world.await(feed.connected());
     feed.noteInvalid();
-    cluster.sendCrowd(feed, 10, START + 1000);
-    cluster.sendCrowd(feed, 10, START + 8000);
+    cluster.sendCrowd(feed, 100, START + 1000);
+    cluster.sendCrowd(feed, 100, START + 8000);
     cluster.finish(feed);
 
     Span times = new Span(START + 1000, START + 8000);
     assertThat(account("proxy-0"))
-        .isEqualTo(new Account(EPOCH, 0, 21, 1, 0, 0, times, 7000, times, 7000, List.of()));
+        .isEqualTo(new Account(EPOCH, 0, 201, 1, 0, 0, times, 7000, times, 7000, List.of()));
   }
 
   @Test

@@ -9,7 +9,6 @@ import throng.client.wire.Shedding;
 import throng.model.Completeness;
 import throng.model.Epochs;
 import throng.model.Rules;
-import throng.proxy.sources.Patches.Key;
 import throng.proxy.sources.Patches.Level;
 import throng.proxy.sources.SourceNoise.Kind;
 
@@ -29,14 +28,14 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
   public record Share(Level level, int id, long own, long others) {}
 
   /** {@code all} are the exact sums over every source. */
-  static Shares take(Subject subject, Patches patches, Map<Key, Double> all) {
+  static Shares take(Subject subject, Patches patches, Map<Patches.Key, Double> all) {
     EpochFacts facts = subject.facts();
-    Map<Key, Double> exact = patches.sum(subject.count().census());
-    Map<Key, Double> own = patches.hold(Kind.PHONES, subject.number(), exact).shown();
-    Map<Key, Double> beside = new HashMap<>();
+    Map<Patches.Key, Double> exact = patches.sum(subject.count().census());
+    Map<Patches.Key, Double> own = patches.hold(Kind.PHONES, subject.number(), exact).shown();
+    Map<Patches.Key, Double> beside = new HashMap<>();
     own.keySet()
         .forEach(key -> beside.put(key, all.getOrDefault(key, 0.0) - exact.getOrDefault(key, 0.0)));
-    Map<Key, Double> others = patches.hold(Kind.OTHERS, subject.number(), beside).shown();
+    Map<Patches.Key, Double> others = patches.hold(Kind.OTHERS, subject.number(), beside).shown();
     double scale = (double) Shedding.ALL / Math.max(1, facts.admitted());
     // A patch that is cut off here is still in its parent's count.
     List<Share> largest =
@@ -66,12 +65,12 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
   }
 
   /** One of each patch's numbers, on an epoch's grid. */
-  Map<Key, Double> on(Patches now, EpochFacts facts, ToLongFunction<Share> number) {
+  Map<Patches.Key, Double> on(Patches now, EpochFacts facts, ToLongFunction<Share> number) {
     boolean same = rules.bounds().equals(facts.rules().bounds());
     Patches then = same ? now : new Patches(facts.parameters().grid(rules), now.noise());
-    Map<Key, Double> counts = new HashMap<>();
+    Map<Patches.Key, Double> counts = new HashMap<>();
     for (Share share : patches) {
-      Key key = new Key(share.level, share.id);
+      Patches.Key key = new Patches.Key(share.level, share.id);
       (same ? Map.of(key, 1.0) : now.moved(key, then))
           .forEach(
               (each, part) -> counts.merge(each, part * number.applyAsLong(share), Double::sum));
