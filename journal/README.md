@@ -57,6 +57,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 ## Gateways
 
+- [What an answer says of an epoch that is not complete](incomplete-answers.md)
 - [How a gateway knows which epoch is the newest](following-storage.md)
 - [Recent epochs in the gateway, against fan-out](newest-epoch.md)
 - [Reading a country without holding it](country-reads.md)

@@ -50,7 +50,7 @@ class PatchCoverTest {
   }
 
   @Test
-  void aLossWithASharpEdgeIsRightNineteenTimesInTwentyAndNeverPassesForComplete() {
+  void aLossWithASharpEdgeIsRightOrUnknownAndNeverPassesForComplete() {
     int edge = GRID.extent().east() / 2;
     List<Phone> phones = phones(phone -> phone.x + phone.y / 3 < edge);
     Completeness epoch = listed(phones);
@@ -69,7 +69,7 @@ class PatchCoverTest {
 
     assertThat(complete).isGreaterThan(AREAS / 4);
     assertThat(complete + numbers).isGreaterThan(AREAS * 8 / 10);
-    assertThat(wrong).isLessThan(numbers / 20);
+    assertThat(wrong).isZero();
   }
 
   @Test
