@@ -3,7 +3,7 @@
 # The service area: west, south, east, north.
 bbox: [9.62, 44.73, 10.38, 45.27]
 
-# These are the defaults. Once the cluster exists, "throng set" can change bbox, k, carry and retention.
+# These are the defaults. Once the cluster exists, "throng set" can change bbox, k, carry, retention and time-zone.
 k: 20
 min-cell: 100
 max-cell: 1600
@@ -14,6 +14,7 @@ carry: 30s
 holdback: 1
 retention: 92d
 clock: wall
+time-zone: UTC
 
 # If phones are named by their numbers, the country of those. Default: none.
 # country: IT

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +48,7 @@ final class ClusterFile {
           "country",
           "retention",
           "clock",
+          "time-zone",
           "places",
           "min-stay",
           "proxies",
@@ -99,6 +101,7 @@ final class ClusterFile {
     Duration minStay = top.get("min-stay", Durations::parse, Duration.ZERO);
     Map<String, PlaceDefinition> places =
         top.get("places", name -> places(name, minStay, parameters), Map.of());
+    ZoneId timeZone = top.get("time-zone", Values::timeZone, ClusterSpec.UTC);
     readNodes("gateways", Role.GATEWAY);
     readNodes("proxies", Role.PROXY);
     readNodes("storage", Role.STORAGE);
@@ -111,7 +114,7 @@ final class ClusterFile {
         .distinct()
         .forEach(problem -> top.problem("storage", problem));
     problems.check(file.toString());
-    return new ClusterDefinition(parameters, all, listen, clients, places);
+    return new ClusterDefinition(parameters, all, listen, clients, places, timeZone);
   }
 
   private Parameters parameters() {

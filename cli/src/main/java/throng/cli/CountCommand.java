@@ -2,6 +2,7 @@ package throng.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -66,6 +67,12 @@ final class CountCommand implements Callable<Integer> {
       description = "With --json, add the forecast fields, as --step does.")
   private @Nullable Boolean forecast;
 
+  @Option(
+      names = "--event",
+      paramLabel = "START/END",
+      description = "The coming event, or an earlier one of its kind. Give it once for each.")
+  private List<String> events = List.of();
+
   @Mixin private OutputOption output;
 
   private static final class Where {
@@ -110,6 +117,17 @@ final class CountCommand implements Callable<Integer> {
       ObjectNode area = question.putObject("area").put("type", "Circle");
       area.putArray("center").add(circle.get(0)).add(circle.get(1));
       area.put("radius", circle.get(2));
+    }
+    for (String event : events) {
+      List<String> times = Splitter.on('/').trimResults().splitToList(event);
+      if (times.size() != 2) {
+        throw new IllegalArgumentException("--event: '" + event + "' is not START/END");
+      }
+      question
+          .withArrayProperty("events")
+          .addObject()
+          .put("start", times.get(0))
+          .put("end", times.get(1));
     }
     question.put("place", where.place).put("from", from).put("to", to).put("step", step);
     return question.put("forecast", forecast).removeNulls();

@@ -1,7 +1,10 @@
 package throng.cli;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -16,29 +19,58 @@ import throng.model.RuleChange;
     name = "set",
     description =
         "Change carry or retention, raise k, or widen bbox, from the next hour of the cluster's"
-            + " time. Stored epochs keep their own rules.",
+            + " time. Stored epochs keep their own rules. A time-zone is in force at once.",
     footer = "%nUntil that hour begins, setting a name again replaces its new value.")
 final class SetCommand extends ClusterCommand {
   @Parameters(
       paramLabel = "NAME=VALUE",
       arity = "1..*",
-      description = "Such as carry=45s, retention=30d, k=30 or bbox=9,44,11,46.")
+      description =
+          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46 or time-zone=Europe/Rome.")
   private List<String> assignments = List.of();
+
+  /** One NAME=VALUE. */
+  private record Assignment(String name, String value) {
+    static Assignment of(String text) {
+      int equals = text.indexOf('=');
+      if (equals < 0) {
+        throw new IllegalArgumentException("'" + text + "' is not NAME=VALUE, such as k=30");
+      }
+      return new Assignment(text.substring(0, equals).strip(), text.substring(equals + 1).strip());
+    }
+
+    boolean isTimeZone() {
+      return name.equals("time-zone");
+    }
+  }
 
   @Override
   public void run() throws IOException {
-    Function<RuleChange, RuleChange> edit =
-        assignments.stream().map(SetCommand::edit).reduce(Function.identity(), Function::andThen);
+    List<Assignment> all = assignments.stream().map(Assignment::of).toList();
+    Optional<Function<RuleChange, RuleChange>> edit =
+        all.stream()
+            .filter(each -> !each.isTimeZone())
+            .map(SetCommand::edit)
+            .reduce(Function::andThen);
+    Optional<ZoneId> zone =
+        Streams.findLast(all.stream().filter(Assignment::isTimeZone))
+            .map(last -> Values.timeZone(last.value));
     try (AdminClient admin = AdminClient.open(dir())) {
       ParameterAdmin parameters = new ParameterAdmin(admin);
-      RuleChange change = parameters.set(edit::apply);
-      System.out.printf(
-          "From %s: %s%n",
-          parameters.isFromTheStart(change)
-              ? "the first epoch"
-              : admin.parameters().epochs().start(change.from()),
-          text(change));
-      change.rules(admin.parameters()).cautions().forEach(OutputOption::note);
+      if (edit.isPresent()) {
+        RuleChange change = parameters.set(edit.get()::apply);
+        System.out.printf(
+            "From %s: %s%n",
+            parameters.isFromTheStart(change)
+                ? "the first epoch"
+                : admin.parameters().epochs().start(change.from()),
+            text(change));
+        change.rules(admin.parameters()).cautions().forEach(OutputOption::note);
+      }
+      if (zone.isPresent()) {
+        parameters.setTimeZone(zone.get());
+        System.out.println("From now: time-zone=" + zone.get());
+      }
     }
   }
 
@@ -52,13 +84,9 @@ final class SetCommand extends ClusterCommand {
             Durations.text(change.retentionMillis()));
   }
 
-  private static Function<RuleChange, RuleChange> edit(String assignment) {
-    int equals = assignment.indexOf('=');
-    if (equals < 0) {
-      throw new IllegalArgumentException("'" + assignment + "' is not NAME=VALUE, such as k=30");
-    }
-    String name = assignment.substring(0, equals).strip();
-    String value = assignment.substring(equals + 1).strip();
+  private static Function<RuleChange, RuleChange> edit(Assignment assignment) {
+    String name = assignment.name;
+    String value = assignment.value;
     return switch (name) {
       case "bbox" -> {
         Bounds bounds = Values.bounds(value);
@@ -82,7 +110,7 @@ final class SetCommand extends ClusterCommand {
       }
       default ->
           throw new IllegalArgumentException(
-              "'" + name + "' can't be set: only carry, retention, k and bbox can");
+              "'" + name + "' can't be set: only carry, retention, k, bbox and time-zone can");
     };
   }
 }

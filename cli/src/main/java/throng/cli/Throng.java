@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -94,6 +95,7 @@ public final class Throng {
         .registerConverter(Duration.class, converter(Durations::parse))
         .registerConverter(Instant.class, converter(Values::instant))
         .registerConverter(LocalTime.class, converter(Values::timeOfDay))
+        .registerConverter(ZoneId.class, converter(Values::timeZone))
         .registerConverter(Bounds.class, converter(Values::bounds))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,12 @@ final class UpCommand extends ClusterCommand {
   @Option(names = "--retention", paramLabel = "T", description = "Default: 92d.")
   private @Nullable Duration retention;
 
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "Gives forecasts their local days, such as Europe/Rome. Default: UTC.")
+  private @Nullable ZoneId timeZone;
+
   @Option(names = "--places", paramLabel = "FILE", description = "Named places, as GeoJSON.")
   private @Nullable Path places;
 
@@ -159,6 +166,7 @@ final class UpCommand extends ClusterCommand {
             requireNonNullElse(storage, spec.storage()),
             requireNonNullElse(gateways, spec.gateways()))
         .withBasePort(requireNonNullElse(basePort, spec.basePort()))
+        .withTimeZone(requireNonNullElse(timeZone, spec.timeZone()))
         .withPlaces(places(spec.parameters()));
   }
 
@@ -201,6 +209,7 @@ final class UpCommand extends ClusterCommand {
         retention,
         Lists.transform(values, at -> Duration.ofMillis(at.retentionMillis())),
         time);
+    check("--time-zone", timeZone, catalog.timeZone(), ZoneId::getId);
     check("--clock", clock, fixed.clock(), source -> Ascii.toLowerCase(source.name()));
     if (!PlaceDefinition.byName(catalog.places())
         .entrySet()

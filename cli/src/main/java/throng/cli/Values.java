@@ -1,5 +1,6 @@
 package throng.cli;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
@@ -7,6 +8,7 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -44,6 +46,18 @@ final class Values {
       throw new IllegalArgumentException("'" + text + "' is not " + form);
     }
     return numbers;
+  }
+
+  /** An IANA name, in any case. An offset or an abbreviation would not follow summer time. */
+  static ZoneId timeZone(String text) {
+    return ZoneId.getAvailableZoneIds().stream()
+        .filter(name -> Ascii.equalsIgnoreCase(name, text.strip()))
+        .findAny()
+        .map(ZoneId::of)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "'" + text + "' is not the name of a time zone, such as Europe/Rome or UTC"));
   }
 
   static Bounds bounds(String text) {

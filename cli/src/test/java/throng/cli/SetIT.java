@@ -31,13 +31,16 @@ class SetIT {
   @Test
   void aHigherKAndAWiderAreaStartOnTheHourAndLeaveHistoryAsItWas() throws Exception {
     throng = new Installed(home);
-    throng.ok("up", "--dir", DIR, "--clock", "feed", Crowd.NO_HOLDBACK);
+    throng.ok("up", "--dir", DIR, "--clock", "feed", Crowd.NO_HOLDBACK, "--time-zone=europe/rome");
     assertThat(feedBothCrowds(0).get("counted").asInt()).isEqualTo(Crowd.SIZE);
     JsonNode before = count(Crowd.CIRCLE, 0, 1);
 
     assertThat(throng.refused("set", "k=10", "--dir", DIR)).contains("only be raised");
     assertThat(throng.refused("set", "bbox=10,45,11,46", "--dir", DIR)).contains("widened");
     assertThat(throng.refused("set", "holdback=1", "--dir", DIR)).contains("can't be set");
+    assertThat(throng.refused("set", "time-zone=+01:00", "--dir", DIR)).contains("Europe/Rome");
+    assertThat(throng.refused("up", "--time-zone=UTC", "--dir", DIR)).contains("has Europe/Rome");
+    throng.ok("set", "time-zone=Asia/Kolkata", "--dir", DIR);
     throng.ok("set", "k=300", "carry=0s", "--dir", DIR);
     assertThat(throng.ok("set", "k=25", "bbox=9,44,12,46", "--dir", DIR).out())
         .contains(Crowd.epoch(HOUR) + ": bbox=9,44,12,46 k=25 carry=0s retention=92d");
@@ -64,7 +67,7 @@ class SetIT {
       MoreFiles.deleteRecursively(node.resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
     }
     throng.ok("restore", "backup", "--dir", DIR);
-    throng.ok("up", "--dir", DIR, "--k", "20");
+    throng.ok("up", "--dir", DIR, "--k", "20", "--time-zone=Asia/Kolkata");
     assertThat(count(Crowd.CIRCLE, 0, 1)).isEqualTo(before);
     assertThat(count(FAR, HOUR - 1, HOUR + 1)).isEqualTo(far);
   }

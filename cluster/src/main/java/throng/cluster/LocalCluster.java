@@ -46,9 +46,7 @@ public final class LocalCluster implements Closeable {
     List<Node> nodes = spec.nodes(firstPort);
     // Before anything is written, so that the user can simply try other ports.
     NodeStarter.checkPorts(nodes);
-    return new LocalCluster(
-        ClusterFolder.create(
-            dir, ClusterDefinition.local(spec.parameters(), nodes, spec.places())));
+    return new LocalCluster(ClusterFolder.create(dir, ClusterDefinition.local(spec, nodes)));
   }
 
   public static LocalCluster open(Path dir) throws IOException {

@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.DistinctVisitors;
+import throng.gateway.answer.ForecastInputs;
+import throng.gateway.forecast.ForecastReader;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
@@ -22,7 +24,6 @@ import throng.gateway.question.Where;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.EpochSnapshot;
-import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.StorageReaders;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrames;
@@ -41,8 +42,14 @@ public final class CountExecutor {
   private final ReferenceFrames frames;
   private final StorageReaders readers;
   private final NamedPlaces places;
+  private final ForecastReader forecasts;
+  private final List<Integer> daysAgo;
 
-  CountExecutor(StorageReaders readers, NamedPlaces places) {
+  /** Takes the earlier days that the forecasts of its questions learn from. */
+  CountExecutor(
+      StorageReaders readers, NamedPlaces places, ForecastReader forecasts, List<Integer> daysAgo) {
+    this.forecasts = forecasts;
+    this.daysAgo = daysAgo;
     this.frames = readers.follower().frames();
     this.readers = readers;
     this.places = places;
@@ -55,7 +62,9 @@ public final class CountExecutor {
   public <T> CompletableFuture<T> count(
       Caller caller, QuestionPlan plan, Function<Answer, T> finish) {
     return caller.spend(
-        Cost.ofCount(plan), Footprint.ofCount(plan), worker -> answer(plan, worker, finish));
+        Cost.ofCount(plan) + forecasts.cost(plan),
+        Footprint.ofCount(plan),
+        worker -> answer(plan, worker, finish));
   }
 
   /** Looks up a question's place and epochs, or refuses it. It reads no counts. */
@@ -72,7 +81,7 @@ public final class CountExecutor {
                     .thenApply(
                         parts ->
                             QuestionPlan.of(frames.epochs(), parts, window, question.stepMillis())
-                                .withForecast(question.forecast())));
+                                .withForecast(question, daysAgo)));
   }
 
   /** The highest k of a window's epochs. */
@@ -162,13 +171,12 @@ public final class CountExecutor {
   }
 
   /** What a forecast needs of the past, if there is a newest epoch to make one from. */
-  private CompletableFuture<Optional<ForecastInputs.Past>> history(
+  private CompletableFuture<Optional<ForecastInputs>> history(
       QuestionPlan plan, QuestionWorker worker, Optional<EpochSnapshot> newest) {
     return newest.isEmpty()
         ? completedFuture(Optional.empty())
         : StoredEpochReader.cover(plan.area(), worker)
-            .thenCompose(
-                done -> readers.forecastInputs().read(plan, newest.get().summary(), worker));
+            .thenCompose(done -> forecasts.read(plan, newest.get(), worker));
   }
 
   /** Version 1's different visitors, once the stored epochs have been read. */

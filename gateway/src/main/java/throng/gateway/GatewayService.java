@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.function.DoubleSupplier;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.camara.Camara;
+import throng.gateway.forecast.ForecastReader;
 import throng.gateway.map.MapPage;
 import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Partners;
 import throng.gateway.read.HistoryReader;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
+import throng.index.forecast.Precedents;
 import throng.model.ClockSource;
 import throng.model.Durations;
 import throng.model.Parameters;
@@ -48,12 +50,14 @@ public final class GatewayService implements Service {
     partners = new Partners(context.loop(), follower);
     audit = new AuditLog(context.loop(), context.data().resolve("audit"), AuditLog.MAX_FILE_BYTES);
     NamedPlaces places = new NamedPlaces(follower);
-    CountExecutor countExecutor = new CountExecutor(readers, places);
+    ForecastReader forecasts = new ForecastReader(context.loop(), readers);
+    CountExecutor countExecutor =
+        new CountExecutor(readers, places, forecasts, Precedents.ALL_DAYS);
 
     RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
     CountRoute counts = new CountRoute(follower, countExecutor);
     pipeline.on("POST", "/v1/count", counts);
-    pipeline.on("POST", "/v1/grid", new GridRoute(parameters, readers));
+    pipeline.on("POST", "/v1/grid", new GridRoute(parameters, readers, forecasts));
     pipeline.on(
         "GET",
         "/v1/info",
@@ -70,7 +74,9 @@ public final class GatewayService implements Service {
     pipeline.onPublic("/openapi.json", openApi);
     MapPage.serve(http);
     registerMetrics(readers);
-    warmUp = new WarmUp(context.loop(), readers, partners, counts);
+    // Each of its thousands of made-up areas would otherwise read twelve weeks.
+    CountExecutor withoutDays = new CountExecutor(readers, places, forecasts, List.of());
+    warmUp = new WarmUp(context.loop(), readers, partners, new CountRoute(follower, withoutDays));
     warmUp.start();
   }
 

@@ -1,18 +1,17 @@
 package throng.gateway;
 
-import com.google.common.collect.Lists;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.answer.GridAnswer;
+import throng.gateway.answer.GridPast;
 import throng.gateway.answer.GridSums;
+import throng.gateway.forecast.ForecastReader;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Cost;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
-import throng.gateway.read.SnapshotCache;
 import throng.gateway.read.StorageReaders;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Parameters;
@@ -22,12 +21,12 @@ import throng.net.http.Response;
 /** {@code POST /v1/grid}: a heat map of one epoch, stored or predicted. */
 final class GridRoute implements RequestPipeline.Handler {
   private final Parameters parameters;
-
   private final StorageReaders readers;
+  private final ForecastReader forecasts;
 
-  GridRoute(Parameters parameters, StorageReaders readers) {
+  GridRoute(Parameters parameters, StorageReaders readers, ForecastReader forecasts) {
     this.parameters = parameters;
-
+    this.forecasts = forecasts;
     this.readers = readers;
   }
 
@@ -49,12 +48,13 @@ final class GridRoute implements RequestPipeline.Handler {
         .of(window)
         .thenCompose(in -> caller.readOn(() -> in.firstServing(body::in)))
         .thenCompose(
-            question -> caller.spend(cost(question), worker -> answer(question, window, worker)));
+            question ->
+                caller.spend(cost(question, window), worker -> answer(question, window, worker)));
   }
 
-  private static double cost(GridQuestion question) {
+  private static double cost(GridQuestion question, Window window) {
     int partitions = DualSpaceIndex.reach(question.frame(), question.raster().served(), 0).size();
-    return Cost.ofGrid(partitions, question.cells(), question.regions());
+    return Cost.ofGrid(partitions, question.cells(), question.regions(), !window.closed());
   }
 
   private CompletableFuture<Response> answer(
@@ -75,22 +75,15 @@ final class GridRoute implements RequestPipeline.Handler {
         .compute(() -> new GridSums(question, source, window.first()))
         .thenCompose(
             sums ->
-                add(source, sums, worker)
+                sums.addAll(batch -> readers.snapshots().read(source, batch), worker)
                     .thenCompose(
                         done ->
+                            window.closed()
+                                ? CompletableFuture.completedFuture(GridPast.NONE)
+                                : forecasts.read(question, window, source, worker))
+                    .thenCompose(
+                        read ->
                             worker.compute(
-                                () -> AnswerJson.response(GridAnswer.of(window, sums)))));
-  }
-
-  /** Fetches the next few partitions only once the last have been added. */
-  private CompletableFuture<Void> add(EpochSnapshot source, GridSums sums, QuestionWorker worker) {
-    CompletableFuture<Void> added = CompletableFuture.completedFuture(null);
-    for (List<Integer> batch : Lists.partition(sums.partitions(), SnapshotCache.BATCH)) {
-      added =
-          added
-              .thenCompose(done -> readers.snapshots().read(source, batch))
-              .thenCompose(some -> worker.offLoop().run(() -> sums.add(some)));
-    }
-    return added;
+                                () -> AnswerJson.response(GridAnswer.of(window, sums, read)))));
   }
 }

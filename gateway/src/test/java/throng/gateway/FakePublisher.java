@@ -1,5 +1,6 @@
 package throng.gateway;
 
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import throng.model.BlockId;
 import throng.model.Box;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.CatalogStamp;
 import throng.model.CloakedObjects;
 import throng.model.Digest;
@@ -197,6 +199,10 @@ public final class FakePublisher {
   /** Publishes the next catalog. */
   public void change(List<Place> places, List<PartnerKey> keys) {
     change(catalog.nodes(), places, keys);
+  }
+
+  void setTimeZone(ZoneId zone) {
+    publish(catalog.withVersion(catalog.version() + 1).with(CatalogPart.TIME_ZONE, zone.getId()));
   }
 
   void add(Node node) {

@@ -16,6 +16,7 @@ import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Motions;
+import throng.net.http.Request;
 
 /** One still crowd in the middle of the service area. {@code START} is the newest epoch. */
 class ForecastAnswerTest {
@@ -113,25 +114,19 @@ class ForecastAnswerTest {
     assertExactOnly(cluster.count(BY_STEPS).json());
   }
 
-  @Test
-  void silentStorageCostsOnlyTheForecast() {
-    grow(0);
-    assertThat(cluster.count(NEXT.formatted("")).status()).isEqualTo(200);
-    cluster.servers.forEach(server -> server.pause());
-
-    JsonNode answer = cluster.count(BY_STEPS).json();
-    assertExactOnly(answer);
-    assertThat(answer.at("/mean/estimate").isNull()).isTrue();
-  }
-
   /** No new epoch comes, as after a recording, so the question's plan stays the same. */
   @Test
-  void aForecastThatStorageWasTooSlowForComesOnceItAnswers() {
+  void aForecastThatStorageWasTooSlowForIsNotRemembered() {
     grow(0);
-    cluster.count(NEXT.formatted(""));
+    cluster.count(BY_STEPS.replace("500", "400"));
     cluster.servers.forEach(server -> server.pause());
-    for (int asked = 0; asked < 2; asked++) {
-      assertExactOnly(cluster.count(BY_STEPS).json());
+    Request request = GatewayCluster.request(GatewayCluster.KEY, "POST", "/v1/count", BY_STEPS);
+    for (var asked : List.of(cluster.send(0, request), cluster.send(0, request))) {
+      JsonNode hurried = cluster.world.await(asked).json();
+
+      assertExactOnly(hurried);
+      assertThat(hurried.at("/forecast/earlier_days").isNull()).isTrue();
+      assertThat(hurried.at("/mean/estimate/value").asInt()).isBetween(9500, 10_500);
     }
     cluster.servers.forEach(server -> server.resume());
     cluster.world.runFor(2000);

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -145,6 +146,11 @@ public record Catalog(
   private boolean isAlone(int change) {
     return changes.stream().filter(other -> other.from() == changes.get(change).from()).count()
         == 1;
+  }
+
+  /** Where the service area's days begin and end. */
+  public ZoneId timeZone() {
+    return ZoneId.of(get(CatalogPart.TIME_ZONE));
   }
 
   /** This with the places and the changes of another. */

@@ -23,7 +23,11 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<Map<String, Long>> SUPERSEDED =
       new CatalogPart<>("superseded", new TypeReference<>() {}, Map.of());
 
-  private static final List<CatalogPart<?>> ALL = List.of(CLUSTER_VERSION, SUPERSEDED);
+  /** An IANA name. It gives forecasts their local days, and changes no closed answer. */
+  public static final CatalogPart<String> TIME_ZONE =
+      new CatalogPart<>("timeZone", new TypeReference<>() {}, "UTC");
+
+  private static final List<CatalogPart<?>> ALL = List.of(CLUSTER_VERSION, SUPERSEDED, TIME_ZONE);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {

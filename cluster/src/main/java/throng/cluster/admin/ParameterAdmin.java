@@ -1,10 +1,12 @@
 package throng.cluster.admin;
 
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.Placement;
@@ -47,6 +49,23 @@ public final class ParameterAdmin {
               draft.changes().add(edit.apply(last).startingAt(from));
               return draft;
             });
+    awaitSpread(catalog);
+    return newest(catalog);
+  }
+
+  /** It changes no stored epoch's meaning, so it is in force at once. */
+  public void setTimeZone(ZoneId zone) throws IOException {
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              draft.set(CatalogPart.TIME_ZONE, zone.getId());
+              return draft;
+            });
+    awaitSpread(catalog);
+  }
+
+  private void awaitSpread(Catalog catalog) throws IOException {
     // Gateways hear of it from storage, which may be full until a shorter retention makes room.
     admin.awaitSpread(
         catalog,
@@ -54,7 +73,6 @@ public final class ParameterAdmin {
         member ->
             member.node().role() == Role.GATEWAY
                 && admin.ask(catalog.nodes(Role.STORAGE)).stream().noneMatch(Member::ready));
-    return newest(catalog);
   }
 
   private RuleChange newest(Catalog catalog) {

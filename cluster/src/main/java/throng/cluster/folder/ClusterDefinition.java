@@ -1,5 +1,6 @@
 package throng.cluster.folder;
 
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import throng.model.Node;
@@ -18,7 +19,8 @@ public record ClusterDefinition(
     List<Node> nodes,
     Map<String, String> listen,
     Map<String, Role> clients,
-    Map<String, PlaceDefinition> places) {
+    Map<String, PlaceDefinition> places,
+    ZoneId timeZone) {
   /** The clients that every cluster has, which commands use when given the cluster's folder. */
   public static final Map<String, Role> FIRST_CLIENTS =
       Map.of(FolderResolver.OPERATOR, Role.OPERATOR, FolderResolver.FEED, Role.FEED);
@@ -36,8 +38,8 @@ public record ClusterDefinition(
     return clients.keySet().stream().filter(name -> clients.get(name) == Role.OPERATOR).toList();
   }
 
-  public static ClusterDefinition local(
-      Parameters parameters, List<Node> nodes, Map<String, PlaceDefinition> places) {
-    return new ClusterDefinition(parameters, nodes, Map.of(), FIRST_CLIENTS, places);
+  public static ClusterDefinition local(ClusterSpec spec, List<Node> nodes) {
+    return new ClusterDefinition(
+        spec.parameters(), nodes, Map.of(), FIRST_CLIENTS, spec.places(), spec.timeZone());
   }
 }

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import throng.cluster.admin.KeyAdmin;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
@@ -109,7 +110,8 @@ public final class ClusterFolder {
     List<PartnerKey> keys = new ArrayList<>();
     secrets.forEach((name, secret) -> keys.add(KeyAdmin.own(name, secret)));
     Catalog catalog =
-        new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of());
+        new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of())
+            .with(CatalogPart.TIME_ZONE, definition.timeZone().getId());
     CatalogValidator.check(definition.parameters(), catalog);
     CatalogValidator.checkNew(definition.parameters(), places);
     return catalog;

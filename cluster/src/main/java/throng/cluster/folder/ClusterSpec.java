@@ -1,10 +1,12 @@
 package throng.cluster.folder;
 
 import com.google.common.collect.ImmutableMap;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import throng.model.Bounds;
+import throng.model.CatalogPart;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -23,9 +25,12 @@ public record ClusterSpec(
     int gateways,
     int basePort,
     Map<String, PlaceDefinition> places,
-    int sites) {
+    int sites,
+    ZoneId timeZone) {
   /** The service area of the simulated city. */
   public static final Bounds HALVERN = new Bounds(9.62, 44.73, 10.38, 45.27);
+
+  public static final ZoneId UTC = ZoneId.of(CatalogPart.TIME_ZONE.absent());
 
   public static final int ANY_PORT = 0;
   public static final int MAX_NODES = 500;
@@ -50,23 +55,39 @@ public record ClusterSpec(
   /** The smallest cluster, on free ports. */
   public static ClusterSpec of(Parameters parameters) {
     return new ClusterSpec(
-        parameters, TopologyRules.MIN_PROXIES, TopologyRules.MIN_STORAGE, 1, ANY_PORT, Map.of(), 0);
+        parameters,
+        TopologyRules.MIN_PROXIES,
+        TopologyRules.MIN_STORAGE,
+        1,
+        ANY_PORT,
+        Map.of(),
+        0,
+        UTC);
   }
 
   public ClusterSpec withNodes(int proxies, int storage, int gateways) {
-    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
+    return new ClusterSpec(
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
   }
 
   public ClusterSpec withBasePort(int basePort) {
-    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
+    return new ClusterSpec(
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
   }
 
   public ClusterSpec withPlaces(Map<String, PlaceDefinition> places) {
-    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
+    return new ClusterSpec(
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
   }
 
   public ClusterSpec withSites(int sites) {
-    return new ClusterSpec(parameters, proxies, storage, gateways, basePort, places, sites);
+    return new ClusterSpec(
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
+  }
+
+  public ClusterSpec withTimeZone(ZoneId timeZone) {
+    return new ClusterSpec(
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
   }
 
   /** The rack of the proxy or storage server with a number. */

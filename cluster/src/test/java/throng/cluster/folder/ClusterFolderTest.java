@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -25,7 +24,7 @@ class ClusterFolderTest {
     Path dir = home.resolve("new/cluster");
     Parameters parameters = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
     ClusterDefinition definition =
-        ClusterDefinition.local(parameters, ClusterSpec.of(parameters).nodes(7400), Map.of());
+        ClusterDefinition.local(ClusterSpec.of(parameters), ClusterSpec.of(parameters).nodes(7400));
 
     List<Path> synced = syncedBy(() -> ClusterFolder.create(dir, definition));
 

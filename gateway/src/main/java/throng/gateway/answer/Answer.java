@@ -38,7 +38,9 @@ public record Answer(
 
   /** Whether asking again may give more, though no epoch is added: storage may have been slow. */
   public boolean lacksForecast() {
-    return !closed && Estimate.UNKNOWN.equals(peak.estimate());
+    return !closed
+        && (Estimate.UNKNOWN.equals(peak.estimate())
+            || (forecast != null && forecast.earlierDays == null));
   }
 
   Answer with(Outlook outlook, @Nullable List<Point> points) {
@@ -146,14 +148,15 @@ public record Answer(
    * The forecast of people present, over the predicted epochs.
    *
    * @param from the first of those epochs
-   * @param earlierDays how many were compared with today
+   * @param earlierDays how many days or events were compared with today; null if storage did not
+   *     give the past
    */
   public record Outlook(
       Instant from,
       @Nullable BigDecimal peak,
       @JsonProperty("peak_time") @Nullable Instant peakTime,
       @Nullable BigDecimal mean,
-      @JsonProperty("earlier_days") int earlierDays) {
+      @JsonProperty("earlier_days") @Nullable Integer earlierDays) {
     /** Says so in every answer, for a reader who has not seen the manual. */
     @JsonProperty
     public boolean estimate() {

@@ -12,7 +12,6 @@ import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
-import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.PlaceHours;
 import throng.gateway.read.RulesRun;
 import throng.gateway.read.SpanCounts;
@@ -109,7 +108,7 @@ public final class AnswerBuilder {
    * @param past for the forecast, if it was to be had
    */
   public AnswerBuilder add(
-      EpochSnapshot newest, Prediction prediction, Optional<ForecastInputs.Past> past) {
+      EpochSnapshot newest, Prediction prediction, Optional<ForecastInputs> past) {
     QuestionPlan ahead = plan.predictedIn(newest.frame()).orElseThrow();
     Area area = ahead.area();
     EpochTotals totals = newest.summary().totals();
@@ -158,7 +157,7 @@ public final class AnswerBuilder {
             whole.withheldAtMost(),
             whole.dataShare(window.length()),
             clipped);
-    return plan.forecast() ? new ForecastFields(plan).addTo(answer, forecast) : answer;
+    return new ForecastFields(plan).addTo(answer, forecast);
   }
 
   private Total addCells(

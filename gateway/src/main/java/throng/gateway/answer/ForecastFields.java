@@ -12,14 +12,23 @@ import throng.gateway.question.QuestionPlan;
  * An answer's {@code forecast} fields, which restate the estimate of its predicted epochs alone.
  */
 record ForecastFields(QuestionPlan plan) {
-  /** Their numbers are null unless the forecast has a trend to go on. */
+  /**
+   * Their numbers are null unless the forecast has a past to go on. They come unasked if storage
+   * did not give that, since they alone say so.
+   */
   Answer addTo(Answer answer, Optional<Projection> forecast) {
+    Integer earlierDays = forecast.isEmpty() ? Integer.valueOf(0) : forecast.get().earlierDays();
+    if (!plan.forecast() && earlierDays != null) {
+      return answer;
+    }
     return forecast
         .filter(
-            known -> known.hasTrend() && !known.present().stream().allMatch(EpochEstimate::isBlank))
+            known -> known.hasPast() && !known.present().stream().allMatch(EpochEstimate::isBlank))
         .map(known -> addTo(answer, known))
         .orElseGet(
-            () -> answer.with(new Answer.Outlook(time(0), null, null, null, 0), answer.series()));
+            () ->
+                answer.with(
+                    new Answer.Outlook(time(0), null, null, null, earlierDays), answer.series()));
   }
 
   private Answer addTo(Answer answer, Projection forecast) {

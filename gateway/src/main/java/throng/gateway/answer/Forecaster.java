@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
-import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.PlaceHours;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
@@ -19,14 +20,17 @@ import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.estimate.AreaEstimator;
 import throng.index.estimate.EntryEstimator;
-import throng.index.places.PlaceAnswers;
-import throng.index.places.PlaceForecast;
+import throng.index.forecast.Course;
+import throng.index.forecast.Experience;
+import throng.index.forecast.Forecast;
+import throng.index.forecast.LeavingCrowds;
+import throng.index.forecast.Today;
+import throng.index.forecast.Vectors;
+import throng.index.places.Arrivals;
+import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
-import throng.index.places.SettledHistory;
-import throng.index.prediction.Course;
-import throng.index.prediction.Forecast;
 import throng.index.prediction.Prediction;
-import throng.index.prediction.StraightLines;
+import throng.model.Epochs;
 import throng.protocol.EpochSummary;
 
 /**
@@ -35,7 +39,7 @@ import throng.protocol.EpochSummary;
  * @param predicted from the newest epoch's objects
  */
 record Forecaster(
-    QuestionPlan plan, EpochSummary newest, Prediction predicted, ForecastInputs.Past past) {
+    QuestionPlan plan, EpochSummary newest, Prediction predicted, ForecastInputs past) {
   /** Cells spread some of a place's crowd beyond its walls. */
   private static final double PACKED = 1.5;
 
@@ -43,91 +47,67 @@ record Forecaster(
   private static final int QUARTERS = 4;
 
   Projection forecast() {
-    return past.place() == null ? fromCells() : fromPlace(past.place());
+    ForecastInputs.OwnCounts own = past.recent().place();
+    return own == null ? fromCells() : fromPlace(own);
   }
 
   private Projection fromCells() {
     long epoch = newest.epoch();
     EpochEstimate now = CellEstimator.estimate(plan.area(), predicted.at(epoch), newest);
-    double reached = reached(plan.area(), newest);
-    long recently = epoch - Forecast.trendEpochs(plan.epochs());
-    Map<Long, Double> stored = new HashMap<>();
+    Map<Long, Double> recent = new HashMap<>();
     EntryEstimator entries = new EntryEstimator();
     List<Double> entered = new ArrayList<>();
-    for (SpanCounts span : Forecast.isWhole(reached) ? past.cells() : List.<SpanCounts>of()) {
+    for (SpanCounts span : isTaught() ? past.recent().cells() : List.<SpanCounts>of()) {
       Counts counts = span.counts().get();
       for (EpochSummary summary : span.present()) {
-        double then = reached(span.area(), summary);
-        if (Forecast.isWhole(then)) {
-          Approximation present = CellEstimator.estimate(span.area(), counts, summary).present();
-          // As if it had lost as many as the newest, or a loss would be taken for a trend.
-          stored.put(summary.epoch(), present.value() * reached / then);
-          if (summary.epoch() >= recently) {
-            entries.add(span.area(), counts, summary.epoch(), summary.totals(), present.value());
-            entered.add(entries.entries().value());
-          }
+        double people = Lessons.people(span.area(), counts, summary);
+        if (!Double.isNaN(people)) {
+          recent.put(summary.epoch(), people);
+          entries.add(span.area(), counts, summary.epoch(), summary.totals(), people);
+          entered.add(entries.entries().value());
         }
       }
     }
-    long yesterday = epoch - Forecast.dayEpochs(plan.epochs()) / 2;
-    double fewest =
-        stored.entrySet().stream()
-            .filter(earlier -> yesterday < earlier.getKey() && earlier.getKey() < recently)
-            .mapToDouble(Map.Entry::getValue)
-            .reduce(now.present().value(), Math::min);
-    Forecast forecast =
-        new Forecast(
-            now.present(),
-            earlier -> stored.getOrDefault(earlier, Double.NaN),
-            fewest,
-            entries.atThisRate(epoch - recently).value(),
-            straightLines(now),
-            plan.window().end());
-    List<EpochEstimate> later = later(now, forecast::estimate);
+    Today today = today(now, recent);
+    List<EpochEstimate> later = later(now, forecast(now, today, false)::estimate);
     double atFirst = atFirst(now, later);
     double most =
         later.stream().mapToDouble(each -> each.present().value()).reduce(atFirst, Math::max);
-    return new Projection(
-        later,
-        forecast.hasTrend(),
-        forecast.earlierDays(),
-        entries.carriedOn(ahead(), (epoch - recently) / 2, steady(entered), most - atFirst),
-        elsewhere(now, later),
-        false);
+    Approximation coming =
+        entries.carriedOn(ahead(), plan.epochs().perSlot() / 2, steady(entered), most - atFirst);
+    return projection(now, today, later, coming);
   }
 
   /** Of the entries by each epoch, those that are no step. */
   private double steady(List<Double> entered) {
     return entered.isEmpty()
         ? 0
-        : new Course(plan.epochs(), at -> entered.get((int) at)).trend(0, entered.size() - 1);
+        : new Course(at -> entered.get((int) at)).trend(0, entered.size() - 1);
   }
 
   private Projection fromPlace(ForecastInputs.OwnCounts own) {
     PlaceHours hours = own.hours();
-    Map<Long, Double> reached = new HashMap<>();
-    for (EpochSummary summary : own.summaries()) {
-      reached.put(
-          summary.epoch(),
-          plan.area()
-              .in(own.frames().of(summary.totals()))
-              .map(then -> reached(then, summary))
-              .orElse(Double.NaN));
-    }
-    PlaceAnswers stored = PlaceEstimator.answers(plan.area(), hours);
     PlaceSample sample = requireNonNull(hours.at(newest.epoch()));
-    EpochEstimate now = PlaceEstimator.estimate(stored, sample, newest);
-    long until = plan.window().end();
-    SettledHistory history =
-        new SettledHistory(
-            stored, epoch -> reached.getOrDefault(epoch, Double.NaN), newest.epoch(), until);
-    PlaceForecast forecast =
-        new PlaceForecast(history, sample, now.present(), straightLines(now), until);
+    EpochEstimate now =
+        PlaceEstimator.estimate(PlaceEstimator.answers(plan.area(), hours), sample, newest);
+    Map<Long, Double> recent = new HashMap<>();
+    NavigableMap<Long, PlaceSample> samples = new TreeMap<>();
+    for (EpochSummary summary : isTaught() ? own.summaries() : List.<EpochSummary>of()) {
+      Area outline = plan.area().in(own.frames().of(summary.totals())).orElse(null);
+      if (outline != null && Lessons.sample(outline, hours, summary).isPresent()) {
+        samples.put(summary.epoch(), requireNonNull(hours.at(summary.epoch())));
+        if (summary.epoch() >= newest.epoch() - plan.epochs().perSlot()) {
+          recent.put(summary.epoch(), Lessons.people(outline, hours, summary));
+        }
+      }
+    }
     boolean waits = hours.place().minStayMillis() > 0;
+    Today today = today(now, recent);
+    Forecast forecast = forecast(now, today, waits);
     double waiting = waits ? waiting(now.present()) : 0;
     // Whoever is in a region that meets the place may be inside, so a blank is not sure to last.
     boolean mayFill = waits && predicted.at(newest.epoch()).total(newest.epoch()).max() > 0;
-    double total = straightLines(now).total();
+    double total = phones(now);
     List<EpochEstimate> later =
         later(
             mayFill ? new EpochEstimate(now.present(), now.grounds().or(Basis.RELEASED)) : now,
@@ -136,13 +116,65 @@ record Forecaster(
               return present.holding(
                   Math.max(present.high(), Math.min(total, present.high() + waiting)));
             });
+    // With no rate to go by, anybody may come.
+    double anybody = ahead() == 0 || Double.isInfinite(total) ? 0 : total;
+    Approximation coming =
+        Arrivals.anEpoch(plan.epochs(), PlaceHistory.of(samples), sample)
+            .map(rate -> rate.times((double) ahead()))
+            .orElse(Approximation.between(0, 0, anybody));
+    return projection(now, today, later, coming);
+  }
+
+  /** Earlier epochs are as if they had lost as many as the newest, or a loss would be a trend. */
+  private Today today(EpochEstimate now, Map<Long, Double> recent) {
+    Epochs epochs = plan.epochs();
+    double reached = Lessons.reached(plan.area(), newest);
+    return new Today(
+        epochs,
+        newest.epoch(),
+        now.present(),
+        epoch ->
+            reached
+                * recent.getOrDefault(
+                    epoch,
+                    epoch % epochs.perSlot() == 0
+                        ? past.bySlot().applyAsDouble(epochs.slot(epoch))
+                        : Double.NaN));
+  }
+
+  private Forecast forecast(EpochEstimate now, Today today, boolean mayPass) {
+    double admitted = now.grounds().admitted();
+    return new Forecast(
+        today,
+        experience(),
+        new Vectors(
+            plan.epochs(),
+            newest.epoch(),
+            now.present().value(),
+            epoch -> predicted.at(epoch).count(epoch) / admitted,
+            mayPass),
+        LeavingCrowds.around(plan.area().frame().grid(), plan.area().shape(), past.crowds()),
+        phones(now));
+  }
+
+  private Projection projection(
+      EpochEstimate now, Today today, List<EpochEstimate> later, Approximation coming) {
     return new Projection(
         later,
-        forecast.hasTrend(),
-        forecast.earlierDays(),
-        forecast.arrivals(ahead()),
+        today.hasTrend() || experience().precedents() > 0,
+        past.whole() ? experience().precedents() : null,
+        coming,
         elsewhere(now, later),
-        true);
+        past.recent().place() != null);
+  }
+
+  /** A newest epoch that is short can't be compared with others. */
+  private boolean isTaught() {
+    return !Double.isNaN(Lessons.reached(plan.area(), newest));
+  }
+
+  private Experience experience() {
+    return isTaught() ? past.experience() : Experience.NONE;
   }
 
   /**
@@ -164,14 +196,8 @@ record Forecaster(
     return Math.max(0, most - present.high());
   }
 
-  private StraightLines straightLines(EpochEstimate now) {
-    double admitted = now.grounds().admitted();
-    return new StraightLines(
-        plan.epochs(),
-        newest.epoch(),
-        now.present().value(),
-        past.phones() / admitted,
-        epoch -> predicted.at(epoch).count(epoch) / admitted);
+  private double phones(EpochEstimate now) {
+    return past.phones() / now.grounds().admitted();
   }
 
   private List<EpochEstimate> later(EpochEstimate now, LongFunction<Approximation> forecast) {
@@ -187,17 +213,12 @@ record Forecaster(
   }
 
   private double elsewhere(EpochEstimate now, List<EpochEstimate> later) {
-    return Math.max(0, straightLines(now).total() - atFirst(now, later));
+    return Math.max(0, phones(now) - atFirst(now, later));
   }
 
   /** The epochs in which people may come. */
   private long ahead() {
     Window window = plan.window();
     return window.end() - 1 - Math.max(window.first(), window.newest());
-  }
-
-  /** The coverage, but for shedding, which estimates make up for. */
-  private static double reached(Area area, EpochSummary summary) {
-    return area.coverage(summary.totals()) / AreaEstimator.admitted(summary.totals());
   }
 }

@@ -10,11 +10,9 @@ import java.util.function.BiFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.locationtech.jts.geom.Envelope;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
-import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
@@ -36,6 +34,7 @@ public record GridAnswer(
     List<BigDecimal> longitudes,
     List<BigDecimal> latitudes,
     @Nullable Cells cells,
+    @JsonInclude(Include.NON_NULL) @Nullable Outlook forecast,
     @JsonInclude(Include.NON_NULL) @Nullable List<RegionList.Region> regions) {
 
   /** Each number of a count, by row and then column. */
@@ -46,20 +45,28 @@ public record GridAnswer(
       @JsonProperty("withheld_at_most") List<List<Long>> withheldAtMost,
       @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate) {}
 
+  /**
+   * What a predicted epoch's estimates rest on.
+   *
+   * @param earlierDays how many days or events had data; null if storage did not give the past
+   */
+  public record Outlook(@JsonProperty("earlier_days") @Nullable Integer earlierDays) {}
+
   /** The answer for an epoch that is a gap. */
   public static GridAnswer ofGap(GridQuestion question, Window window) {
-    return of(question, window, null, null, question.regions() ? List.of() : null);
+    return of(question, window, null, null, null, question.regions() ? List.of() : null);
   }
 
   /** Takes sums that have all their partitions. */
-  public static GridAnswer of(Window window, GridSums sums) {
+  public static GridAnswer of(Window window, GridSums sums, GridPast past) {
     sums.addRest();
-    double coverage = coverage(sums.question().raster(), sums.source());
+    double coverage = coverage(sums.question(), sums.source());
     return of(
         sums.question(),
         window,
         Double.isNaN(coverage) ? null : coverage,
-        cells(sums, coverage),
+        cells(sums, coverage, past),
+        window.closed() ? null : new Outlook(past.whole() ? past.precedents().all().size() : null),
         sums.regions());
   }
 
@@ -68,6 +75,7 @@ public record GridAnswer(
       Window window,
       @Nullable Double coverage,
       @Nullable Cells cells,
+      @Nullable Outlook forecast,
       @Nullable List<RegionList.Region> regions) {
     ReferenceFrame frame = question.frame();
     Raster raster = question.raster();
@@ -82,28 +90,22 @@ public record GridAnswer(
         edges(raster.columns(), raster::longitude),
         edges(raster.rows(), raster::latitude),
         cells,
+        forecast,
         regions);
   }
 
   /** That of the whole view. */
-  private static double coverage(Raster raster, EpochSnapshot snapshot) {
-    if (snapshot.summary().districts() == 0) {
-      return snapshot.summary().coverage();
-    }
-    Envelope view =
-        new Envelope(
-            raster.longitude(0),
-            raster.longitude(raster.columns()),
-            raster.latitude(0),
-            raster.latitude(raster.rows()));
-    return Area.ofView(snapshot.frame(), view).coverage(snapshot.summary().totals());
+  private static double coverage(GridQuestion question, EpochSnapshot snapshot) {
+    return snapshot.summary().districts() == 0
+        ? snapshot.summary().coverage()
+        : question.view().coverage(snapshot.summary().totals());
   }
 
   private static List<BigDecimal> edges(int cells, IntToDoubleFunction edge) {
     return IntStream.rangeClosed(0, cells).mapToDouble(edge).mapToObj(Decimals::degrees).toList();
   }
 
-  private static Cells cells(GridSums sums, double coverage) {
+  private static Cells cells(GridSums sums, double coverage, GridPast past) {
     HeatMap map = sums.at(sums.epoch());
     Raster raster = map.raster();
 
@@ -112,7 +114,7 @@ public record GridAnswer(
         rows(raster, map::min),
         rows(raster, map::max),
         rows(raster, map::withheldAtMost),
-        GridEstimate.of(sums, coverage));
+        GridEstimate.of(sums, coverage, past));
   }
 
   private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {

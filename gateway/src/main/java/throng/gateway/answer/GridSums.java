@@ -2,15 +2,22 @@ package throng.gateway.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.GridQuestion;
+import throng.gateway.question.QuestionWorker;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SnapshotCache;
+import throng.index.forecast.Vectors;
+import throng.index.geometry.Figure;
 import throng.index.prediction.DualSpaceIndex;
-import throng.index.prediction.Forecast;
 import throng.index.prediction.HeatMap;
+import throng.model.EpochTotals;
 
 /**
  * Adds up a heat map from a few partitions at a time, so that a country's needs no more memory than
@@ -34,8 +41,8 @@ public final class GridSums {
     long first = source.summary().epoch();
     maps.put(epoch, new HeatMap(question.raster()));
     if (epoch > first && source.frame().rules().version() > 1) {
-      long near = Forecast.trendEpochs(source.frame().epochs());
-      for (long needed : List.of(first, first + near, first + Forecast.FAR * near)) {
+      long near = source.frame().epochs().perSlot();
+      for (long needed : List.of(first, first + near, first + Vectors.FAR * near)) {
         maps.computeIfAbsent(needed, absent -> new HeatMap(question.raster()));
       }
     }
@@ -45,14 +52,27 @@ public final class GridSums {
             : null;
   }
 
-  /** The partitions to add. */
-  public List<Integer> partitions() {
+  /**
+   * Adds every partition that it needs. It reads the next few only once the last have been added.
+   */
+  public CompletableFuture<Void> addAll(
+      Function<List<Integer>, CompletableFuture<EpochSnapshot>> read, QuestionWorker worker) {
+    CompletableFuture<Void> added = CompletableFuture.completedFuture(null);
+    for (List<Integer> batch : Lists.partition(partitions(), SnapshotCache.BATCH)) {
+      added =
+          added
+              .thenCompose(done -> read.apply(batch))
+              .thenCompose(some -> worker.offLoop().run(() -> add(some)));
+    }
+    return added;
+  }
+
+  private List<Integer> partitions() {
     return DualSpaceIndex.reach(
         source.frame(), question.raster().served(), maps.lastKey() - source.summary().epoch());
   }
 
-  /** Adds some partitions of the source. */
-  public void add(EpochSnapshot some) {
+  private void add(EpochSnapshot some) {
     maps.forEach(some.index()::heat);
     if (regions != null) {
       some.blocks().forEach(regions::add);
@@ -62,6 +82,23 @@ public final class GridSums {
   /** Call it once, when all partitions are in. */
   void addRest() {
     maps.values().forEach(map -> map.addRest(source.frame(), source.summary().totals()));
+  }
+
+  /** Epochs of version 1 have none. */
+  boolean hasEstimates() {
+    return source.summary().totals() instanceof EpochTotals.V2;
+  }
+
+  /** A cell's estimate in the source itself. */
+  EpochEstimate present(int column, int row) {
+    HeatMap now = at(source.summary().epoch());
+    return CellEstimator.estimate(
+        source.frame(),
+        (EpochTotals.V2) source.summary().totals(),
+        now.evidence(column, row),
+        Figure.of(source.frame().grid(), now.cell(column, row)),
+        now.min(column, row),
+        now.max(column, row));
   }
 
   GridQuestion question() {

@@ -1,6 +1,7 @@
 package throng.gateway.answer;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 
 /**
@@ -8,7 +9,8 @@ import throng.index.counts.Approximation;
  * named place's own counts.
  *
  * @param present in each of those epochs
- * @param hasTrend whether there was a recent past to go on
+ * @param hasPast whether there was a trend or an earlier day to go on
+ * @param earlierDays how many days or events had data; null if storage did not give the past
  * @param coming those who will come after the newest epoch, or after the window's first if that is
  *     later, if they come as they lately have
  * @param elsewhere the phones of the service area that are not there then, and so could come
@@ -16,8 +18,8 @@ import throng.index.counts.Approximation;
  */
 public record Projection(
     List<EpochEstimate> present,
-    boolean hasTrend,
-    int earlierDays,
+    boolean hasPast,
+    @Nullable Integer earlierDays,
     Approximation coming,
     double elsewhere,
     boolean ofPlace) {

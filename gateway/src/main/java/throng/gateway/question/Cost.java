@@ -1,7 +1,5 @@
 package throng.gateway.question;
 
-import throng.index.prediction.Forecast;
-
 /**
  * What work is charged to a key, in units of one small count. But for a shape's crossings it is
  * known before the work starts, and follows what the indexes do: an area's outline times the epochs
@@ -29,6 +27,11 @@ public final class Cost {
   /** Fetching and indexing one partition of an epoch. */
   private static final double PARTITION = 1.25;
 
+  private static final double SEGMENTS_PER_UNIT = 5;
+
+  /** A predicted heat map reads the newest epoch, four more of today, and two of each of 3 days. */
+  private static final int EPOCHS_OF_A_FORECAST = 11;
+
   /** A heat map pays for a whole city at least. */
   private static final int MIN_PARTITIONS = 16;
 
@@ -47,9 +50,6 @@ public final class Cost {
   public static double ofCount(QuestionPlan plan) {
     Window window = plan.window();
     long ahead = (window.end() - window.split()) * READS_PER_PREDICTED_EPOCH;
-    if (plan.forecast()) {
-      ahead += Forecast.DAYS_BACK.size() * (window.end() - window.newest());
-    }
     double cellReads = (double) plan.area().outlineCells() * ahead;
     for (QuestionPlan.Part part : plan.parts()) {
       long stored = Math.min(part.end(), window.split()) - part.first();
@@ -64,8 +64,13 @@ public final class Cost {
         + plan.points() / POINTS_PER_UNIT;
   }
 
-  public static double ofGrid(int partitions, long cells, boolean regions) {
-    return PARTITION * Math.max(MIN_PARTITIONS, partitions)
+  /** Reading twelve epochs of each of so many hours, for a forecast to learn from. */
+  public static double ofLessons(long hours, int partitions, int outlineCells) {
+    return hours * (partitions / SEGMENTS_PER_UNIT + 12 * outlineCells / CELL_READS_PER_UNIT);
+  }
+
+  public static double ofGrid(int partitions, long cells, boolean regions, boolean predicted) {
+    return PARTITION * Math.max(MIN_PARTITIONS, partitions) * (predicted ? EPOCHS_OF_A_FORECAST : 1)
         + (cells + (regions ? Limits.MAX_GRID_REGIONS : 0)) / GRID_CELLS_PER_UNIT;
   }
 }

@@ -23,7 +23,11 @@ public final class Fields {
 
   private final JsonNode json;
 
-  private Fields(JsonNode json) {
+  /** Starts the path of each field in a message. */
+  private final String prefix;
+
+  private Fields(JsonNode json, String prefix) {
+    this.prefix = prefix;
     this.json = json;
   }
 
@@ -39,7 +43,16 @@ public final class Fields {
       throw Problem.invalid("body", "must be a JSON object");
     }
     requireKnown(json, "", known);
-    return new Fields(json);
+    return new Fields(json, "");
+  }
+
+  /** The same for an object at some path within the body. */
+  static Fields inside(JsonNode json, String path, List<String> known) {
+    if (!json.isObject()) {
+      throw Problem.invalid(path, "must be an object with " + String.join(" and ", known));
+    }
+    requireKnown(json, path + ".", known);
+    return new Fields(json, path + ".");
   }
 
   /** Refuses any member of an object but the {@code known}. {@code prefix} starts its path. */
@@ -74,7 +87,7 @@ public final class Fields {
   public @Nullable String text(String field) {
     JsonNode value = get(field);
     if (value != null && !value.isTextual()) {
-      throw Problem.invalid(field, "must be a string");
+      throw Problem.invalid(prefix + field, "must be a string");
     }
     return value == null ? null : value.textValue();
   }
@@ -82,7 +95,7 @@ public final class Fields {
   public boolean flag(String field) {
     JsonNode value = get(field);
     if (value != null && !value.isBoolean()) {
-      throw Problem.invalid(field, "must be true or false");
+      throw Problem.invalid(prefix + field, "must be true or false");
     }
     return value != null && value.booleanValue();
   }
@@ -94,12 +107,12 @@ public final class Fields {
       return 0;
     }
     if (!value.isTextual() && !(value.isNumber() && value.doubleValue() <= MAX_SECONDS)) {
-      throw Problem.invalid(field, "must be a length of time such as \"10s\" or \"5m\"");
+      throw Problem.invalid(prefix + field, "must be a length of time such as \"10s\" or \"5m\"");
     }
     long millis =
         value.isNumber() ? Math.round(value.doubleValue() * 1000) : length(field, value.asText());
     if (millis <= 0) {
-      throw Problem.invalid(field, "must be longer than zero");
+      throw Problem.invalid(prefix + field, "must be longer than zero");
     }
     return millis;
   }
@@ -107,6 +120,15 @@ public final class Fields {
   /** A time, rounded down to a millisecond. */
   public @Nullable Moment start(String field) {
     return moment(field, 0);
+  }
+
+  /** The same, of a field that must be there. */
+  Moment neededTime(String field) {
+    Moment moment = start(field);
+    if (moment == null) {
+      throw Problem.invalid(prefix + field, "is needed");
+    }
+    return moment;
   }
 
   /** A time, rounded up to a millisecond. */
@@ -124,7 +146,7 @@ public final class Fields {
           .map(distance -> Moment.fromNow(distance.toMillis()))
           .orElseGet(() -> Moment.at(instant(field).plusNanos(roundingNanos).toEpochMilli()));
     } catch (IllegalArgumentException e) {
-      throw Problem.invalid(field, String.valueOf(e.getMessage()));
+      throw Problem.invalid(prefix + field, String.valueOf(e.getMessage()));
     }
   }
 
@@ -132,20 +154,20 @@ public final class Fields {
   public Instant instant(String field) {
     String text = text(field);
     if (text == null) {
-      throw Problem.invalid(field, "is needed");
+      throw Problem.invalid(prefix + field, "is needed");
     }
     try {
       return Times.parse(text);
     } catch (DateTimeException e) {
-      throw Problem.invalid(field, quote(text) + " " + e.getMessage());
+      throw Problem.invalid(prefix + field, quote(text) + " " + e.getMessage());
     }
   }
 
-  private static long length(String field, String text) {
+  private long length(String field, String text) {
     try {
       return Durations.parse(shorten(text)).toMillis();
     } catch (IllegalArgumentException e) {
-      throw Problem.invalid(field, String.valueOf(e.getMessage()));
+      throw Problem.invalid(prefix + field, String.valueOf(e.getMessage()));
     }
   }
 }

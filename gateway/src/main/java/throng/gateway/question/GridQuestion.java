@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Envelope;
+import throng.index.area.Area;
 import throng.index.area.AreaException;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Raster;
@@ -16,9 +18,10 @@ import throng.model.Parameters;
  * @param cell the least side of the raster's cells, in metres
  * @param regions whether the cloaked objects in the view are wanted too
  */
-public record GridQuestion(ReferenceFrame frame, Raster raster, long cell, boolean regions) {
+public record GridQuestion(
+    ReferenceFrame frame, Raster raster, long cell, int minCell, boolean regions, Events events) {
   private static final List<String> FIELDS =
-      List.of("bbox", "cell", "time", "regions", "max_staleness");
+      List.of("bbox", "cell", "time", "regions", "events", "max_staleness");
 
   /** With no {@code cell} given, cells double until there are no more than this. */
   private static final int DEFAULT_CELLS = 10_000;
@@ -32,7 +35,12 @@ public record GridQuestion(ReferenceFrame frame, Raster raster, long cell, boole
    * @param level of the cells, if that is given
    */
   public record Body(
-      When when, @Nullable Bounds bbox, int minCell, @Nullable Integer level, boolean regions) {
+      When when,
+      @Nullable Bounds bbox,
+      int minCell,
+      @Nullable Integer level,
+      boolean regions,
+      Events events) {
     public static Body read(Parameters parameters, byte[] body) {
       Fields fields = Fields.read(body, FIELDS);
       JsonNode bbox = fields.get("bbox");
@@ -42,7 +50,8 @@ public record GridQuestion(ReferenceFrame frame, Raster raster, long cell, boole
           bbox == null ? null : bounds(bbox),
           parameters.minCell(),
           cell == null ? null : levelOf(cell, parameters.minCell()),
-          fields.flag("regions"));
+          fields.flag("regions"),
+          Events.read(fields));
     }
 
     public GridQuestion in(ReferenceFrame frame) {
@@ -59,13 +68,33 @@ public record GridQuestion(ReferenceFrame frame, Raster raster, long cell, boole
         }
         raster = rasterOf(frame, view, ++chosen, DEFAULT_CELLS);
       }
-      return new GridQuestion(frame, raster, (long) minCell << chosen, regions);
+      return new GridQuestion(frame, raster, (long) minCell << chosen, minCell, regions, events);
     }
   }
 
   /** Whether it is on an epoch's grid. It is on a later one if that epoch did not serve it. */
   public boolean isIn(ReferenceFrame other) {
     return other.rules().equals(frame.rules());
+  }
+
+  public GridQuestion withoutRegions() {
+    return new GridQuestion(frame, raster, cell, minCell, false, events);
+  }
+
+  /** All its cells together. */
+  public Area view() {
+    return Area.ofView(
+        frame,
+        new Envelope(
+            raster.longitude(0),
+            raster.longitude(raster.columns()),
+            raster.latitude(0),
+            raster.latitude(raster.rows())));
+  }
+
+  /** The outline of one cell, in sides of the smallest. */
+  public long cellOutline() {
+    return 4 * cell / minCell;
   }
 
   public int cells() {

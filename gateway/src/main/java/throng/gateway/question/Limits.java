@@ -12,6 +12,9 @@ public final class Limits {
   /** Enough for a day of 10-second epochs, or a year of hours. */
   public static final int MAX_SERIES_POINTS = 10_000;
 
+  /** Some years of a busy arena. */
+  public static final int MAX_EVENTS = 1000;
+
   public static final int MAX_GRID_CELLS = 65_536;
   public static final int MAX_GRID_REGIONS = 20_000;
 

@@ -11,9 +11,9 @@ import throng.index.geometry.ReferenceFrame;
  * @param stepMillis the length of each point of the series, or 0 for no series
  * @param forecast whether an open window gets an estimate beside its exact numbers
  */
-public record Question(Where where, When when, long stepMillis, boolean forecast) {
+public record Question(Where where, When when, long stepMillis, boolean forecast, Events events) {
   private static final List<String> FIELDS =
-      List.of("place", "area", "from", "to", "step", "forecast", "max_staleness");
+      List.of("place", "area", "from", "to", "step", "forecast", "events", "max_staleness");
 
   /**
    * Reads the body of {@code POST /v1/count}, in the newest frame. Slow for an area with many
@@ -24,7 +24,7 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
     When when = new When(fields.start("from"), fields.end("to"), fields.millis("max_staleness"));
     long stepMillis = fields.millis("step");
     boolean forecast = fields.get("forecast") == null ? stepMillis > 0 : fields.flag("forecast");
-    return new Question(where(frame, fields), when, stepMillis, forecast);
+    return new Question(where(frame, fields), when, stepMillis, forecast, Events.read(fields));
   }
 
   /** Of the partner's own area, if it has one. */

@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.Area;
+import throng.index.forecast.Event;
+import throng.index.forecast.Precedents;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Prediction;
 import throng.model.Durations;
@@ -19,9 +21,16 @@ import throng.model.Place;
  *     redrawn under its name. Predicted epochs are all in the last.
  * @param step the epochs in each point of the series, or 0 for no series
  * @param forecast whether to add one; the window is then open
+ * @param events and {@code daysAgo} are what its forecast may learn from
  */
 public record QuestionPlan(
-    Epochs epochs, List<Part> parts, Window window, long step, boolean forecast) {
+    Epochs epochs,
+    List<Part> parts,
+    Window window,
+    long step,
+    boolean forecast,
+    List<Event> events,
+    List<Integer> daysAgo) {
   /** The epochs {@code [first, end)} of the window, and the shape that they are counted in. */
   public record Part(long first, long end, Area area, @Nullable Place place) {}
 
@@ -39,7 +48,14 @@ public record QuestionPlan(
           "step", "must be a multiple of the epoch, " + Durations.text(epochs.lengthMillis()));
     }
     QuestionPlan plan =
-        new QuestionPlan(epochs, parts, window, stepMillis / epochs.lengthMillis(), false);
+        new QuestionPlan(
+            epochs,
+            parts,
+            window,
+            stepMillis / epochs.lengthMillis(),
+            false,
+            List.of(),
+            Precedents.FEW_DAYS);
     if (plan.points() > Limits.MAX_SERIES_POINTS) {
       throw Problem.invalid(
           "step",
@@ -49,9 +65,20 @@ public record QuestionPlan(
     return plan;
   }
 
-  /** This plan with a forecast, if one is wanted and there is a future to make it of. */
-  public QuestionPlan withForecast(boolean wanted) {
-    return new QuestionPlan(epochs, parts, window, step, wanted && !window.closed());
+  /**
+   * This plan with the forecast that a question asks for, if there is a future to make it of.
+   * Without this it learns from a few days, which suits a request that makes a plan for each of
+   * many cells.
+   */
+  public QuestionPlan withForecast(Question question, List<Integer> itsDaysAgo) {
+    return new QuestionPlan(
+        epochs,
+        parts,
+        window,
+        step,
+        question.forecast() && !window.closed(),
+        question.events().at(epochs, window.newest()),
+        itsDaysAgo);
   }
 
   /** Whether an earlier plan of the same question needs the same epochs of the same place. */
@@ -80,7 +107,7 @@ public record QuestionPlan(
             area -> {
               List<Part> moved = new ArrayList<>(parts);
               moved.set(parts.size() - 1, new Part(last.first, last.end, area, last.place));
-              return new QuestionPlan(epochs, moved, window, step, forecast);
+              return new QuestionPlan(epochs, moved, window, step, forecast, events, daysAgo);
             });
   }
 

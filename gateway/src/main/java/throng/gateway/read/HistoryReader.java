@@ -72,6 +72,24 @@ public final class HistoryReader {
         .thenCompose(settled -> follower.propagation().read(to - 1, read));
   }
 
+  /** The summaries of the published epochs {@code [from, to)}. */
+  public CompletableFuture<List<EpochSummary>> summaries(long from, long to) {
+    return follower.propagation().read(to - 1, () -> summaries.read(from, to));
+  }
+
+  /** The counts of just some published epochs, which are in order and may lie far apart. */
+  public CompletableFuture<List<SpanCounts>> readSome(
+      Area area, List<EpochSummary> some, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    if (some.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    long last = Iterables.getLast(some).epoch();
+    return newestEpoch
+        .settled(last + 1)
+        .thenCompose(
+            settled -> follower.propagation().read(last, () -> read(area, some, timeouts, worker)));
+  }
+
   private CompletableFuture<List<SpanCounts>> read(
       Area area, List<EpochSummary> found, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
     return RulesRun.split(follower.frames(), found).stream()

@@ -13,7 +13,7 @@ import throng.protocol.EpochSummary;
 import throng.protocol.ReplicaReader;
 
 /** The phones in the whole service area, which is counted once for each newest epoch. */
-final class PhoneTotals {
+public final class PhoneTotals {
   private record Known(EpochSummary summary, CompletableFuture<Double> phones) {}
 
   private final ManifestFollower follower;
@@ -27,7 +27,7 @@ final class PhoneTotals {
     follower.onNewHistory(() -> last = null);
   }
 
-  CompletableFuture<Double> in(
+  public CompletableFuture<Double> in(
       EpochSummary summary, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
     if (last == null || !last.summary.equals(summary) || last.phones.isCompletedExceptionally()) {
       long epoch = summary.epoch();

@@ -91,6 +91,16 @@ public final class PlaceReader {
                                 .thenApply(done -> SummaryCache.within(found, from, to))));
   }
 
+  /** Reads some hours that may lie far apart. Takes all their published epochs, in order. */
+  public CompletableFuture<Void> readSome(
+      PlaceHours hours, List<EpochSummary> some, ReplicaReader.Timeouts timeouts) {
+    return some.isEmpty()
+        ? completedFuture(null)
+        : follower
+            .propagation()
+            .read(some.get(some.size() - 1).epoch(), () -> read(hours, some, timeouts));
+  }
+
   /** How many places' hours this gateway has asked storage for. */
   public long fetchedHours() {
     return fetched;

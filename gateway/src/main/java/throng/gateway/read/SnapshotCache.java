@@ -136,6 +136,12 @@ public final class SnapshotCache {
             done -> snapshot(of.summary(), Lists.transform(blocks, CompletableFuture::join)));
   }
 
+  /** Some partitions of an epoch that is not a gap, without pushing the newest out of the cache. */
+  public CompletableFuture<EpochSnapshot> readOnce(EpochSummary summary, List<Integer> partitions) {
+    return (partitions.isEmpty() ? completedFuture(List.<Indexed>of()) : fetch(summary, partitions))
+        .thenApply(blocks -> snapshot(summary, blocks));
+  }
+
   /** The partitions that this gateway predicts from itself. */
   ResidentPartitions residents() {
     return residents;
@@ -171,20 +177,10 @@ public final class SnapshotCache {
       List<Integer> batch,
       Function<Integer, CompletableFuture<Indexed>> waiting) {
     long epoch = of.summary().epoch();
-    Grid grid = of.frame().grid();
     context
         .loop()
         .when(
-            follower
-                .propagation()
-                .read(
-                    epoch,
-                    () ->
-                        blocks(
-                            Slice.covering(
-                                follower.replicas().placement(), batch, epoch, epoch + 1),
-                            TIMEOUTS))
-                .thenCompose(encoded -> context.loop().offload(() -> index(grid, batch, encoded))),
+            fetch(of.summary(), batch),
             blocks ->
                 blocks.forEach(block -> arrived(block, waiting.apply(block.buckets.partition()))),
             failure -> {
@@ -193,6 +189,20 @@ public final class SnapshotCache {
                       arriving.remove(new Key(epoch, partition), waiting.apply(partition)));
               batch.forEach(partition -> waiting.apply(partition).completeExceptionally(failure));
             });
+  }
+
+  private CompletableFuture<List<Indexed>> fetch(EpochSummary summary, List<Integer> batch) {
+    long epoch = summary.epoch();
+    Grid grid = follower.frames().of(summary.totals()).grid();
+    return follower
+        .propagation()
+        .read(
+            epoch,
+            () ->
+                blocks(
+                    Slice.covering(follower.replicas().placement(), batch, epoch, epoch + 1),
+                    TIMEOUTS))
+        .thenCompose(encoded -> context.loop().offload(() -> index(grid, batch, encoded)));
   }
 
   /** A block of a history that has been left is no longer awaited, and is not kept. */

@@ -13,7 +13,7 @@ public record StorageReaders(
     PlaceReader places,
     SnapshotCache snapshots,
     PredictionReader predictions,
-    ForecastInputs forecastInputs) {
+    PhoneTotals phones) {
 
   /** Starts following storage. */
   public static StorageReaders open(NodeContext context) {
@@ -56,6 +56,6 @@ public record StorageReaders(
         places,
         snapshots,
         new PredictionReader(context.network(), follower, snapshots),
-        new ForecastInputs(context.loop(), follower, past, places));
+        new PhoneTotals(follower, past));
   }
 }

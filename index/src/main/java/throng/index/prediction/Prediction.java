@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.forecast.Vectors;
 import throng.model.Epochs;
 import throng.model.Input;
 import throng.model.Output;
@@ -18,7 +19,7 @@ import throng.model.Output;
  *
  * @param counts for each epoch of the window after the source
  * @param passing those who meet the area then; in a mixed window, from the source on
- * @param instants for each epoch outside those that a {@link Forecast} needs
+ * @param instants for each epoch outside those that a forecast's {@link Vectors} need
  */
 public record Prediction(Counts counts, Total passing, List<Counts> instants) {
   /**
@@ -29,7 +30,7 @@ public record Prediction(Counts counts, Total passing, List<Counts> instants) {
   public record Query(long source, long from, long to) {
     /** How many epochs after the source the last one lies that is needed. */
     public long horizon(Epochs epochs) {
-      return Math.max(to - source, Forecast.FAR * Forecast.trendEpochs(epochs));
+      return Math.max(to - source, (long) Vectors.FAR * epochs.perSlot());
     }
 
     private Counts noCounts() {
@@ -38,8 +39,8 @@ public record Prediction(Counts counts, Total passing, List<Counts> instants) {
     }
 
     private LongStream instants(Epochs epochs) {
-      long near = Forecast.trendEpochs(epochs);
-      return LongStream.of(source, source + near, source + Forecast.FAR * near)
+      long near = epochs.perSlot();
+      return LongStream.of(source, source + near, source + Vectors.FAR * near)
           .filter(epoch -> epoch == source || epoch < from || epoch >= to);
     }
   }

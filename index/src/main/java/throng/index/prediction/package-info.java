@@ -1,6 +1,6 @@
 /**
  * Moves one epoch's objects along their vectors, for a gateway's future counts and heat maps. Start
- * at {@link DualSpaceIndex}; {@link Forecast} estimates from past counts instead.
+ * at {@link DualSpaceIndex}.
  */
 @NullMarked
 package throng.index.prediction;

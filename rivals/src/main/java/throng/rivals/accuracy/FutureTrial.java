@@ -2,6 +2,10 @@ package throng.rivals.accuracy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.Streams;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,21 +13,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
+import java.util.function.LongToDoubleFunction;
 import throng.city.Landmark;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.Estimate;
+import throng.gateway.answer.ForecastInputs;
+import throng.gateway.answer.Lessons;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.read.EpochSnapshot;
-import throng.gateway.read.ForecastInputs;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
-import throng.index.prediction.Course;
-import throng.index.prediction.Forecast;
-import throng.index.prediction.Gathering;
+import throng.index.estimate.AreaEstimator;
+import throng.index.forecast.Course;
+import throng.index.forecast.Experience;
+import throng.index.forecast.LeavingCrowds.Crowd;
+import throng.index.forecast.Precedents;
+import throng.index.forecast.Today;
+import throng.index.forecast.Walkers;
 import throng.index.prediction.Prediction;
 
 /**
@@ -37,8 +46,7 @@ final class FutureTrial {
   private static final int EPOCHS_APART = 10;
 
   private static final int ZONES_OF_A_WIDTH = 50;
-  private static final long TREND = Forecast.trendEpochs(Population.EPOCHS);
-  private static final long DAY = Forecast.dayEpochs(Population.EPOCHS);
+  private static final long TREND = Population.EPOCHS.perSlot();
   private static final long FURTHEST = 15L * Population.EPOCHS_A_MINUTE;
   private static final Spell FILLING = new Spell("14:30", "15:30");
   private static final Spell EMPTYING = new Spell("17:15", "17:35");
@@ -84,7 +92,8 @@ final class FutureTrial {
 
   /** One epoch: all its objects, and each zone's stored and true count. */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
-  private record Moment(EpochSnapshot snapshot, List<SpanCounts> stored, int[] truth) {}
+  private record Moment(
+      EpochSnapshot snapshot, List<SpanCounts> stored, List<Walkers> walkers, int[] truth) {}
 
   private final Population population;
   private final Samples<AccuracyMeasure> samples;
@@ -136,25 +145,35 @@ final class FutureTrial {
     Simulation simulation = population.living(scenario);
     Set<Long> needed = new TreeSet<>();
     for (long epoch = spell.first - TREND; epoch < spell.end + FURTHEST; epoch += EPOCHS_APART) {
-      needed.addAll(List.of(epoch, epoch - DAY));
+      needed.add(epoch);
     }
     for (long now = spell.first; now < spell.end; now += EPOCHS_APART) {
-      needed.addAll(today(now));
+      needed.addAll(recent(now));
+      for (int ago = 0; ago <= Today.SLOTS; ago++) {
+        needed.add((now / TREND - ago) * TREND);
+      }
+      Range<Long> slots = Experience.slots(hour(now), yesterday(now).all().get(0));
+      for (long slot = slots.lowerEndpoint(); slot <= slots.upperEndpoint(); slot++) {
+        needed.add(slot * TREND);
+      }
     }
     Map<Long, Moment> moments = new HashMap<>();
     for (long epoch : needed) {
       EpochSnapshot snapshot = pipeline.release(pipeline.census(simulation, epoch));
       List<SpanCounts> stored = StoredSpan.counts(snapshot, areas);
-      moments.put(epoch, new Moment(snapshot, stored, Entries.present(simulation, zones, epoch)));
+      List<Walkers> walkers =
+          snapshot.blocks().stream()
+              .map(block -> new Walkers(pipeline.frame, block.objects(), 1))
+              .toList();
+      moments.put(
+          epoch, new Moment(snapshot, stored, walkers, Entries.present(simulation, zones, epoch)));
     }
     return epoch -> requireNonNull(moments.get(epoch));
   }
 
-  /** Those of the day's own epochs that decide a forecast of the people present, in order. */
-  private static Set<Long> today(long now) {
-    Set<Long> epochs = new TreeSet<>();
-    Gathering.earlierEpochs(Population.EPOCHS, now).forEach(epochs::add);
-    epochs.add(Course.justBefore(Population.EPOCHS, now));
+  /** Those of the last five minutes' epochs that decide the value of a forecast, in order. */
+  private static Set<Long> recent(long now) {
+    Set<Long> epochs = new TreeSet<>(Set.of(now - Population.EPOCHS_A_MINUTE / 2));
     for (int part = 0; part <= Course.PARTS; part++) {
       epochs.add(Course.part(now - TREND, now, part));
     }
@@ -168,29 +187,42 @@ final class FutureTrial {
       return;
     }
     long present = requireNonNull(Pipeline.people(newest.stored.get(zone)).estimate()).value();
+    List<Crowd> crowds =
+        Streams.zip(
+                newest.walkers.stream(),
+                like.apply(Walkers.comparedWith(Population.EPOCHS, now)).walkers.stream(),
+                Walkers::since)
+            .flatMap(List::stream)
+            .toList();
     for (int minutes : MINUTES_AHEAD) {
       long then = now + (long) minutes * Population.EPOCHS_A_MINUTE;
       QuestionPlan plan = Pipeline.plan(areas.get(zone), then, then + 1, now);
       Prediction prediction =
           Prediction.of(plan.area(), plan.prediction(), newest.snapshot.index());
       List<SpanCounts> trend =
-          today(now).stream().map(epoch -> like.apply(epoch).stored.get(zone)).toList();
+          recent(now).stream().map(epoch -> like.apply(epoch).stored.get(zone)).toList();
       int truth = like.apply(then).truth[zone];
       double unchanged = (double) Math.abs(present - truth);
       AccuracyMeasure.addRatio(samples, scene.group(Method.SAME_AS_NOW, minutes), unchanged, truth);
       Map.of(
-              Method.FORECAST, trend,
-              Method.AFTER_A_LIKE_DAY, withYesterday(trend, like, zone, now, then),
-              Method.AFTER_AN_UNLIKE_DAY, withYesterday(trend, unlike, zone, now, then))
+              Method.FORECAST, Experience.NONE,
+              Method.AFTER_A_LIKE_DAY, learn(like, zone, now),
+              Method.AFTER_AN_UNLIKE_DAY, learn(unlike, zone, now))
           .forEach(
-              (method, history) -> {
+              (method, experience) -> {
                 Answer.Mean mean =
                     new AnswerBuilder(plan)
                         .add(
                             newest.snapshot,
                             prediction,
                             Optional.of(
-                                new ForecastInputs.Past(history, null, population.phones())))
+                                new ForecastInputs(
+                                    new ForecastInputs.Recent(trend, null),
+                                    bySlot(like, zone),
+                                    experience,
+                                    crowds,
+                                    population.phones(),
+                                    true)))
                         .answer(Optional.empty())
                         .mean();
                 Estimate estimate = requireNonNull(mean.estimate());
@@ -207,10 +239,26 @@ final class FutureTrial {
     }
   }
 
-  private static List<SpanCounts> withYesterday(
-      List<SpanCounts> trend, LongFunction<Moment> days, int zone, long now, long then) {
-    Stream<SpanCounts> yesterday =
-        Stream.of(now - TREND, now, then).map(epoch -> days.apply(epoch - DAY).stored.get(zone));
-    return Stream.concat(yesterday, trend.stream()).toList();
+  private Experience learn(LongFunction<Moment> days, int zone, long now) {
+    return Experience.learn(
+        hour(now),
+        yesterday(now),
+        bySlot(days, zone),
+        AreaEstimator.hidden(pipeline.frame.rules()));
+  }
+
+  private static LongToDoubleFunction bySlot(LongFunction<Moment> days, int zone) {
+    return slot -> {
+      SpanCounts stored = days.apply(slot * TREND).stored.get(zone);
+      return Lessons.people(stored.area(), stored.counts().get(), stored.present().get(0));
+    };
+  }
+
+  private static Instant hour(long now) {
+    return Experience.hourOf(Population.EPOCHS, now);
+  }
+
+  private static Precedents yesterday(long now) {
+    return Precedents.days(hour(now), ZoneOffset.UTC, List.of(1));
   }
 }

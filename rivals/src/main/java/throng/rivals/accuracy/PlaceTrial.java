@@ -9,6 +9,7 @@ import static throng.rivals.accuracy.Population.EPOCHS_A_MINUTE;
 
 import com.google.common.collect.Range;
 import com.google.common.primitives.Longs;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -16,15 +17,15 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import throng.cloak.Holdback;
 import throng.index.counts.Approximation;
+import throng.index.forecast.Experience;
+import throng.index.forecast.Forecast;
+import throng.index.forecast.Precedents;
 import throng.index.geometry.Figure;
 import throng.index.places.PlaceAnswer;
 import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceErrors;
-import throng.index.places.PlaceForecast;
 import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
-import throng.index.places.SettledHistory;
-import throng.index.prediction.StraightLines;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.PlaceBlock;
@@ -127,13 +128,17 @@ final class PlaceTrial {
       NavigableMap<Long, PlaceSample> stored = everyone.get(place.id() - 1);
       PlaceAnswers all = answers(place, stored, 0);
       int[] present = truth.present();
+      double[] estimates =
+          stored.values().stream()
+              .mapToDouble(each -> all.present(each).estimate().value())
+              .toArray();
       for (int epoch = LENGTH - DAY; epoch < LENGTH; epoch += EPOCHS_APART) {
         if (present[epoch] >= SMALL_CROWD) {
           PlaceAnswer answer = all.present(requireNonNull(stored.get(FIRST + epoch)));
           Row row = present[epoch] >= CROWD ? Row.PRESENT : Row.PRESENT_FEW;
           score(
               place.id() > StudyPlaces.STADIUM ? Row.PRESENT_STREET : row, answer, present[epoch]);
-          forecast(place, stored, present, epoch);
+          forecast(place, stored, estimates, present, epoch);
         }
       }
       windows(
@@ -202,7 +207,12 @@ final class PlaceTrial {
   }
 
   /** The recording has no cells, so no vector has a say. */
-  private void forecast(Place place, NavigableMap<Long, PlaceSample> stored, int[] truth, int at) {
+  private void forecast(
+      Place place,
+      NavigableMap<Long, PlaceSample> stored,
+      double[] estimates,
+      int[] truth,
+      int at) {
     long now = FIRST + at;
     PlaceSample sample = requireNonNull(stored.get(now));
     PlaceAnswer present = answers(place, stored, 0).present(sample);
@@ -210,9 +220,6 @@ final class PlaceTrial {
       return;
     }
     Approximation same = present.estimate();
-    long until = now + HOUR / 4 + 1;
-    StraightLines none =
-        new StraightLines(EPOCHS, now, same.value(), Double.POSITIVE_INFINITY, epoch -> 0);
     boolean match = between(now, "14:30", "15:30") || between(now, "17:15", "17:35");
     Scene scene =
         place.id() == StudyPlaces.STATION
@@ -220,9 +227,12 @@ final class PlaceTrial {
             : place.id() == StudyPlaces.STADIUM && match ? Scene.STADIUM : Scene.ELSEWHERE;
     for (boolean withYesterday : at > DAY + HOUR ? List.of(false, true) : List.of(false)) {
       long oldest = withYesterday ? FIRST : now - DAY / 2;
-      PlaceAnswers past = answers(place, stored.subMap(oldest, true, now, true), 0);
-      SettledHistory history = new SettledHistory(past, epoch -> 1, now, until);
-      PlaceForecast forecast = new PlaceForecast(history, sample, same, none, until);
+      Forecast forecast =
+          PlaceForecasts.of(
+              now,
+              same,
+              epoch -> epoch < oldest ? Double.NaN : estimates[(int) (epoch - FIRST)],
+              Precedents.days(Experience.hourOf(EPOCHS, now), ZoneOffset.UTC, List.of(1)));
       for (int minutes : MINUTES_AHEAD) {
         int ahead = minutes * EPOCHS_A_MINUTE;
         Approximation expected = forecast.estimate(now + ahead);

@@ -1,0 +1,33 @@
+package throng.gateway.answer;
+
+import java.util.List;
+import java.util.function.LongToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.read.PlaceHours;
+import throng.gateway.read.SpanCounts;
+import throng.index.forecast.Experience;
+import throng.index.forecast.LeavingCrowds;
+import throng.index.geometry.ReferenceFrames;
+import throng.protocol.EpochSummary;
+
+/**
+ * What a forecast has of the past.
+ *
+ * @param bySlot the {@link Lessons} of the first epoch of each of the last hours' slots
+ * @param phones in the whole service area in the newest epoch
+ * @param whole false if storage was too slow with any of it, so that asking again may give more
+ */
+public record ForecastInputs(
+    Recent recent,
+    LongToDoubleFunction bySlot,
+    Experience experience,
+    List<LeavingCrowds.Crowd> crowds,
+    double phones,
+    boolean whole) {
+
+  /** Every epoch of the last minutes: a place's own counts if it has them, or else the cells'. */
+  public record Recent(List<SpanCounts> cells, @Nullable OwnCounts place) {}
+
+  /** A place's counts, with the summaries of their epochs. */
+  public record OwnCounts(PlaceHours hours, List<EpochSummary> summaries, ReferenceFrames frames) {}
+}

@@ -1,0 +1,49 @@
+package throng.gateway.answer;
+
+import java.util.Optional;
+import throng.gateway.read.PlaceHours;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.estimate.AreaEstimator;
+import throng.index.places.PlaceSample;
+import throng.protocol.EpochSummary;
+
+/**
+ * Which stored epochs may teach a forecast, and what they teach: the people who would have been
+ * counted, had no report been lost. It is NaN for any other epoch.
+ */
+public final class Lessons {
+  /** A larger loss of reports may have fallen far more on some areas than on others. */
+  private static final double LEAST_REACHED = 0.875;
+
+  private Lessons() {}
+
+  /**
+   * The share of an area's phones that an epoch reached, but for shedding, which estimates make up
+   * for. It is NaN if the epoch may teach nothing. Every forecast decides that here.
+   */
+  public static double reached(Area area, EpochSummary summary) {
+    double reached = area.coverage(summary.totals()) / AreaEstimator.admitted(summary.totals());
+    return reached >= LEAST_REACHED ? reached : Double.NaN;
+  }
+
+  /** From an area's cells. */
+  public static double people(Area area, Counts counts, EpochSummary summary) {
+    return CellEstimator.estimate(area, counts, summary).present().value() / reached(area, summary);
+  }
+
+  /** From a named place's own count. Takes its outline in that epoch's frame. */
+  public static double people(Area outline, PlaceHours hours, EpochSummary summary) {
+    return sample(outline, hours, summary)
+        .map(own -> PlaceEstimator.estimate(PlaceEstimator.answers(outline, hours), own, summary))
+        .map(estimate -> estimate.present().value() / reached(outline, summary))
+        .orElse(Double.NaN);
+  }
+
+  /** Until a place has settled, its count lacks those who have yet to prove their stay. */
+  static Optional<PlaceSample> sample(Area outline, PlaceHours hours, EpochSummary summary) {
+    return Optional.ofNullable(hours.at(summary.epoch()))
+        .filter(PlaceSample::settled)
+        .filter(own -> !Double.isNaN(reached(outline, summary)));
+  }
+}

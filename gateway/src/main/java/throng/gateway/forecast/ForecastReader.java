@@ -1,0 +1,213 @@
+package throng.gateway.forecast;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongToDoubleFunction;
+import throng.gateway.answer.ForecastInputs;
+import throng.gateway.answer.ForecastInputs.Recent;
+import throng.gateway.answer.GridPast;
+import throng.gateway.question.Cost;
+import throng.gateway.question.GridQuestion;
+import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.QuestionWorker;
+import throng.gateway.question.Window;
+import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.PlaceHours;
+import throng.gateway.read.StorageReaders;
+import throng.index.area.Area;
+import throng.index.forecast.Event;
+import throng.index.forecast.Experience;
+import throng.index.forecast.LeavingCrowds.Crowd;
+import throng.index.forecast.Precedents;
+import throng.index.forecast.Today;
+import throng.index.places.Arrivals;
+import throng.index.prediction.DualSpaceIndex;
+import throng.model.Epochs;
+import throng.model.Place;
+import throng.model.PlaceBlock;
+import throng.net.loop.Loop;
+import throng.protocol.ReplicaReader;
+
+/**
+ * Reads what the forecast of an open window needs of the past, as far as a {@link Deadline} lets
+ * it.
+ */
+public final class ForecastReader {
+  static final ReplicaReader.Timeouts TIMEOUTS =
+      new ReplicaReader.Timeouts(100, Deadline.WAIT_MILLIS);
+
+  // An area that is larger changes smoothly, no crowd on foot fills it, and its days are dear to
+  // read.
+  static final int MAX_OUTLINE_CELLS = 256;
+  private static final int MAX_PARTITIONS = 4;
+
+  private final Loop loop;
+  private final StorageReaders readers;
+  private final Epochs epochs;
+  private final SlotReader slots;
+  private final Experiences experiences;
+  private final CrowdReader crowds;
+
+  public ForecastReader(Loop loop, StorageReaders readers) {
+    this.loop = loop;
+    this.readers = readers;
+    epochs = readers.follower().frames().epochs();
+    slots = new SlotReader(readers);
+    experiences = new Experiences(loop, slots, epochs);
+    crowds = new CrowdReader(loop, readers);
+  }
+
+  /** What a plan is charged for the earlier days or events that this gateway has yet to read. */
+  public double cost(QuestionPlan plan) {
+    if (plan.window().closed()) {
+      return 0;
+    }
+    Subject subject = subject(plan, true);
+    long hours = experiences.unread(subject, precedents(plan).get(0), plan.window().newest());
+    return subject.place() == null
+        ? Cost.ofLessons(hours, partitions(plan.area()), plan.area().outlineCells())
+        : Cost.ofLessons(hours, 1, 0);
+  }
+
+  /**
+   * The past of an open window whose area has worked out its partitions. It is empty only for a
+   * named place whose newest count can't be read.
+   */
+  public CompletableFuture<Optional<ForecastInputs>> read(
+      QuestionPlan plan, EpochSnapshot newest, QuestionWorker worker) {
+    Place named = Iterables.getLast(plan.parts()).place();
+    Subject subject =
+        subject(plan, named != null && newest.summary().has(PlaceBlock.partitionOf(named.id())));
+    long epoch = newest.summary().epoch();
+    Deadline deadline = new Deadline(loop);
+    CompletableFuture<Recent> recent = recent(subject, epoch, deadline, worker);
+    CompletableFuture<LongToDoubleFunction> today =
+        deadline.orElse(today(subject, epoch, worker), slot -> Double.NaN);
+    CompletableFuture<Experience> experience =
+        deadline.orElse(experience(subject, precedents(plan), epoch), Experience.NONE);
+    CompletableFuture<List<Crowd>> near =
+        isLarge(plan.area())
+            ? completedFuture(List.of())
+            : deadline.orElse(crowds.near(plan.area().within(newest.frame()), newest), List.of());
+    CompletableFuture<Double> phones = phones(newest, deadline, worker);
+    return CompletableFuture.allOf(recent, today, experience, near, phones)
+        .thenApply(
+            done ->
+                Optional.of(
+                    new ForecastInputs(
+                        recent.join(),
+                        today.join(),
+                        experience.join(),
+                        near.join(),
+                        phones.join(),
+                        deadline.wasMet())))
+        .exceptionally(failure -> Optional.empty());
+  }
+
+  /** The past of a heat map that is predicted from an epoch on its grid. */
+  public CompletableFuture<GridPast> read(
+      GridQuestion question, Window window, EpochSnapshot newest, QuestionWorker worker) {
+    List<Precedents> precedents =
+        precedents(
+            question.events().at(epochs, window.newest()), Precedents.FEW_DAYS, window.newest());
+    return new GridReader(readers, question, newest, worker)
+        .read(precedents, window.first(), crowds, new Deadline(loop));
+  }
+
+  private CompletableFuture<Double> phones(
+      EpochSnapshot newest, Deadline deadline, QuestionWorker worker) {
+    return deadline.orElse(
+        readers.phones().in(newest.summary(), TIMEOUTS, worker), Double.POSITIVE_INFINITY);
+  }
+
+  private CompletableFuture<Recent> recent(
+      Subject subject, long newest, Deadline deadline, QuestionWorker worker) {
+    Place place = subject.place();
+    long oldest = readers.follower().range().oldest();
+    if (place == null) {
+      long from = Math.max(oldest, newest - epochs.perSlot());
+      return deadline
+          .orElse(
+              readers.past().read(subject.area(), from, newest + 1, TIMEOUTS, worker), List.of())
+          .thenApply(cells -> new Recent(cells, null));
+    }
+    long from = Math.max(oldest, newest - (long) Arrivals.SLOTS * epochs.perSlot());
+    return deadline.orElseRead(own(place, from, newest), () -> own(place, newest, newest));
+  }
+
+  private CompletableFuture<Recent> own(Place place, long from, long newest) {
+    PlaceHours hours = readers.places().open(place);
+    return readers
+        .places()
+        .read(hours, from, newest + 1, TIMEOUTS)
+        .thenApply(
+            summaries ->
+                new Recent(
+                    List.of(),
+                    new ForecastInputs.OwnCounts(hours, summaries, readers.follower().frames())));
+  }
+
+  private CompletableFuture<LongToDoubleFunction> today(
+      Subject subject, long newest, QuestionWorker worker) {
+    long slot = epochs.slot(newest);
+    List<Long> hours = slots.hours(List.of(Range.closed(slot - Today.SLOTS, slot)), newest);
+    return slots.read(subject, hours, newest, TIMEOUTS, worker);
+  }
+
+  /** That of the first kind of precedent that has any data. */
+  private CompletableFuture<Experience> experience(
+      Subject subject, List<Precedents> kinds, long newest) {
+    return experiences
+        .of(subject, kinds.get(0), newest)
+        .thenCompose(
+            learned ->
+                learned.precedents() > 0 || kinds.size() == 1
+                    ? completedFuture(learned)
+                    : experience(subject, kinds.subList(1, kinds.size()), newest));
+  }
+
+  private List<Precedents> precedents(QuestionPlan plan) {
+    List<Integer> days = plan.daysAgo();
+    if (isLarge(plan.area())) {
+      days = Precedents.FEW_DAYS.stream().filter(days::contains).toList();
+    }
+    return precedents(plan.events(), days, plan.window().newest());
+  }
+
+  /** Earlier events, if one shapes the crowd now, and then earlier days. */
+  private List<Precedents> precedents(List<Event> events, List<Integer> daysAgo, long newest) {
+    Instant hour = Experience.hourOf(epochs, newest);
+    long keptMillis =
+        hour.toEpochMilli()
+            - epochs.startMillis(
+                (slots.firstHour() - 1) * readers.follower().frames().epochsPerSpan());
+    Precedents days =
+        Precedents.days(hour, readers.follower().catalog().timeZone(), daysAgo).within(keptMillis);
+    return Precedents.events(epochs.start(newest), events)
+        .map(earlier -> List.of(earlier.within(keptMillis).latest(daysAgo.size()), days))
+        .orElse(List.of(days));
+  }
+
+  /** Takes whether the newest epoch has a block for the place, if the plan has one. */
+  private Subject subject(QuestionPlan plan, boolean stored) {
+    Place place = Iterables.getLast(plan.parts()).place();
+    boolean counted =
+        stored && place != null && place.countedIn(epochs.slot(plan.window().newest()));
+    return Subject.of(plan.area(), counted ? place : null, readers.follower().history());
+  }
+
+  private static boolean isLarge(Area area) {
+    return area.outlineCells() > MAX_OUTLINE_CELLS || partitions(area) > MAX_PARTITIONS;
+  }
+
+  /** Those that its envelope meets, which is quick to tell. */
+  private static int partitions(Area area) {
+    return DualSpaceIndex.reach(area.frame(), area.shape().envelope(), 0).size();
+  }
+}

@@ -1,0 +1,212 @@
+package throng.gateway.forecast;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.hash.HashCode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongToDoubleFunction;
+import throng.gateway.answer.Lessons;
+import throng.gateway.question.QuestionWorker;
+import throng.gateway.read.PlaceHours;
+import throng.gateway.read.RulesRun;
+import throng.gateway.read.SpanCounts;
+import throng.gateway.read.StorageReaders;
+import throng.gateway.read.StoredRange;
+import throng.index.counts.Counts;
+import throng.index.geometry.ReferenceFrames;
+import throng.model.Epochs;
+import throng.model.Place;
+import throng.protocol.EpochSummary;
+import throng.protocol.ReplicaReader;
+
+/** Reads the {@link Lessons} of each slot's first epoch, and caches them by the hour. */
+final class SlotReader {
+  private static final int SLOTS_AN_HOUR = 12;
+
+  /** About 30 MB, and all that 400 areas need at once. */
+  private static final int MAX_HOURS = 200_000;
+
+  /** So many hours are read together, which bounds the sums that are held meanwhile. */
+  private static final int BATCH = 140;
+
+  /**
+   * One subject's hour.
+   *
+   * @param slots how many of them have begun
+   */
+  private record Key(HashCode subject, long hour, int slots) {}
+
+  private final StorageReaders readers;
+  private final ReferenceFrames frames;
+  private final Epochs epochs;
+  private final Cache<Key, float[]> cache =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_HOURS).build();
+
+  SlotReader(StorageReaders readers) {
+    this.readers = readers;
+    frames = readers.follower().frames();
+    epochs = frames.epochs();
+  }
+
+  /** The oldest hour that is still kept whole. */
+  long firstHour() {
+    StoredRange range = readers.follower().range();
+    return Math.max(hourOf(range.first()), hourOf(range.expiredBefore() - 1) + 1);
+  }
+
+  /** The hours that hold some closed ranges of slots, and may have data. */
+  List<Long> hours(Collection<Range<Long>> slots, long newest) {
+    RangeSet<Long> hours = TreeRangeSet.create();
+    for (Range<Long> some : slots) {
+      long first = Math.max(firstHour(), Math.floorDiv(some.lowerEndpoint(), SLOTS_AN_HOUR));
+      long last = Math.min(hourOf(newest), Math.floorDiv(some.upperEndpoint(), SLOTS_AN_HOUR));
+      hours.add(Range.closedOpen(first, Math.max(first, last + 1)));
+    }
+    return hours.asRanges().stream()
+        .flatMap(run -> ContiguousSet.create(run, DiscreteDomain.longs()).stream())
+        .toList();
+  }
+
+  /** How many of some hours it would have to read. */
+  long unread(Subject subject, List<Long> hours, long newest) {
+    return hours.stream()
+        .filter(hour -> !cache.asMap().containsKey(key(subject, hour, newest)))
+        .count();
+  }
+
+  /** The people by slot in some hours, which are in order, up to the newest epoch. */
+  CompletableFuture<LongToDoubleFunction> read(
+      Subject subject,
+      List<Long> hours,
+      long newest,
+      ReplicaReader.Timeouts timeouts,
+      QuestionWorker worker) {
+    Map<Long, float[]> found = new HashMap<>();
+    List<Long> missing = new ArrayList<>();
+    for (long hour : hours) {
+      float[] known = cache.getIfPresent(key(subject, hour, newest));
+      if (known == null) {
+        missing.add(hour);
+      } else {
+        found.put(hour, known);
+      }
+    }
+    CompletableFuture<Void> read = completedFuture(null);
+    for (List<Long> batch : Lists.partition(missing, BATCH)) {
+      read =
+          read.thenCompose(done -> summaries(batch, newest))
+              .thenCompose(summaries -> people(subject, summaries, timeouts, worker))
+              .thenAccept(
+                  people -> {
+                    for (long hour : batch) {
+                      float[] slots = slots(people, hour);
+                      cache.put(key(subject, hour, newest), slots);
+                      found.put(hour, slots);
+                    }
+                  });
+    }
+    return read.thenApply(
+        done ->
+            slot -> {
+              float[] slots = found.get(Math.floorDiv(slot, SLOTS_AN_HOUR));
+              return slots == null ? Double.NaN : slots[Math.floorMod(slot, SLOTS_AN_HOUR)];
+            });
+  }
+
+  /** Hours that follow each other are asked for together. */
+  private CompletableFuture<List<EpochSummary>> summaries(List<Long> hours, long newest) {
+    long length = frames.epochsPerSpan();
+    RangeSet<Long> runs = TreeRangeSet.create();
+    hours.forEach(
+        hour ->
+            runs.add(Range.closedOpen(hour * length, Math.min(newest + 1, (hour + 1) * length))));
+    CompletableFuture<List<EpochSummary>> all = completedFuture(new ArrayList<>());
+    for (Range<Long> run : runs.asRanges()) {
+      all =
+          all.thenCombine(
+              readers.past().summaries(run.lowerEndpoint(), run.upperEndpoint()),
+              (some, more) -> {
+                some.addAll(more);
+                return some;
+              });
+    }
+    return all;
+  }
+
+  /** By epoch. */
+  private CompletableFuture<Map<Long, Double>> people(
+      Subject subject,
+      List<EpochSummary> summaries,
+      ReplicaReader.Timeouts timeouts,
+      QuestionWorker worker) {
+    List<EpochSummary> firsts =
+        summaries.stream().filter(each -> each.epoch() % epochs.perSlot() == 0).toList();
+    Place place = subject.place();
+    if (place == null) {
+      return readers
+          .past()
+          .readSome(subject.area(), firsts, timeouts, worker)
+          .thenCompose(spans -> worker.compute(() -> ofCells(spans)));
+    }
+    PlaceHours hours = readers.places().open(place);
+    return readers
+        .places()
+        .readSome(hours, summaries, timeouts)
+        .thenCompose(done -> worker.compute(() -> ofPlace(subject, hours, firsts)));
+  }
+
+  private static Map<Long, Double> ofCells(List<SpanCounts> spans) {
+    Map<Long, Double> people = new HashMap<>();
+    for (SpanCounts span : spans) {
+      Counts counts = span.counts().get();
+      span.present().forEach(at -> people.put(at.epoch(), Lessons.people(span.area(), counts, at)));
+    }
+    return people;
+  }
+
+  private Map<Long, Double> ofPlace(
+      Subject subject, PlaceHours hours, List<EpochSummary> summaries) {
+    Map<Long, Double> people = new HashMap<>();
+    for (RulesRun run : RulesRun.split(frames, summaries)) {
+      subject
+          .area()
+          .in(run.frame())
+          .ifPresent(
+              outline ->
+                  run.present()
+                      .forEach(at -> people.put(at.epoch(), Lessons.people(outline, hours, at))));
+    }
+    return people;
+  }
+
+  private float[] slots(Map<Long, Double> people, long hour) {
+    float[] slots = new float[SLOTS_AN_HOUR];
+    for (int slot = 0; slot < slots.length; slot++) {
+      long epoch = (hour * SLOTS_AN_HOUR + slot) * epochs.perSlot();
+      slots[slot] = people.getOrDefault(epoch, Double.NaN).floatValue();
+    }
+    return slots;
+  }
+
+  private Key key(Subject subject, long hour, long newest) {
+    long begun = epochs.slot(newest) - hour * SLOTS_AN_HOUR + 1;
+    return new Key(subject.id(), hour, (int) Math.min(SLOTS_AN_HOUR, begun));
+  }
+
+  private long hourOf(long epoch) {
+    return Math.floorDiv(epoch, frames.epochsPerSpan());
+  }
+}

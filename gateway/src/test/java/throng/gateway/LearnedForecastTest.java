@@ -1,0 +1,221 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
+import static throng.gateway.StationCrowds.ALWAYS;
+import static throng.gateway.StationCrowds.SLOT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A station with earlier days. Epochs count from {@code START}, and only those that a forecast
+ * learns from are published.
+ */
+class LearnedForecastTest {
+  private static final int HOUR = 360;
+  private static final int DAY = 8640;
+  private static final String PLACE = "'place':'Quay Station'";
+  private static final String AREA =
+      "'area':{'type':'Circle','center':[10.082,45.057],'radius':500}";
+
+  private final StationCrowds station = new StationCrowds(1, 0);
+  private final GatewayCluster cluster = station.cluster;
+
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void whatIsBlankNowAndFillsEveryDayHasAForecastThatEveryGatewayGives(String where) {
+    for (int day = 0; day < 4; day++) {
+      rush(day * DAY, 3000);
+    }
+    now(4 * DAY);
+
+    JsonNode answer = in50Minutes(0, where, "");
+
+    assertAbout(answer, 3000);
+    assertThat(answer.at("/mean/estimate/low").asInt()).isGreaterThan(2000);
+    assertThat(answer.at("/forecast/earlier_days").asInt()).isEqualTo(4);
+    assertThat(in50Minutes(1, where, "")).isEqualTo(answer).isEqualTo(in50Minutes(0, where, ""));
+  }
+
+  @Test
+  void aHeatMapLearnsFromEarlierDaysToo() {
+    rush(0, 3000);
+    now(DAY);
+
+    JsonNode map = cluster.post("/v1/grid", "{'cell':1600,'time':'+50m'}").json();
+
+    assertThat(map.at("/forecast/earlier_days").asInt()).isOne();
+    assertThat(cellOfTheHall(map)).isCloseTo(3000, withinPercentage(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void anOutageTeachesNothing(String where) {
+    rush(0, 3000);
+    cluster.publisher.wholeShards = 2;
+    for (int day = 1; day < 4; day++) {
+      rush(day * DAY, 800);
+    }
+    cluster.publisher.wholeShards = FakePublisher.SHARDS;
+    now(4 * DAY);
+
+    JsonNode answer = in50Minutes(0, where, "");
+
+    assertAbout(answer, 3000);
+    assertThat(answer.at("/forecast/earlier_days").asInt()).isOne();
+  }
+
+  /** Rome's clocks go forward on 28 March, so the rush then comes an hour earlier by UTC. */
+  @Test
+  void daysAreLocal() {
+    long sunday = cluster.world.parameters().epochs().at(millis("2027-03-28T15:00:00Z")) - START;
+    for (int ago = 3; ago > 0; ago--) {
+      rush(sunday - ago * DAY + HOUR, 3000);
+    }
+    now(sunday);
+    assertThat(in50Minutes(0, PLACE, "").at("/mean/estimate/value").asInt()).isLessThan(500);
+
+    cluster.publisher.setTimeZone(ZoneId.of("Europe/Rome"));
+
+    assertAbout(in50Minutes(0, PLACE, ""), 3000);
+    assertThat(cluster.get("/v1/info").json().get("time_zone").asText()).isEqualTo("Europe/Rome");
+  }
+
+  /** The earlier match began five hours and two minutes earlier in the day, and 100 days ago. */
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void aDeclaredEventFollowsTheEarlierOnesAtAnyTimeOfDay(String where) {
+    long today = 100 * DAY + 5 * HOUR + 12;
+    rush(0, 8000);
+    now(today);
+    String events = ",'events':[%s,%s]".formatted(event(today + HOUR), event(HOUR));
+
+    assertThat(in50Minutes(0, where, "").at("/mean/estimate/value").asInt()).isLessThan(500);
+    assertAbout(in50Minutes(0, where, events), 8000);
+    assertThat(
+            cellOfTheHall(
+                cluster.post("/v1/grid", "{'cell':1600,'time':'+50m'" + events + "}").json()))
+        .isCloseTo(8000, withinPercentage(5));
+  }
+
+  @Test
+  void eventsWithNoDataLeaveTheEarlierDays() {
+    rush(0, 3000);
+    now(3 * DAY);
+
+    String events = ",'events':[{'start':'+1h','end':'+3h'},%s]".formatted(event(DAY + 9 * HOUR));
+
+    assertThat(in50Minutes(0, PLACE, events)).isEqualTo(in50Minutes(0, PLACE, ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'start':'+1h','end':'+3h'}                 | events          | must be a list
+          ['+1h']                                     | events[0]       | must be an object
+          [{'start':'+1h'}]                           | events[0].end   | is needed
+          [{'start':'+1h','end':'+3h','fans':9}]      | events[0].fans  | no such field
+          [{'start':'2027-01-05T17:00','end':'+3h'}]  | events[0].start | offset
+          [{'start':'+3h','end':'+1h'}]               | events[0].end   | is before
+          """)
+  void aBadEventIsRefusedByItsName(String events, String field, String cause) {
+    now(0);
+
+    for (GatewayCluster.Reply reply :
+        List.of(
+            cluster.count("{%s,'to':'+5m','events':%s}".formatted(PLACE, events)),
+            cluster.post("/v1/grid", "{'time':'+5m','events':%s}".formatted(events)))) {
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.json().get("field").asText()).isEqualTo(field);
+      assertThat(reply.json().get("detail").asText()).contains(cause);
+    }
+  }
+
+  /** The gateway has the last hour, but has yet to read the earlier event. */
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void aSlowReadOfThePastIsStatedAndCostsNoEstimate(String where) {
+    rush(0, 8000);
+    long today = 2 * DAY + 7 * HOUR;
+    station.stay("staff", 400, today - HOUR, ALWAYS).standing = 400;
+    station.publish(today - SLOT, today + 1);
+    String events = ",'events':[%s,%s]".formatted(event(today + HOUR), event(HOUR));
+    String question = "{%s,'from':'+50m'%s}".formatted(where, events);
+    in50Minutes(0, where, "");
+    cluster.servers.forEach(server -> server.pause());
+
+    JsonNode hurried = cluster.count(question).json();
+
+    assertThat(hurried.at("/mean/estimate/value").asInt()).isBetween(380, 520);
+    assertThat(hurried.at("/forecast/earlier_days").isNull()).isTrue();
+
+    cluster.servers.forEach(server -> server.resume());
+    cluster.world.runFor(2000);
+
+    assertThat(cluster.count(question).json()).isEqualTo(cluster.count(1, question).json());
+    assertThat(cluster.count(question).json().has("forecast")).isFalse();
+  }
+
+  /** Nobody is there until five minutes after the start, and all are after half an hour. */
+  private void rush(long start, int phones) {
+    for (int part = 0; part < 5; part++) {
+      station.stay(start + " " + part, phones / 5, start + (2 + part) * SLOT, start + 2 * HOUR);
+    }
+    for (int slot = -12; slot <= 13; slot++) {
+      station.standing = phones / 5 * Math.max(0, Math.min(5, slot - 1));
+      station.publish(start + slot * SLOT, start + slot * SLOT + 1);
+      if (slot == 10) {
+        // A heat map reads the very epoch that matches its own.
+        station.publish(start + slot * SLOT + 1, start + slot * SLOT + 2);
+      }
+    }
+    station.standing = 0;
+  }
+
+  private void now(long epoch) {
+    station.publish(epoch - 1, epoch + 1);
+  }
+
+  private JsonNode in50Minutes(int gateway, String where, String more) {
+    return cluster
+        .count(gateway, "{%s,'from':'+50m','forecast':true%s}".formatted(where, more))
+        .json();
+  }
+
+  /** A drawn area also gets its share of the rest object. */
+  private static void assertAbout(JsonNode answer, int phones) {
+    assertThat(answer.at("/mean/estimate/value").asInt()).isCloseTo(phones, withinPercentage(5));
+  }
+
+  /** The fullest but for the far corner's. */
+  private static double cellOfTheHall(JsonNode map) {
+    return Streams.stream(map.at("/cells/estimate/value"))
+        .skip(1)
+        .flatMap(Streams::stream)
+        .mapToDouble(JsonNode::asDouble)
+        .max()
+        .orElseThrow();
+  }
+
+  private static String event(long start) {
+    return "{'start':'%s','end':'%s'}"
+        .formatted(time(START + start), time(START + start + 2 * HOUR));
+  }
+
+  private static long millis(String time) {
+    return Instant.parse(time).toEpochMilli();
+  }
+}

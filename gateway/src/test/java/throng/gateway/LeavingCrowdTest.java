@@ -1,0 +1,108 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.StationCrowds.assertHolds;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import throng.model.Bounds;
+import throng.model.Box;
+import throng.model.CloakedObjects;
+import throng.model.ClockSource;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.Rest;
+
+/** A stadium in one square of 400 m, in a cluster that is a quarter of an hour old. */
+class LeavingCrowdTest {
+  private static final int FANS = 15_000;
+
+  private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  private final Grid grid = cluster.publisher.grid();
+  private final long stadium = grid.regionAt(2, 72, 72);
+
+  /** They head west and east, and will then turn into a street. Their station is to the north. */
+  @Test
+  void theRangeOfAStationNearbyHoldsThoseWhoHaveSetOutAndThoseWhoWillFollow() {
+    publish(epoch -> FANS, epoch -> 40 * Math.max(0, epoch + 50));
+
+    JsonNode near = nextQuarter(grid.regionAt(1, 72, 82));
+
+    assertHolds(near.get("peak"), 8400);
+    assertThat(near.at("/peak/estimate/value").asInt()).isLessThan(200);
+    assertThat(nextQuarter(grid.regionAt(1, 72, 96)).at("/peak/estimate/high").asInt())
+        .as("too far to walk")
+        .isLessThan(500);
+  }
+
+  /** Nobody has left the ground yet, so it has no trend. */
+  @Test
+  void theFirstToGetUpMayBeFollowedByMany() {
+    publish(epoch -> FANS, epoch -> 40 * Math.max(0, epoch + 25));
+
+    assertHolds(nextQuarter(stadium).at("/series/14"), FANS / 2);
+  }
+
+  @Test
+  void thoseWhoHaveLongBeenWalkingAreNoCrowd() {
+    publish(epoch -> FANS, epoch -> 2000);
+
+    assertThat(nextQuarter(grid.regionAt(1, 72, 82)).at("/peak/estimate/high").asInt())
+        .isLessThan(500);
+    assertThat(nextQuarter(stadium).at("/series/14/estimate/low").asInt()).isGreaterThan(13_000);
+  }
+
+  @Test
+  void aHeatMapsCellEmptiesAsAQuestionAboutItDoes() {
+    publish(epoch -> FANS - 100 * Math.max(0, epoch + 60), epoch -> 40 * Math.max(0, epoch + 60));
+
+    JsonNode cell =
+        cluster.post("/v1/grid", "{'cell':400,'time':'+10m'}").json().at("/cells/estimate");
+    JsonNode area =
+        cluster.count("{'area':%s,'from':'+10m'}".formatted(polygon(stadium))).json().get("mean");
+
+    assertThat(area.at("/estimate/value").asInt()).isLessThan(4000);
+    assertThat(cell.at("/value/18/18").asDouble())
+        .isCloseTo(area.at("/estimate/value").asDouble(), within(0.02 * FANS));
+  }
+
+  private JsonNode nextQuarter(long region) {
+    return cluster
+        .count("{'area':%s,'from':'now','to':'+15m','step':'1m'}".formatted(polygon(region)))
+        .json();
+  }
+
+  private String polygon(long region) {
+    Box box = grid.box(region);
+    return GatewayCluster.polygon(
+        new Bounds(
+            grid.longitude(box.west()),
+            grid.latitude(box.south()),
+            grid.longitude(box.east()),
+            grid.latitude(box.north())));
+  }
+
+  /** Takes all who are in the stadium by epoch, and those of them who walk. */
+  private void publish(IntUnaryOperator inside, IntUnaryOperator walking) {
+    Motions motions = cluster.world.parameters().motions();
+    for (int epoch = -90; epoch <= 0; epoch++) {
+      int eachWay = walking.applyAsInt(epoch) / 2;
+      Map<Long, Integer> weights = new TreeMap<>();
+      weights.put(CloakedObjects.key(grid.regionAt(0, 1, 1), Motions.STILL), 100_000);
+      weights.put(
+          CloakedObjects.key(stadium, Motions.STILL), inside.applyAsInt(epoch) - 2 * eachWay);
+      if (eachWay > 0) {
+        weights.put(CloakedObjects.key(stadium, motions.classify(140, 9000)), eachWay);
+        weights.put(CloakedObjects.key(stadium, motions.classify(140, 27_000)), eachWay);
+      }
+      CloakedObjects.Builder objects = new CloakedObjects.Builder();
+      weights.forEach(objects::add);
+      cluster.publisher.publish(START + epoch, objects.build(), () -> new Rest(grid.extent(), 180));
+    }
+  }
+}

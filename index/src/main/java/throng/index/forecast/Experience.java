@@ -1,0 +1,193 @@
+package throng.index.forecast;
+
+import com.google.common.collect.Range;
+import com.google.common.math.Quantiles;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.IntStream;
+import throng.index.forecast.Precedents.Precedent;
+import throng.model.Epochs;
+
+/**
+ * What an area's earlier days, or earlier events, teach about one hour of today. It holds five
+ * hours of each, so a forecast never reads the other nineteen. It is immutable, and depends on
+ * stored counts alone, so every gateway makes the same.
+ */
+public final class Experience {
+  /** Forecasts reach an hour ahead. */
+  static final int HORIZONS = 12;
+
+  static final int SLOTS_AN_HOUR = 12;
+
+  /** An analogue is within an hour of this time of day. */
+  private static final int WINDOW = 12;
+
+  // A row holds the hour, every analogue's last hour, and every analogue's next one.
+  private static final int SLOTS_BEFORE = 2 * SLOTS_AN_HOUR;
+  static final int SLOTS_AFTER = 3 * SLOTS_AN_HOUR;
+  static final int ROW_LENGTH = SLOTS_BEFORE + SLOTS_AFTER;
+
+  private static final int WEEK = 7;
+
+  /** The weights and the range come from so many of the latest days. */
+  private static final int FITTED_DAYS = 28;
+
+  /** They also come from so many slots before and after the hour. */
+  private static final int FIT_MARGIN = 12;
+
+  /** Two days are half alike if they differ by this much in roots, and by this share of a root. */
+  private static final double CHANCE = 4;
+
+  private static final double SHARE = 0.1;
+
+  /** Or, if that is more, by so many times what is usual for the area. */
+  private static final double USUAL = 2;
+
+  public static final Experience NONE =
+      new Experience(0, Analogues.Others.of(0, List.of(), WEEK, 0), List.of(), 0);
+
+  /** When the rows begin, had they been of today. */
+  private final long firstMillis;
+
+  private final Analogues.Others others;
+  private final List<Regression> regressions;
+
+  /** Nine in ten past moments had analogues at least as like them as this. */
+  private final double usualMismatch;
+
+  private Experience(
+      long firstMillis, Analogues.Others others, List<Regression> regressions, double usual) {
+    this.firstMillis = firstMillis;
+    this.others = others;
+    this.regressions = regressions;
+    usualMismatch = usual;
+  }
+
+  /** The start of the hour that one experience serves. */
+  public static Instant hourOf(Epochs epochs, long newest) {
+    return Instant.ofEpochMilli(
+        Math.floorDiv(epochs.slot(newest), SLOTS_AN_HOUR) * SLOTS_AN_HOUR * Epochs.SLOT_MILLIS);
+  }
+
+  /** The slots that {@link #learn} reads of one precedent, as a closed range. */
+  public static Range<Long> slots(Instant hour, Precedent precedent) {
+    long first = hour.toEpochMilli() - precedent.millisAgo() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
+    long last = first + ROW_LENGTH * Epochs.SLOT_MILLIS - 1;
+    return Range.closed(
+        Math.floorDiv(first, Epochs.SLOT_MILLIS), Math.floorDiv(last, Epochs.SLOT_MILLIS));
+  }
+
+  /**
+   * Forecasts each of the latest days from the others, and fits the weights and the range to that.
+   *
+   * @param bySlot the people in each slot's first epoch, or NaN
+   * @param fewest a count under this may be a blank, which seems to hold stiller than people do
+   */
+  public static Experience learn(
+      Instant hour, Precedents precedents, LongToDoubleFunction bySlot, double fewest) {
+    long firstMillis = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
+    List<Analogues.Day> days = new ArrayList<>();
+    for (Precedent precedent : precedents.all()) {
+      double[] row = new double[ROW_LENGTH];
+      long first = firstMillis - precedent.millisAgo();
+      Arrays.setAll(row, i -> rootAt(bySlot, first + i * Epochs.SLOT_MILLIS));
+      if (Arrays.stream(row, SLOTS_BEFORE, SLOTS_BEFORE + SLOTS_AN_HOUR)
+          .anyMatch(Double::isFinite)) {
+        days.add(new Analogues.Day(precedent.ago(), row));
+      }
+    }
+    int week = precedents.ofEvents() ? 1 : WEEK;
+    // With few days, some hour of one of them is always alike, and says nothing.
+    int window = precedents.ofEvents() ? 0 : Math.min(WINDOW, days.size());
+    List<List<Regression.Example>> examples = new ArrayList<>();
+    IntStream.range(0, HORIZONS).forEach(horizon -> examples.add(new ArrayList<>()));
+    List<Double> mismatches = new ArrayList<>();
+    for (Analogues.Day day : days.subList(0, Math.min(FITTED_DAYS, days.size()))) {
+      Analogues.Others others = Analogues.Others.of(day.ago(), days, week, window);
+      for (int at = SLOTS_BEFORE - FIT_MARGIN;
+          at < SLOTS_BEFORE + SLOTS_AN_HOUR + FIT_MARGIN;
+          at++) {
+        if (Rows.square(day.row()[at]) >= fewest) {
+          Analogues analogues = new Analogues(others, Moment.of(day.row(), at));
+          if (!Double.isNaN(analogues.mismatch())) {
+            mismatches.add(analogues.mismatch());
+            addExamples(analogues, day.row(), at, examples);
+          }
+        }
+      }
+    }
+    return new Experience(
+        firstMillis,
+        Analogues.Others.of(0, days, week, window),
+        examples.stream().map(Regression::fit).toList(),
+        mismatches.isEmpty() ? 0 : Quantiles.percentiles().index(90).compute(mismatches));
+  }
+
+  private static void addExamples(
+      Analogues analogues, double[] row, int at, List<List<Regression.Example>> byHorizon) {
+    for (int slots = 1; slots <= HORIZONS; slots++) {
+      Analogues.Outlook outlook = analogues.outlook(slots);
+      double change = Rows.at(row, at + slots) - row[at];
+      if (!Double.isNaN(change + outlook.spread())) {
+        byHorizon.get(slots - 1).add(new Regression.Example(outlook, change));
+      }
+    }
+  }
+
+  /**
+   * For a forecast of one time, from just two epochs of each precedent: those that match now and
+   * that time. That is all that a heat map can read, and too little to fit anything to.
+   */
+  public static Experience glimpse(
+      Epochs epochs, long now, long then, Precedents precedents, LongToDoubleFunction byEpoch) {
+    double ahead = (double) (then - now) / epochs.perSlot();
+    List<Analogues.Day> days = new ArrayList<>();
+    for (Precedent precedent : precedents.all()) {
+      double start = Math.sqrt(byEpoch.applyAsDouble(precedent.matching(epochs, now)));
+      double end = Math.sqrt(byEpoch.applyAsDouble(precedent.matching(epochs, then)));
+      if (!Double.isNaN(start + end)) {
+        double[] row = new double[ROW_LENGTH];
+        Arrays.setAll(row, slots -> Rows.between(start, end, slots / ahead));
+        days.add(new Analogues.Day(precedent.ago(), row));
+      }
+    }
+    return days.isEmpty()
+        ? NONE
+        : new Experience(
+            epochs.startMillis(now),
+            Analogues.Others.of(0, days, precedents.ofEvents() ? 1 : WEEK, 0),
+            Collections.nCopies(HORIZONS, Regression.PRIOR),
+            0);
+  }
+
+  /** Straight between the first epochs of the slots around a time. */
+  static double rootAt(LongToDoubleFunction bySlot, long unixMillis) {
+    long slot = Math.floorDiv(unixMillis, Epochs.SLOT_MILLIS);
+    double share = (double) Math.floorMod(unixMillis, Epochs.SLOT_MILLIS) / Epochs.SLOT_MILLIS;
+    double first = Math.sqrt(bySlot.applyAsDouble(slot));
+    return share == 0
+        ? first
+        : Rows.between(first, Math.sqrt(bySlot.applyAsDouble(slot + 1)), share);
+  }
+
+  /** How many earlier days or events had data. */
+  public int precedents() {
+    return others.days().size();
+  }
+
+  /** What it expects after a moment with this root, and these rises of it. */
+  Expectation after(long unixMillis, double level, double in5, double in15, double in60) {
+    double position = (double) (unixMillis - firstMillis) / Epochs.SLOT_MILLIS;
+    Analogues analogues = new Analogues(others, new Moment(position, level, in5, in15, in60));
+    double tolerance = Math.max(USUAL * usualMismatch, CHANCE + SHARE * level);
+    return new Expectation(
+        slots -> regressions.get(slots - 1).apply(analogues.outlook(slots)),
+        Double.isNaN(analogues.mismatch())
+            ? 0
+            : 1 - Course.belief(analogues.mismatch(), tolerance));
+  }
+}

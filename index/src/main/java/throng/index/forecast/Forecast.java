@@ -1,0 +1,77 @@
+package throng.index.forecast;
+
+import static throng.index.forecast.Rows.between;
+import static throng.index.forecast.Rows.square;
+
+import throng.index.counts.Approximation;
+
+/**
+ * How many people will be in an area, from stored epochs alone.
+ *
+ * <p>As far as earlier moments were like this one, it goes by the area's {@link Experience}, and
+ * otherwise by its {@link Momentum}. Then come what no past can know: a crowd that {@link Vectors}
+ * bring, and {@link LeavingCrowds} nearby. {@code docs/forecasts.md} has the errors, and {@code
+ * journal/forecast.md} what each part gains. One thread may use it at a time.
+ */
+public final class Forecast {
+  /**
+   * What happened on fewer days may have been a one-off, so the range also holds the same as now.
+   */
+  private static final int FEWEST_FOR_A_PATTERN = 3;
+
+  private final boolean isPattern;
+  private final Today today;
+  private final Expectation learned;
+  private final Momentum momentum;
+  private final Approximation swings;
+  private final Vectors vectors;
+  private final LeavingCrowds leaving;
+  private final double phones;
+
+  /** Takes the phones in the whole service area, which no value passes. */
+  public Forecast(
+      Today today, Experience experience, Vectors vectors, LeavingCrowds leaving, double phones) {
+    this.today = today;
+    this.vectors = vectors;
+    this.leaving = leaving;
+    this.phones = phones;
+    learned = today.expectedBy(experience);
+    momentum = new Momentum(today, vectors, leaving.areMuchOf(vectors));
+    isPattern = experience.precedents() >= FEWEST_FOR_A_PATTERN;
+    swings = today.swings();
+  }
+
+  /** The people present in an epoch after the newest. */
+  public Approximation estimate(long epoch) {
+    double slots = today.slotsTo(epoch);
+    Approximation present = today.present();
+    Approximation then = momentum.after(slots);
+    double familiarity = learned.familiarity();
+    if (familiarity > 0) {
+      Approximation usual = people(present.value(), learned.after(slots));
+      usual = isPattern ? usual : usual.holding(present.value());
+      then =
+          Approximation.between(
+              between(then.low(), usual.low(), familiarity),
+              between(then.value(), usual.value(), familiarity),
+              between(then.high(), usual.high(), familiarity));
+    }
+    then = then.holding(then.value() + swings.low()).holding(then.value() + swings.high());
+    then = leaving.widen(vectors.addTo(then, epoch), vectors, slots);
+    // Changes are learned from estimates, so they can't show how far those are off themselves.
+    double share = then.value() < present.value() ? Math.sqrt(then.value() / present.value()) : 1;
+    then =
+        then.holding(
+            new Approximation(then.value(), share * present.below(), share * present.above()));
+    return then.at(Math.min(phones, then.value()));
+  }
+
+  /** Some people, after their root has changed. */
+  static Approximation people(double now, Approximation change) {
+    double root = Math.sqrt(now);
+    return Approximation.between(
+        square(Math.max(0, root + change.low())),
+        square(Math.max(0, root + change.value())),
+        square(Math.max(0, root + change.high())));
+  }
+}

@@ -1,0 +1,94 @@
+package throng.index.forecast;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.Quantiles;
+import java.util.List;
+import java.util.Map;
+import org.locationtech.jts.math.Matrix;
+import throng.index.counts.Approximation;
+
+/**
+ * For one horizon, what each signal has been worth in an area, and how far the result has erred.
+ *
+ * @param below the 5% point of the errors, in spreads
+ * @param above their 95% point
+ */
+@SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
+record Regression(double[] weights, double below, double above) {
+  /** Until an area has taught it better, it follows the analogues. */
+  static final Regression PRIOR = new Regression(new double[] {1, 0, 0, 0, 0, 0, 0}, 2.5, 2.5);
+
+  /** The prior's weights count as much as examples whose squared signals add up to this. */
+  private static final double RIDGE = 30;
+
+  /** The prior's range counts as much as so many errors. */
+  private static final double PRIOR_ERRORS = 40;
+
+  /** Each pass after the first weighs an example by 1 / its error, which aims at the median. */
+  private static final int PASSES = 3;
+
+  private static final double LEAST_ERROR = 0.5;
+
+  /** A past moment's outlook, and the change that followed. */
+  record Example(Analogues.Outlook outlook, double change) {
+    double error(double[] weights) {
+      return change - sum(weights, outlook.signals());
+    }
+  }
+
+  static Regression fit(List<Example> examples) {
+    if (examples.isEmpty()) {
+      return PRIOR;
+    }
+    double[] weights = PRIOR.weights;
+    for (int pass = 0; pass < PASSES; pass++) {
+      weights = ridge(examples, weights, pass > 0);
+    }
+    double[] errors = new double[examples.size()];
+    for (int i = 0; i < errors.length; i++) {
+      errors[i] = examples.get(i).error(weights) / examples.get(i).outlook.spread();
+    }
+    Map<Integer, Double> ends = Quantiles.percentiles().indexes(5, 95).computeInPlace(errors);
+    double own = errors.length / (errors.length + PRIOR_ERRORS);
+    return new Regression(
+        weights,
+        Rows.between(PRIOR.below, Math.max(0, -requireNonNull(ends.get(5))), own),
+        Rows.between(PRIOR.above, Math.max(0, requireNonNull(ends.get(95))), own));
+  }
+
+  /** The change to expect, in roots. */
+  Approximation apply(Analogues.Outlook outlook) {
+    return new Approximation(
+        sum(weights, outlook.signals()), below * outlook.spread(), above * outlook.spread());
+  }
+
+  private static double[] ridge(List<Example> examples, double[] last, boolean reweighted) {
+    double[][] products = new double[Analogues.SIGNALS][Analogues.SIGNALS];
+    double[] targets = new double[Analogues.SIGNALS];
+    for (int i = 0; i < targets.length; i++) {
+      products[i][i] = RIDGE;
+      targets[i] = RIDGE * PRIOR.weights[i];
+    }
+    for (Example example : examples) {
+      double weight = reweighted ? 1 / Math.max(LEAST_ERROR, Math.abs(example.error(last))) : 1;
+      double[] signals = example.outlook.signals();
+      for (int i = 0; i < signals.length; i++) {
+        targets[i] += weight * signals[i] * example.change;
+        for (int j = 0; j < signals.length; j++) {
+          products[i][j] += weight * signals[i] * signals[j];
+        }
+      }
+    }
+    // The ridge keeps the matrix from being singular.
+    return requireNonNull(Matrix.solve(products, targets));
+  }
+
+  private static double sum(double[] weights, double[] signals) {
+    double sum = 0;
+    for (int i = 0; i < weights.length; i++) {
+      sum += weights[i] * signals[i];
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,172 @@
+package throng.index.forecast;
+
+import static throng.index.forecast.Rows.square;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongToDoubleFunction;
+import throng.index.counts.Approximation;
+import throng.model.Epochs;
+
+/** What an area's last hours show: its trend, how rough it is, and how few it has had. */
+public final class Today {
+  /** It reads the first epoch of so many slots before the newest's, which is five hours. */
+  public static final int SLOTS = 60;
+
+  /** Roughness is judged by the last two hours. */
+  private static final int ROUGH_SLOTS = 24;
+
+  /** Growth has stopped if so long brought none, where more than chance was due. */
+  private static final long STOP_MILLIS = 30_000;
+
+  /** Or than so many times the median jitter, if that is less. */
+  private static final double JITTERS = 4;
+
+  /** Chance moves a count of n about as it would n + this many, because of the holdback. */
+  private static final double NOISE_PHONES = 500;
+
+  private final Epochs epochs;
+  private final long newest;
+  private final Approximation present;
+  private final Course course;
+
+  /** The roots, latest first. */
+  private final double[] row = new double[SLOTS + 1];
+
+  private final double trend;
+
+  /**
+   * Reads the past.
+   *
+   * @param present the estimate in the newest epoch
+   * @param earlier that in an earlier one, or NaN. It is asked about every epoch of the last five
+   *     minutes, and the first of each of the last {@link #SLOTS}.
+   */
+  public Today(Epochs epochs, long newest, Approximation present, LongToDoubleFunction earlier) {
+    this.epochs = epochs;
+    this.newest = newest;
+    this.present = present;
+    course = new Course(epoch -> epoch == newest ? present.value() : earlier.applyAsDouble(epoch));
+    Arrays.setAll(row, ago -> Math.sqrt(course.at((epochs.slot(newest) - ago) * epochs.perSlot())));
+    trend = course.trend(newest - epochs.perSlot(), newest);
+  }
+
+  /** The epochs that it needs most, for a reader to whom each is dear. */
+  public static List<Long> fewestEpochs(Epochs epochs, long newest) {
+    List<Long> needed = new ArrayList<>();
+    for (int part = 0; part < Course.PARTS; part++) {
+      needed.add(Course.part(newest - epochs.perSlot(), newest, part));
+    }
+    needed.add((epochs.slot(newest) - SLOTS) * epochs.perSlot());
+    return needed;
+  }
+
+  /** Whether the epoch that the trend starts from was there. */
+  public boolean hasTrend() {
+    return !Double.isNaN(course.at(newest - epochs.perSlot()));
+  }
+
+  Approximation present() {
+    return present;
+  }
+
+  double slotsTo(long epoch) {
+    return (double) (epoch - newest) / epochs.perSlot();
+  }
+
+  Expectation expectedBy(Experience experience) {
+    double level = Math.sqrt(present.value());
+    double intoSlot = (double) Math.floorMod(newest, epochs.perSlot()) / epochs.perSlot();
+    return experience.after(
+        epochs.startMillis(newest),
+        level,
+        level - Math.sqrt(course.at(newest - epochs.perSlot())),
+        level - Rows.at(row, 3 - intoSlot),
+        level - Rows.at(row, 12 - intoSlot));
+  }
+
+  /** The last five minutes' steady change. */
+  double trend() {
+    return trend;
+  }
+
+  /** The last quarter of an hour's steady change in roots, if the trend goes the same way. */
+  double tide() {
+    double tide = new Course(slot -> row[(int) -slot]).trend(-Vectors.FAR, 0);
+    return tide * trend > 0 ? Math.abs(tide) : 0;
+  }
+
+  /** From 0 to 1, how sure it is that the trend was growth, and has just ended. */
+  double stopped() {
+    long lately = Math.max(1, STOP_MILLIS / epochs.lengthMillis());
+    double grown = Math.max(0, present.value() - course.at(newest - lately));
+    double missing = trend * lately / epochs.perSlot() - 2 * grown;
+    return missing > 0 ? Course.belief(missing, Math.min(chance(), jitter(lately))) : 0;
+  }
+
+  /**
+   * What a change over a few epochs must pass, to stand out from those of the last five minutes.
+   */
+  private double jitter(long apart) {
+    double[] turns = new double[epochs.perSlot()];
+    int known = 0;
+    for (long at = newest - epochs.perSlot() + apart; at <= newest - apart; at++) {
+      turns[known] = Math.abs(course.at(at - apart) - 2 * course.at(at) + course.at(at + apart));
+      known += Double.isNaN(turns[known]) ? 0 : 1;
+    }
+    return known == 0 ? Double.POSITIVE_INFINITY : JITTERS * Rows.median(turns, known);
+  }
+
+  /** Two deviations of a count by chance. */
+  private double chance() {
+    return 2 * Math.sqrt(present.value() + NOISE_PHONES);
+  }
+
+  /**
+   * How far the last five minutes strayed from their trend, around 0. What came and went at once,
+   * like a train, may do so again.
+   */
+  Approximation swings() {
+    Approximation swings = Approximation.NOBODY;
+    for (int ago = 1; ago <= epochs.perSlot(); ago++) {
+      double onTrend = present.value() - trend * ago / epochs.perSlot();
+      double off = Rows.orZero(course.at(newest - ago) - onTrend);
+      swings = swings.holding(off * Course.belief(off, chance()));
+    }
+    return swings;
+  }
+
+  /**
+   * The mean turn from one slot's change to the next's, in roots. One that is not known counts as
+   * none, or a young area would be judged by the start of its first trend alone.
+   */
+  double roughness() {
+    double sum = 0;
+    for (int ago = 1; ago < ROUGH_SLOTS; ago++) {
+      sum += Rows.orZero(Math.abs(row[ago - 1] - 2 * row[ago] + row[ago + 1]));
+    }
+    return sum / (ROUGH_SLOTS - 1);
+  }
+
+  /** The root mean square of the changes over so many slots, in roots; 0 if none is known. */
+  double usualChange(int slots) {
+    double sum = 0;
+    int known = 0;
+    for (int ago = 0; ago + slots <= ROUGH_SLOTS; ago++) {
+      double change = row[ago] - row[ago + slots];
+      sum += Rows.orZero(square(change));
+      known += Double.isNaN(change) ? 0 : 1;
+    }
+    return Math.sqrt(sum / Math.max(1, known));
+  }
+
+  /** The fewest people that it has had, now included. */
+  double fewest() {
+    double least = Math.sqrt(present.value());
+    for (double root : row) {
+      least = root < least ? root : least;
+    }
+    return square(least);
+  }
+}

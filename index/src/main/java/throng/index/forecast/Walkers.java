@@ -1,0 +1,79 @@
+package throng.index.forecast;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.CloakedObjects;
+import throng.model.Epochs;
+import throng.model.Grid;
+import throng.model.Motions;
+
+/** Where one partition's objects had people on foot, by squares of four cells a side. */
+public final class Walkers {
+  /** That of the largest regions in which walkers keep a vector. */
+  private static final int LEVEL = 2;
+
+  /** In metres a second. */
+  private static final double FASTEST = 2.5;
+
+  /** Walkers come and go anywhere, by up to this share of them and so many more. */
+  private static final double USUAL_SHARE = 1;
+
+  private static final double FEW = 60;
+
+  private record Square(double walking, double people) {}
+
+  /** Only those in which somebody walked, by region. */
+  private final SortedMap<Long, Square> squares = new TreeMap<>();
+
+  /** Takes the share of phones that were not shed. */
+  public Walkers(ReferenceFrame frame, CloakedObjects objects, double admitted) {
+    Grid grid = frame.grid();
+    int level = Math.min(LEVEL, grid.topLevel());
+    Motions motions = frame.motions();
+    Map<Long, Integer> people = new HashMap<>();
+    Map<Long, Integer> walking = new HashMap<>();
+    for (int i = 0; i < objects.size(); i++) {
+      long region = objects.region(i);
+      while (grid.level(region) < level) {
+        region = grid.parent(region);
+      }
+      if (grid.level(region) == level) {
+        int motion = objects.motion(i);
+        people.merge(region, objects.weight(i), Integer::sum);
+        if (motion != Motions.STILL
+            && StrictMath.hypot(motions.east(motion), motions.north(motion)) < FASTEST) {
+          walking.merge(region, objects.weight(i), Integer::sum);
+        }
+      }
+    }
+    walking.forEach(
+        (region, count) ->
+            squares.put(
+                region, new Square(count / admitted, people.getOrDefault(region, 0) / admitted)));
+  }
+
+  /** The epoch that the newest is compared with, five to ten minutes before it. */
+  public static long comparedWith(Epochs epochs, long newest) {
+    return (epochs.slot(newest) - 1) * epochs.perSlot();
+  }
+
+  /** The squares where many more are on foot than in an earlier epoch on the same grid. */
+  public List<LeavingCrowds.Crowd> since(Walkers earlier) {
+    List<LeavingCrowds.Crowd> crowds = new ArrayList<>();
+    squares.forEach(
+        (region, square) -> {
+          double before = earlier.squares.getOrDefault(region, new Square(0, 0)).walking;
+          double more = square.walking - before;
+          double chance = USUAL_SHARE * before + FEW;
+          if (more > chance) {
+            crowds.add(new LeavingCrowds.Crowd(region, more, square.people));
+          }
+        });
+    return crowds;
+  }
+}

@@ -1,0 +1,213 @@
+package throng.index.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.google.common.base.Preconditions;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.index.counts.Approximation;
+import throng.model.Epochs;
+
+/** Epochs count from the newest, which is at noon. Five minutes are 30, and a day is 8,640. */
+class ForecastTest {
+  private static final Epochs EPOCHS = new Epochs(10_000);
+  private static final int DAY = 8640;
+  private static final long NEWEST = 20_000L * DAY + DAY / 2;
+
+  @Test
+  void oneEpochIsEnough() {
+    assertThat(later(90, at -> at < 0 ? Double.NaN : 1000).value()).isCloseTo(1000, within(0.1));
+  }
+
+  @Test
+  void anEmptyAreaStaysEmpty() {
+    assertThat(later(90, at -> 0).value()).isZero();
+  }
+
+  @Test
+  void theErrorGrowsWithTimeAndWithTheChangeForeseen() {
+    Approximation steady = later(90, evenly(5000, 5000));
+
+    assertThat(later(1, evenly(5000, 5000)).above()).isGreaterThan(32).isLessThan(steady.above());
+    assertThat(later(90, evenly(4000, 5000)).above()).isGreaterThan(2 * steady.above());
+  }
+
+  @Test
+  void aChangeThatCouldBeChanceIsNotCarriedOn() {
+    assertThat(later(90, evenly(970, 1000)).value()).isCloseTo(1000, within(1.0));
+  }
+
+  @Test
+  void aGrowingCrowdKeepsGrowingForAQuarterOfAnHour() {
+    LongToDoubleFunction growing = evenly(4000, 5000);
+
+    assertThat(later(1, growing).value()).isBetween(5000.0, 5100.0);
+    assertThat(later(30, growing).value()).isBetween(5900.0, 6100.0);
+    assertThat(later(90, growing).value())
+        .isBetween(7500.0, 8000.0)
+        .isCloseTo(later(360, growing).value(), within(0.1));
+  }
+
+  @Test
+  void aShrinkingCrowdStopsAtNobody() {
+    assertThat(later(90, evenly(9000, 1000)).value()).isZero();
+  }
+
+  @Test
+  void aCrowdThatHasStoppedGrowingStays() {
+    assertThat(later(90, at -> at < -200 ? Double.NaN : 20_000 + 50 * Math.min(0, at + 6)).value())
+        .isCloseTo(20_000, withinPercentage(1));
+  }
+
+  @Test
+  void aStepIsNoTrendAndMayBeUndone() {
+    for (int step = -29; step <= 0; step++) {
+      int from = step;
+      Approximation later = later(90, at -> at < -30 ? Double.NaN : at < from ? 300 : 1300);
+
+      assertThat(later.value()).isCloseTo(1300, within(1.0));
+      assertThat(later.low()).isLessThan(310);
+    }
+  }
+
+  @Test
+  void aRushHourUnderTheTrainsMayGoOnBuilding() {
+    LongToDoubleFunction rush = at -> 1800 + 5 * at + 60 * Math.cos(at * Math.PI / 15 + 1.5);
+
+    assertThat(later(90, at -> at < -150 ? Double.NaN : rush.applyAsDouble(at)).high())
+        .isGreaterThan(rush.applyAsDouble(90));
+  }
+
+  /** It has gone up and down by 600 every five minutes, for two hours. */
+  @Test
+  void aRiseThatIsUsualForARoughAreaIsNoTrend() {
+    LongToDoubleFunction zigzag = at -> at < -720 ? Double.NaN : 1000 + 20 * Math.abs(30 + at % 60);
+
+    assertThat(later(90, zigzag).value()).isCloseTo(1600, withinPercentage(1));
+  }
+
+  @Test
+  void aCrowdThatStraightLinesTakeThroughMayStay() {
+    Approximation later =
+        forecast(evenly(600, 600), at -> at == 30 ? 8600 : 600).estimate(NEWEST + 60);
+
+    assertThat(later.value()).isCloseTo(600, within(1.0));
+    assertThat(later.high()).isGreaterThan(8600);
+  }
+
+  @Test
+  void anEarlierDayThatLookedLikeTodayForetellsWhatNoTrendShows() {
+    Approximation later = later(90, yesterday(1000, 8000));
+
+    assertThat(later.value()).isCloseTo(8000, within(10.0));
+    assertThat(later.low()).as("one day may be a one-off").isLessThanOrEqualTo(1000.1);
+  }
+
+  @Test
+  void anEarlierDayThatLookedDifferentHasNoSay() {
+    assertThat(later(60, yesterday(3000, 8000)).value()).isCloseTo(1000, withinPercentage(3));
+  }
+
+  @Test
+  void aGapOnTheEarlierDayLeavesTheSameAsNow() {
+    assertThat(later(60, yesterday(1000, Double.NaN)).value()).isCloseTo(1000, within(0.1));
+  }
+
+  /** Every seventh day, 4,000 come between noon and half past. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWeeklyMarketIsExpectedOnItsOwnDay(int daysSinceMarket) {
+    LongToDoubleFunction market =
+        at -> {
+          long sinceNoon = Math.floorMod(at + (long) daysSinceMarket * DAY, 7 * DAY);
+          return 1000 + (sinceNoon < 1000 ? 4000 * Math.min(1, sinceNoon / 180.0) : 0);
+        };
+
+    assertThat(later(360, noisy(market, 20, 1)).value())
+        .isCloseTo(market.applyAsDouble(360), withinPercentage(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 300})
+  void theRangeIsAsWideAsTheAreasOwnErrors(int sd) {
+    List<Approximation> errors =
+        IntStream.range(0, 100)
+            .mapToObj(seed -> noisy(at -> 3000, sd, seed))
+            .map(people -> later(90, people).plusAlike(miss(people.applyAsDouble(90))))
+            .toList();
+
+    assertThat(errors.stream().filter(error -> error.low() <= 0 && 0 <= error.high()).count())
+        .isBetween(84L, 97L);
+    assertThat(errors.stream().mapToDouble(error -> error.high() - error.low()).average().orElse(0))
+        .isCloseTo(2 * Approximation.REACH * sd, withinPercentage(25));
+  }
+
+  @Test
+  void aCrowdThatNoEarlierDayHadFollowsItsOwnTrend() {
+    LongToDoubleFunction quiet = noisy(at -> 500, 15, 1);
+
+    assertThat(later(90, at -> quiet.applyAsDouble(at) + 50 * Math.max(0, at + 120)).value())
+        .isCloseTo(11_000, withinPercentage(10));
+  }
+
+  private static Approximation miss(double truth) {
+    return new Approximation(-truth, 0, 0);
+  }
+
+  /** The last five minutes, and nothing before them. */
+  private static LongToDoubleFunction evenly(double before, double now) {
+    return at -> at < -30 ? Double.NaN : now + (now - before) * at / 30;
+  }
+
+  /** Today has been steady at 1,000. Yesterday's change took ten minutes, ever faster. */
+  private static LongToDoubleFunction yesterday(double untilNow, double later) {
+    return at ->
+        at >= -30
+            ? 1000
+            : at > -DAY / 2 || at < -3 * DAY / 2
+                ? Double.NaN
+                : at > -DAY
+                    ? untilNow * Math.pow(later / untilNow, Math.min(1, (at + DAY) / 60.0))
+                    : untilNow;
+  }
+
+  /** Each slot's start has an error of its own, and the count runs straight between them. */
+  private static LongToDoubleFunction noisy(LongToDoubleFunction usual, double sd, long seed) {
+    LongToDoubleFunction error =
+        slot -> new SplittableRandom(new SplittableRandom(slot).nextLong() + seed).nextGaussian();
+    return at -> {
+      long slot = Math.floorDiv(at, 30);
+      double share = Math.floorMod(at, 30) / 30.0;
+      return usual.applyAsDouble(at)
+          + sd * Rows.between(error.applyAsDouble(slot), error.applyAsDouble(slot + 1), share);
+    };
+  }
+
+  private static Approximation later(int ahead, LongToDoubleFunction people) {
+    return forecast(people, at -> 0).estimate(NEWEST + ahead);
+  }
+
+  private static Forecast forecast(LongToDoubleFunction people, LongToDoubleFunction straight) {
+    double now = people.applyAsDouble(0);
+    LongToDoubleFunction stored =
+        epoch -> {
+          Preconditions.checkArgument(epoch < NEWEST, "only the past is read");
+          return people.applyAsDouble(epoch - NEWEST);
+        };
+    Precedents days = Precedents.days(EPOCHS.start(NEWEST), ZoneOffset.UTC, Precedents.ALL_DAYS);
+    return new Forecast(
+        new Today(EPOCHS, NEWEST, Approximation.normal(now, 20), stored),
+        Experience.learn(EPOCHS.start(NEWEST), days, slot -> stored.applyAsDouble(slot * 30), 115),
+        new Vectors(EPOCHS, NEWEST, now, epoch -> straight.applyAsDouble(epoch - NEWEST), false),
+        LeavingCrowds.NONE,
+        1e6);
+  }
+}
