@@ -10,11 +10,9 @@ import java.util.function.BiFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.locationtech.jts.geom.Envelope;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
-import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
@@ -38,6 +36,7 @@ public record GridAnswer(
     List<BigDecimal> longitudes,
     List<BigDecimal> latitudes,
     @Nullable Cells cells,
+    @JsonInclude(Include.NON_NULL) @Nullable Outlook forecast,
     @JsonInclude(Include.NON_NULL) @Nullable List<RegionList.Region> regions) {
 
   /** Each number of a count, by row and then column. */
@@ -48,6 +47,13 @@ public record GridAnswer(
       @JsonProperty("withheld_at_most") List<List<Long>> withheldAtMost,
       @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate) {}
 
+  /**
+   * What a predicted epoch's estimates rest on.
+   *
+   * @param earlierDays how many days or events had data; null if storage did not give the past
+   */
+  public record Outlook(@JsonProperty("earlier_days") @Nullable Integer earlierDays) {}
+
   /** The answer for an epoch that is a gap. */
   public static GridAnswer ofGap(GridQuestion question, Window window) {
     return of(
@@ -55,14 +61,21 @@ public record GridAnswer(
         window,
         Coverage.unstated(Double.NaN),
         null,
+        null,
         question.regions() ? List.of() : null);
   }
 
   /** Takes sums that have all their partitions. */
-  public static GridAnswer of(Window window, GridSums sums) {
+  public static GridAnswer of(Window window, GridSums sums, GridPast past) {
     sums.addRest();
-    Coverage coverage = coverage(sums.question().raster(), sums.source());
-    return of(sums.question(), window, coverage, cells(sums, coverage), sums.regions());
+    Coverage coverage = coverage(sums.question(), sums.source());
+    return of(
+        sums.question(),
+        window,
+        coverage,
+        cells(sums, coverage, past),
+        window.closed() ? null : new Outlook(past.whole() ? past.precedents().all().size() : null),
+        sums.regions());
   }
 
   private static GridAnswer of(
@@ -70,6 +83,7 @@ public record GridAnswer(
       Window window,
       Coverage coverage,
       @Nullable Cells cells,
+      @Nullable Outlook forecast,
       @Nullable List<RegionList.Region> regions) {
     ReferenceFrame frame = question.frame();
     Raster raster = question.raster();
@@ -85,28 +99,22 @@ public record GridAnswer(
         edges(raster.columns(), raster::longitude),
         edges(raster.rows(), raster::latitude),
         cells,
+        forecast,
         regions);
   }
 
   /** That of the whole view. */
-  private static Coverage coverage(Raster raster, EpochSnapshot snapshot) {
-    if (snapshot.summary().districts() == 0) {
-      return snapshot.summary().totals().overall();
-    }
-    Envelope view =
-        new Envelope(
-            raster.longitude(0),
-            raster.longitude(raster.columns()),
-            raster.latitude(0),
-            raster.latitude(raster.rows()));
-    return Area.ofView(snapshot.frame(), view).coverageIn(snapshot.summary().totals());
+  private static Coverage coverage(GridQuestion question, EpochSnapshot snapshot) {
+    return snapshot.summary().districts() == 0
+        ? snapshot.summary().totals().overall()
+        : question.view().coverageIn(snapshot.summary().totals());
   }
 
   private static List<BigDecimal> edges(int cells, IntToDoubleFunction edge) {
     return IntStream.rangeClosed(0, cells).mapToDouble(edge).mapToObj(Decimals::degrees).toList();
   }
 
-  private static Cells cells(GridSums sums, Coverage coverage) {
+  private static Cells cells(GridSums sums, Coverage coverage, GridPast past) {
     HeatMap map = sums.at(sums.epoch());
     Raster raster = map.raster();
 
@@ -115,7 +123,7 @@ public record GridAnswer(
         rows(raster, map::min),
         rows(raster, map::max),
         rows(raster, map::withheldAtMost),
-        GridEstimate.of(sums, coverage));
+        GridEstimate.of(sums, coverage, past));
   }
 
   private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {
