@@ -55,7 +55,7 @@ record Arrivals(Part.First first, Rhythm rhythm) {
   }
 
   /** A span of time, and the longest gap that ended within it. */
-  private record Stretch(Span span, long gapMillis) {}
+  private record Stretch(long epoch, Span span, long gapMillis) {}
 
   /** How far some stretches reach, and the longest gap on the way. */
   private record Reach(long untilMillis, long gapMillis) {}
@@ -70,7 +70,10 @@ record Arrivals(Part.First first, Rhythm rhythm) {
         .flatMap(
             account ->
                 Stream.ofNullable(span.apply(account))
-                    .map(found -> new Stretch(found, withGaps ? gap.applyAsLong(account) : 0)))
+                    .map(
+                        found ->
+                            new Stretch(
+                                account.epoch(), found, withGaps ? gap.applyAsLong(account) : 0)))
         .sorted(Comparator.comparingLong(each -> each.span.first()))
         .toList();
   }
@@ -79,12 +82,26 @@ record Arrivals(Part.First first, Rhythm rhythm) {
     long until = fromMillis;
     long longest = 0;
     for (Stretch each : stretches) {
-      // Another run may have covered the start of this one's gap.
-      long within = Math.min(each.gapMillis, each.span.last() - until);
+      // An earlier epoch or another run may have covered this one's gap.
+      long within = Math.min(sharedGap(each, stretches), each.span.last() - until);
       longest = Math.max(longest, Math.max(within, each.span.first() - until));
       until = Math.max(until, each.span.last());
     }
     return new Reach(until, longest);
+  }
+
+  /** While two runs hold a part, as in a deploy, only a gap that both have is the part's. */
+  private static long sharedGap(Stretch one, List<Stretch> all) {
+    return one.gapMillis == 0
+        ? 0
+        : all.stream()
+            .filter(each -> each.epoch == one.epoch)
+            .filter(
+                each ->
+                    each.span.first() <= one.span.last() && one.span.first() <= each.span.last())
+            .mapToLong(Stretch::gapMillis)
+            .min()
+            .orElseThrow();
   }
 
   /** A run's word on the epoch's end may be slower than its rows, which then speak for it. */

@@ -40,7 +40,11 @@ final class Findings {
 
   /** Keeps the source incomplete for a carry. */
   void settle() {
-    settlingThrough = Math.max(settlingThrough, facts.heldThrough());
+    settleThrough(facts.heldThrough());
+  }
+
+  void settleThrough(long epoch) {
+    settlingThrough = Math.max(settlingThrough, epoch);
   }
 
   void interrupt(Interruption another) {

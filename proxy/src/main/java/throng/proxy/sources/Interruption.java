@@ -25,9 +25,9 @@ public record Interruption(Failure cause, long through, long phones, long ranOut
         Math.max(ranOut, other.ranOut));
   }
 
-  /** Whether every phone has had time to report since. Only a hole is known to be over. */
-  boolean endedBefore(long epoch) {
-    return cause.rule() == SourceRule.HOLE && through < epoch;
+  /** Whether reports have come again since. Only a hole is known to be over. */
+  boolean over() {
+    return cause.rule() == SourceRule.HOLE;
   }
 
   Interruption plus(long moreRanOut) {

@@ -145,17 +145,26 @@ final class SourceJudge {
     Interruption now = findings.interruption();
     if (now == null && earlier != null && earlier.through() >= facts.epoch()) {
       now = earlier;
-    } else if (now != null && earlier != null && !earlier.endedBefore(facts.epoch())) {
-      now = now.and(earlier);
+    } else if (now != null && earlier != null) {
+      if (earlier.over() && keepsOut(earlier)) {
+        // The phones that it kept out say nothing of the next.
+        findings.settleThrough(earlier.through());
+      } else if (!earlier.over() || earlier.through() >= facts.epoch()) {
+        now = now.and(earlier);
+      }
     }
     if (now == null) {
       return null;
     }
     now = now.plus(count.ranOut());
-    if (subject.over(Counted.RAN_OUT, now.ranOut(), Subject.SLACK, now.phones())) {
+    if (keepsOut(now)) {
       findings.fail(now.cause());
     }
     return now;
+  }
+
+  private boolean keepsOut(Interruption some) {
+    return subject.over(Counted.RAN_OUT, some.ranOut(), Subject.SLACK, some.phones());
   }
 
   private void judgePhones() {

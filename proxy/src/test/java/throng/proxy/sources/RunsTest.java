@@ -58,6 +58,24 @@ class RunsTest extends TwoTowns {
     assertThat(cluster.sources()).singleElement().matches(each -> each.parts() == 2);
   }
 
+  /** The new run's newest time jumps as it gets the rest, and the part's never does. */
+  @Test
+  void soIsOneWhoseNewRunFirstGetsOnlyLateReports() {
+    FeedSource part = FeedSource.named("east").part(0, 1);
+    build(runOf(part));
+    east.churn = 12;
+    settle();
+    Town late = town(Town.EAST, 200, runOf(part));
+    late.lagMillis = 3000;
+    late.churn = east.churn;
+    run(24_000);
+    close(east);
+    east.feed = late.feed;
+    run(60_000);
+
+    assertWholeThroughout();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneOfTwoRunsThatStopsIsWaitedFor(boolean closes) {
