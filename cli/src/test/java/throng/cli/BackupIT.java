@@ -191,7 +191,10 @@ class BackupIT {
 
     throng.ok("backup", "second", "--dir", DIR);
     assertThat(count(0, 26)).isEqualTo(answer);
-    Installed.await("all is well", () -> status().contains("All is well"));
+    // The recording has holes, so its source is not complete. That is no fault of a node's.
+    Installed.await(
+        "every node is well",
+        () -> throng.ok("status", "--dir", OPERATOR, "--json").json().get("healthy").asBoolean());
   }
 
   private void flipABit(String... names) throws IOException {
