@@ -29,10 +29,24 @@ final class VisitorScan {
   /** The numbers of the window that ends with each epoch. */
   private final NavigableMap<Long, Numbers> growing = new TreeMap<>();
 
+  // Of the window so far. The spent are those from its latest ladder on.
+  private PlaceSample highest;
+  private Optional<PlaceSample> latest = Optional.empty();
+  private int uncounted;
+  private int spent;
+
   private VisitorScan(Epochs epochs, NavigableMap<Long, PlaceSample> samples) {
     this.epochs = epochs;
     this.samples = samples;
-    samples.values().forEach(b -> growing.put(b.epoch(), through(b)));
+    highest = samples.firstEntry().getValue();
+    for (PlaceSample b : samples.values()) {
+      boolean hasLadder = !b.entry().visitors().isEmpty();
+      highest = b.entry().present() > highest.entry().present() ? b : highest;
+      latest = hasLadder ? Optional.of(b) : latest;
+      uncounted = Math.max(uncounted, b.uncounted());
+      spent = Math.max(hasLadder ? 0 : spent, b.spent());
+      growing.put(b.epoch(), through(b));
+    }
   }
 
   /** The parts of a window, latest first. It is cut wherever the proxies lost their memory. */
@@ -75,18 +89,10 @@ final class VisitorScan {
     if (a.epoch() == b.epoch()) {
       return a.present();
     }
-    NavigableMap<Long, PlaceSample> window = samples.headMap(b.epoch(), true);
-    PlaceSample highest =
-        window.values().stream()
-            .reduce(a, (x, y) -> y.entry().present() > x.entry().present() ? y : x);
     int peak = highest.entry().present();
     Numbers seen = new Numbers(peak, peak, highest.top(Kind.PRESENT, peak));
     double byLadder = Double.POSITIVE_INFINITY;
-    double count = a.entry().present() + came(a, b);
-    Optional<PlaceSample> latest =
-        window.descendingMap().values().stream()
-            .filter(s -> !s.entry().visitors().isEmpty())
-            .findFirst();
+    double count = latest.isPresent() ? 0 : a.entry().present() + came(a, b);
     if (latest.isPresent()) {
       PlaceSample l = latest.get();
       NavigableMap<Long, Integer> ladder = l.ladder(epochs);
@@ -109,14 +115,8 @@ final class VisitorScan {
         Math.min(
                 withWakers(a.top(Kind.PRESENT, a.entry().present()) + mayCome(a, b), seen),
                 endsWithLadder ? byLadder : withWakers(byLadder, seen))
-            + window.values().stream().mapToInt(PlaceSample::uncounted).max().orElseThrow();
-    if (!endsWithLadder) {
-      max +=
-          window.tailMap(latest.orElse(a).epoch()).values().stream()
-              .mapToInt(PlaceSample::spent)
-              .max()
-              .orElseThrow();
-    }
+            + uncounted;
+    max += endsWithLadder ? 0 : spent;
     Numbers shorter = growing.lastEntry().getValue();
     double min = Math.max(shorter.min(), seen.min());
     count = Math.max(min, Math.min(max, count));

@@ -77,8 +77,10 @@ class SilentPhonesTest {
     places = List.of(new Place(1, "Hall", hall, Place.ALWAYS, Place.FOREVER, 300_000));
     LongStream.range(0, 6L * stayed).forEach(each -> scan(LATITUDE));
     LongStream.range(0, fails).forEach(each -> scan());
+    long lastFault = epoch - 1;
     failing = new int[0];
     LongStream.range(fails, 40).forEach(each -> scan());
+    assertThat(table.visits().tally().lastFault()).isEqualTo(lastFault);
     assertThat(table.visits().tally().present(1)).isZero();
 
     scan(LATITUDE);

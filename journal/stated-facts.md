@@ -1,0 +1,89 @@
+# Facts that the proxies state, in place of the gateways' guesses
+
+## The problem
+
+Release 0.4.0 had eight open bugs in estimates of the past, and two more were then found on real clusters:
+
+- After a restart of all proxies, 5,950 people who never moved counted as 10,160 visitors.
+- A place's different visitors fell from 4,929 to 4,737 at a 5-minute mark, as its window grew.
+
+Nearly all had one cause. A gateway worked out, from noisy counts and coverage, something that the proxies knew exactly: who had yet to prove a stay, who had come back after an overload, who had no position.
+Each guess had a case that stored the same numbers as its opposite. `ProvedStays`, `Losses` and `Shedding` were 318 lines of such guesses, and made an answer expire with the hour before its window.
+
+## What is stated now
+
+| Fact | Where | It replaces | Bugs |
+|---|---|---|---|
+| Whether a place has settled, and the phones inside that have yet to prove their stay | Place block, version 2 | `ProvedStays`, `Losses` | [est-35](bug-est-35-unproved-stays-read-as-too-few.md) |
+| The visits that are returns, in four bands of age | The same | `Shedding`, and the share of returns that was read from two ladders | [est-25](bug-est-25-shed-phones-came-back-as-new-visitors.md), the fall |
+| The phones that the ration leaves out | The same | Nothing | [est-19](bug-est-19-the-ration-drops-phones-that-doze.md) |
+| The phones with no position, and with no velocity | Manifest | Three allowances in `AreaEstimator`, now only for old epochs | [est-21](bug-est-21-phones-with-no-position-fill-empty-land.md), [est-6](bug-est-6-narrow-ranges-for-what-was-not-seen.md) |
+
+One thing can't be stated, since no phone is kept on disk: [who was there before a restart](bug-est-4-restart-move-and-silence-at-a-place.md).
+
+| Option that lost | Why |
+|---|---|
+| A `settled` bit alone | It bounds nothing, so an unsettled place has no estimate. A fault anywhere unsettles every place, and one dead feed would take their estimates away for good. |
+| The waiting phones, always | A station's passers-by would widen its range all day. |
+| Only the phones whose arrival was not seen, with no bit | It needs no word of a fault, but a blank would hide 90 of them. |
+| Places' facts in the manifest | Every area's question reads the manifests, and would pay for 10,000 places. |
+| A ladder in every epoch | It is exact, but 30 times the ladders' bytes, and 30 times the readings of each visit. |
+| The different phones since midnight, in place of returns | They miss every commuter's evening. |
+
+Those were weighed on paper. The rest of this entry was measured with `./study PlaceStudy 400000/1`, on seed 301 in both cities.
+
+## Visitors that never fall
+
+After a window's last ladder, every visit was taken for a new visitor, and the next ladder took the returns out again. That ladder also has 44 more held back than `present` has. Stating the returns removes most of the fall.
+Noise makes the rest, so a window is now raised to every shorter one with the same start.
+
+A running maximum keeps the highest of its noise. So some of the arrivals are left out, in deviations of their holdback. These are the estimate's errors, median / 95th percentile, for Halvern and then Port Ansel.
+
+| | Landmarks' visitors, 500+ | Stayers, 150 to 499 |
+|---|---|---|
+| Release 0.4.0 | 4.2 / 10.1%; 1.9 / 8.2% | 4.8 / 16.9%; 6.0 / 22.1% |
+| Stated returns, and no running maximum | 4.9 / 12.1%; 2.5 / 12.7% | 5.1 / 17.2%; 6.1 / 22.5% |
+| With it | 6.1 / 16.2%; 3.2 / 16.4% | 14.6 / 33.2%; 10.8 / 37.9% |
+| Less one deviation | 5.4 / 13.6%; 2.9 / 15.0% | 7.7 / 24.5%; 7.5 / 29.9% |
+| **Less two** | **4.7 / 11.5%; 2.7 / 13.9%** | **5.4 / 17.6%; 6.0 / 22.1%** |
+
+With two deviations, never falling costs next to nothing. **But stating the returns made everyday visitors less sharp**, which I had not expected. The likely cause is that under 90 returns in a band and slot are blank, and the old guess from two ladders caught those.
+That was not confirmed. Using that guess where a band is blank is the next thing to try. The change stays, since the old rule was wrong by a whole crowd at half-time or after an outage.
+
+## Whom the ration leaves out
+
+The first try stated every phone with no visit left, and added them to every `high`. The second stated those that had been refused. Both were true bounds, and useless. These are the ranges' widths for those present, in Port Ansel.
+
+| Added to `high` | Landmarks, 150 to 499 | Streets, 150+ |
+|---|---|---|
+| Nobody, as in 0.4.0 | 21% | 28% |
+| All with no visit left | 86% | 229% |
+| Those that were refused | 60% | 151% |
+
+Many phones pass a place again and again, and few of them are inside at once. So only those that come to rest inside are stated now. [The manual](../docs/place-accuracy.md) has the widths with that, on new seeds.
+
+## What it shows of one phone
+
+`./study NotesStudy` gives the observer of nested places every note, and keeps them all from being blank. It is still sure of no single stay in 192 trials.
+Of 64 trials, it is sure of 28 walkers who come and go where it was sure of 20, of 47 taxis for 43, and of 26 dozing phones for 22. That is the price. Counting the refused phones that are inside *now* would be tighter, but is just what the ration hides.
+
+The two counts in the manifest have twice a still pool's deviation. By [the bound](../docs/privacy.md#the-bound), the one for positions adds about a twentieth to a stay's μ². No observer was run for them, or for the waiting phones.
+
+## A table of measured errors lost
+
+The plan was to replace `PlaceErrors`, ten fits with about 35 constants, by one generated table of error quantiles. `./study PlaceErrorStudy` builds it (`QuantileTable`), by kind, turnover, breadth and size.
+It uses 114 places at a million phones, most of them squares placed with no regard to roads. Each half of the places is judged by the other half's table.
+
+| Range | Present: holds, width | Visitors | Stayers | Places where those hold under 70% |
+|---|---|---|---|---|
+| **The fit** | 97%, 18% | 95%, 40% | 95%, 22% | 2, 6, 5 |
+| Table, tails of 5% | 89%, 13% | 89%, 41% | 87%, 8% | 9, 13, 14 |
+| Table, tails of 1% | 95%, 25% | 93%, 74% | 92%, 13% | 3, 10, 10 |
+
+An error belongs to a place, not to an answer, so a cell's tail rests on one or two places however many answers it has. The table is narrower for stayers, but misses at twice as many places, and loses outright for visitors. So the fit stays.
+A table from some thousands of places might win. The fit's first version was tuned on the same seed, though on other squares. No table was tried for areas.
+
+## Old epochs
+
+Blocks with no notes go by what their own hour shows, in a few lines of `PlaceHour`. They lose something: a fault that ended just before the hour no longer widens a place with a `min_stay`, and a window with an unsettled epoch has no estimate.
+Keeping `ProvedStays` for them would have kept 235 lines, and the early expiry, for data that ages out.
