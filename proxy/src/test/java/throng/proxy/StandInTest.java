@@ -1,7 +1,6 @@
 package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -153,13 +152,12 @@ class StandInTest {
     SimMachine<?> leader = run.leader();
     SimMachine<?> follower = run.cluster.proxies.get(leader.name().equals("proxy-0") ? 1 : 0);
 
-    assertThatThrownBy(
-            () ->
-                run.world.await(
-                    follower
-                        .network()
-                        .call(leader.node(), ProxyProtocol.OFFER, other.offers.get(0), 1000)))
-        .hasMessageContaining("not the next");
+    int entries = run.cluster.ledger.size();
+    run.world.await(
+        follower.network().call(leader.node(), ProxyProtocol.OFFER, other.offers.get(0), 1000));
+    run.world.runFor(1000);
+
+    assertThat(run.cluster.ledger.size()).isEqualTo(entries);
     run.assertAllCountedWithin(15_000);
   }
 

@@ -1,6 +1,8 @@
 package throng.proxy.sealing;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.model.Manifest;
@@ -34,16 +36,32 @@ final class Proposer {
   private final LedgerClient ledgerClient;
   private final LeaderCheck leaderCheck;
 
+  /** The newest offer, until this proxy may decide. */
+  private @Nullable Offer offered;
+
+  /** {@code onOffer} runs when there is one to {@link #takeOffer take}. */
   Proposer(
-      NodeContext context, PeerClient peers, LedgerClient ledgerClient, LeaderCheck leaderCheck) {
+      NodeContext context,
+      PeerClient peers,
+      LedgerClient ledgerClient,
+      LeaderCheck leaderCheck,
+      Runnable onOffer) {
     this.peers = peers;
     this.ledgerClient = ledgerClient;
     this.leaderCheck = leaderCheck;
     loop = context.loop();
-    context.router().on(ProxyProtocol.OFFER, this::take);
+    context
+        .router()
+        .answer(
+            ProxyProtocol.OFFER,
+            offer -> {
+              offered = offer;
+              onOffer.run();
+              return Empty.VALUE;
+            });
   }
 
-  /** Appends a release that this proxy began as the leader. */
+  /** Appends a release that this proxy began as the leader, or has taken. */
   CompletableFuture<?> append(Release release) {
     return ledgerClient.append(release).thenCompose(done -> awaitDecision(release, WAIT_MILLIS));
   }
@@ -70,18 +88,26 @@ final class Proposer {
                     : CompletableFuture.completedFuture(null));
   }
 
-  private CompletableFuture<Empty> take(Offer offer) {
-    if (!leaderCheck.mayDecide() || offer.catalog() != ledgerClient.catalog().version()) {
-      throw refusal("this proxy can't decide by that catalog");
+  /** The release that a stand-in has offered, if this proxy may decide it as the next. */
+  Optional<Release> takeOffer() {
+    Offer offer = offered;
+    if (offer == null || !leaderCheck.mayDecide()) {
+      return Optional.empty();
     }
+    offered = null;
     LedgerState now = ledgerClient.now();
-    if (!(LedgerEntry.decode(offer.release()) instanceof Release release)
-        || !follows(release, now)
-        || !leaderCheck.nothingLost()
-        || Backlog.full(now)) {
-      throw refusal("that release is not the next");
-    }
-    return ledgerClient.append(release).thenApply(done -> Empty.VALUE);
+    return offer.catalog() == ledgerClient.catalog().version()
+            && leaderCheck.nothingLost()
+            && !Backlog.full(now)
+            && LedgerEntry.decode(offer.release()) instanceof Release release
+            && follows(release, now)
+        ? Optional.of(release)
+        : Optional.empty();
+  }
+
+  /** Notes that the ledger has moved on. */
+  void dropOffer() {
+    offered = null;
   }
 
   private CompletableFuture<LedgerState> awaitDecision(Release release, long millis) {

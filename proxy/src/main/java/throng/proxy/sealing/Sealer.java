@@ -69,7 +69,7 @@ public final class Sealer {
     loop = context.loop();
     parameters = context.settings().parameters();
     standInTurn = new StandInTurn(context, peers, ledgerClient.ledger(), activity);
-    proposer = new Proposer(context, peers, ledgerClient, leaderCheck);
+    proposer = new Proposer(context, peers, ledgerClient, leaderCheck, this::poll);
     means =
         new TallyRace.Means(
             context.self().name(),
@@ -96,11 +96,15 @@ public final class Sealer {
   public void poll() {
     LedgerState state = ledgerClient.now();
     if (sealing.after != state.lastEpoch()) {
-      sealing.stop();
-      sealing = new Sealing(means, parameters, clock, ledgerClient);
-      underWay = completedFuture(null);
+      startAfresh(completedFuture(null));
       standInTurn.reset();
+      proposer.dropOffer();
     }
+    proposer
+        .takeOffer()
+        // Holders may have let go of an older epoch's scans.
+        .filter(release -> release.decision().epoch() > expired(clock, 0))
+        .ifPresent(release -> startAfresh(proposer.append(release)));
     if (!underWay.isDone()) {
       return;
     }
@@ -120,6 +124,12 @@ public final class Sealer {
     } else if (mayAttempt(state, leading)) {
       attempt(through, leading);
     }
+  }
+
+  private void startAfresh(CompletableFuture<?> after) {
+    underWay = after;
+    sealing.stop();
+    sealing = new Sealing(means, parameters, clock, ledgerClient);
   }
 
   private boolean mayAttempt(LedgerState state, boolean leading) {
