@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Location;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.scan.PlaceSample;
@@ -16,6 +17,7 @@ import throng.checker.scan.StoredObjects;
 import throng.model.Epochs;
 import throng.model.HoldbackSpec;
 import throng.model.Place;
+import throng.model.PlaceNotes;
 import throng.model.Wgs84;
 
 /**
@@ -108,7 +110,18 @@ public final class PlaceCheck {
       if (!usedBefore) {
         check(sample, Kind.VISITS, sample.entry().visits(), 0, visits.getOrDefault(epoch, 0));
         sample.ladder(epochs).forEach((start, stored) -> checkVisitors(sample, start, stored));
+        checkNotes(sample);
       }
+    }
+  }
+
+  /** Each is of phones that have made a visit, or of their visits. */
+  private void checkNotes(PlaceSample sample) {
+    PlaceNotes notes = sample.entry().notes();
+    if (notes != null) {
+      int most = visits.getOrDefault(sample.epoch(), 0);
+      IntStream.concat(IntStream.of(notes.uncounted(), notes.spent()), notes.returns().stream())
+          .forEach(stored -> check(sample, Kind.NOTES, stored, 0, most));
     }
   }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Presence;
 import throng.checker.evidence.ReportSheet;
@@ -14,8 +15,11 @@ import throng.model.Bounds;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
+import throng.model.HoldbackSpec;
+import throng.model.ManifestPart;
 import throng.model.Motions;
 import throng.model.Parameters;
+import throng.model.VaguePhones;
 import throng.model.Wgs84;
 import throng.protocol.BlockReader.StoredEpoch;
 
@@ -86,6 +90,12 @@ public final class ReportCheck {
     int sparse = inTiles.fewest.values().intStream().filter(users -> users < k).sum();
     checkTotal(release, phones, nowhere + sparse);
     checkManifest(release);
+    release
+        .summary()
+        .totals()
+        .parts()
+        .get(ManifestPart.VAGUE_PHONES)
+        .ifPresent(stated -> checkVague(release, phones, stated));
     findings.count("phones_nowhere", nowhere);
   }
 
@@ -104,6 +114,25 @@ public final class ReportCheck {
           fewest,
           most,
           sparseOrNowhere);
+    }
+  }
+
+  /** The total is the stored one, and the others are held back. A run's phones have velocities. */
+  private void checkVague(StoredEpoch release, EpochPhones phones, VaguePhones stated) {
+    HoldbackSpec held = VaguePhones.HOLDBACK.scaled(parameters.initialRules().holdback());
+    long most =
+        IntStream.range(0, phones.rows()).filter(r -> phones.is(EpochPhones.NOWHERE, r)).count();
+    double left = stated.withoutPosition() - held.mean();
+    if ((stated.phones() != 0 && stated.phones() != weight(release))
+        || stated.withoutVelocity() != 0
+        || (stated.withoutPosition() != 0 && (left < k - 1 || left > most + 1))) {
+      findings.add(
+          Promise.P5,
+          "epoch %d states %s, and had %d phones, at most %d with no position",
+          release.summary().epoch(),
+          stated,
+          weight(release),
+          most);
     }
   }
 
