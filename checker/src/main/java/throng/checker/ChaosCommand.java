@@ -103,6 +103,11 @@ public final class ChaosCommand implements Callable<Integer> {
   private boolean withinBudget;
 
   @Option(
+      names = "--cold-start",
+      description = "Strike first without waiting for a healthy cluster.")
+  private boolean coldStart;
+
+  @Option(
       names = "--no-unruly-feeds",
       description = "Leave out the feeds that misbehave, so that the whole area can be complete.")
   private boolean noUnrulyFeeds;
@@ -218,7 +223,10 @@ public final class ChaosCommand implements Callable<Integer> {
     Schedule schedule =
         onceEach ? Schedule.onceEach(seed, kinds) : new Schedule(seed, kinds, severity);
     return new ChaosRun(
-            plan(size, parameters), schedule.withOldHours(oldHours), newFolder(), this::say)
+            plan(size, parameters),
+            schedule.withOldHours(oldHours).withColdStart(coldStart),
+            newFolder(),
+            this::say)
         .run(spec);
   }
 
@@ -229,6 +237,7 @@ public final class ChaosCommand implements Callable<Integer> {
             "--once-each",
             "--old-hours",
             "--within-budget",
+            "--cold-start",
             "--proxies",
             "--storage",
             "--epoch",

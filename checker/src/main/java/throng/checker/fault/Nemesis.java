@@ -70,7 +70,8 @@ public final class Nemesis {
     if (schedule.uses(FaultKind.OLD_DISK)) {
       backUp();
     }
-    boolean recovered = !schedule.hasNext(durationMillis > 0) || becomesHealthy();
+    boolean recovered =
+        !schedule.hasNext(durationMillis > 0) || schedule.startsCold() || becomesHealthy();
     long untilMillis = clock.now() + durationMillis;
     while (recovered && schedule.hasNext(clock.now() < untilMillis)) {
       Round round = schedule.next();

@@ -87,6 +87,7 @@ public final class Schedule {
   private @Nullable Queue<Blow> remaining;
 
   private int oldHours = USUAL_OLD_HOURS;
+  private boolean coldStart;
 
   /** A schedule of the faults in {@code kinds}, which is not empty. */
   public Schedule(long seed, Set<FaultKind> kinds, Severity severity) {
@@ -143,6 +144,16 @@ public final class Schedule {
     }
     oldHours = hours;
     return this;
+  }
+
+  /** Sets whether the first round strikes without waiting for {@code status --check} to pass. */
+  public Schedule withColdStart(boolean coldStart) {
+    this.coldStart = coldStart;
+    return this;
+  }
+
+  boolean startsCold() {
+    return coldStart;
   }
 
   /** How many hours storage holds at the start. */
