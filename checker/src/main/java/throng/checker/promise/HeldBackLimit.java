@@ -16,10 +16,11 @@ final class HeldBackLimit {
   private final double noise;
 
   private HeldBackLimit(Parameters parameters, double widening) {
-    HoldbackSpec holdback = HoldbackSpec.STILL.scaled(parameters.initialRules().holdback());
+    HoldbackSpec holdback =
+        HoldbackSpec.STILL.scaled(widening * parameters.initialRules().holdback());
     k = parameters.k();
     mean = holdback.mean();
-    noise = DEVIATIONS * widening * holdback.sd();
+    noise = DEVIATIONS * holdback.sd();
   }
 
   static HeldBackLimit ofSource(Parameters parameters) {
