@@ -70,6 +70,12 @@ public record Decision(
     return withMemory(null);
   }
 
+  /** With its shards' standbys named, which may be found while the epoch is being cloaked. */
+  public Decision withShards(List<Shard> named) {
+    return new Decision(
+        manifest, named, catalog, failedBefore, failing, denseTiles, forgotVisitors, memory);
+  }
+
   Decision withClosed(Set<Integer> sources) {
     return memory == null ? this : withMemory(memory.ending(sources));
   }

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Report;
 import throng.model.Coverage;
 import throng.model.Source;
@@ -231,6 +232,19 @@ class BadRowsTest extends TwoTowns {
 
     assertThat(failed("west")).containsExactly(SourceRule.CARRY_TOO_SHORT);
     assertThat(sinceEverywhere()).allMatch(each -> !each.whole() && !each.numbered());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-26: a town whose phones seldom report is unseen in a large source",
+      withExceptions = AssertionError.class)
+  void norIfTheyAreOneSmallTown() {
+    west = town(Town.WEST, 10 * PHONES, cluster.feed("west"));
+    east = town(Town.EAST, 200, west.feed);
+    east.periodMillis = 60_000;
+    run(180_000);
+
+    assertThat(now(east).whole()).isFalse();
   }
 
   @Test
