@@ -1,5 +1,6 @@
 package throng.checker.promise;
 
+import com.google.common.collect.Maps;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,8 +14,10 @@ import throng.model.Grid;
  * The phones that belong in one area and epoch, and how many of them were kept out.
  *
  * @param even whether each tile that the area's phones are in lost the same share as the area
+ * @param inside whether all the tiles of the districts that it meets did too. Otherwise it may be
+ *     at the edge of a loss, as far as the stored patches can tell.
  */
-record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even) {
+record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even, boolean inside) {
   /** How far the tiles of an even loss differ from it, beyond chance, as a root mean square. */
   private static final double MOST_UNEVEN = 0.01;
 
@@ -57,8 +60,10 @@ record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even) {
     long missing = in.all + out.all - stored - in.keptOut - out.keptOut;
     long fewest = in.keptOut + Math.max(0, missing - out.unknown - in.optional - out.optional);
     long most = in.keptOut + Math.max(0, Math.min(in.unknown, missing));
-    tiles.keySet().removeIf(tile -> !met.get(tile));
-    return new AreaPhones(phones, fewest, most, isEven(tiles.values(), in));
+    BitSet districts = area.districts(grid);
+    boolean even = isEven(Maps.filterKeys(tiles, met::get).values(), in);
+    tiles.keySet().removeIf(tile -> !districts.get(grid.district(tile)));
+    return new AreaPhones(phones, fewest, most, even, even && isEven(tiles.values(), in));
   }
 
   private static boolean isEven(Iterable<Tally> tiles, Tally area) {

@@ -229,7 +229,7 @@ public final class CompletenessCheck {
       boolean even = truth.even() || area.ground == Ground.CLEAN_WHOLE;
       if (Double.isNaN(said.stated())) {
         findings.count("coverages_unknown", 1);
-        if (even
+        if ((truth.inside() || area.ground == Ground.CLEAN_WHOLE)
             && wasComplete
             && truth.leastLoss() > MOST_KEPT_OUT
             && area.ground != Ground.UNKNOWN

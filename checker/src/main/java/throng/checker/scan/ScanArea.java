@@ -2,6 +2,7 @@ package throng.checker.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import org.locationtech.jts.io.WKTReader;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import throng.model.Bounds;
+import throng.model.Grid;
 
 /**
  * The area of a question. Coordinates are whole billionths of a degree, so that an area drawn along
@@ -131,6 +133,15 @@ public final class ScanArea {
   /** Whether it overlaps a box, and not just along an edge. */
   public boolean meets(Bounds box) {
     return overlap(units(box)).any();
+  }
+
+  /** The numbers of the districts that it overlaps. */
+  public BitSet districts(Grid grid) {
+    BitSet met = new BitSet();
+    for (int district = 0; district < grid.districts(); district++) {
+      met.set(district, meets(Frame.degrees(grid, grid.districtBox(district))));
+    }
+    return met;
   }
 
   public boolean holds(Bounds box) {
