@@ -112,9 +112,9 @@ final class SourceModel {
           sum(judged, from, epoch, rows -> rows.received))) {
         doubt(epoch, epoch, "refused");
       }
-      long received = sum(judged, epoch, epoch, rows -> rows.received);
+      double received = sum(judged, epoch, epoch, rows -> rows.received);
       if (received > 0) {
-        long late = sum(judged, epoch, epoch, rows -> rows.old + rows.refused);
+        double late = sum(judged, epoch, epoch, rows -> rows.old + rows.refused);
         delayed = limit.perhapsOver(late, MOST_LOST, received);
       }
       if (delayed) {
@@ -173,9 +173,9 @@ final class SourceModel {
 
   /** Breaks that follow each other within a carry are taken as one, which is the worse case. */
   private void judgePossibleBreaks(Deliveries part, BitSet breaks) {
-    double share = (double) part.in(first).received / sum(parts, first, first, c -> c.received);
+    double share = part.in(first).received / sum(parts, first, first, c -> c.received);
     long through = Epochs.NONE;
-    long ranOut = 0;
+    double ranOut = 0;
     int then = 0;
     for (long epoch = first; epoch <= last; epoch++) {
       if (epoch > through) {
@@ -238,11 +238,11 @@ final class SourceModel {
     return all;
   }
 
-  private static long sum(
+  private static double sum(
       List<Deliveries> feeds, long from, long to, ToIntFunction<Counts> number) {
     return feeds.stream()
         .flatMap(feed -> LongStream.rangeClosed(from, to).mapToObj(feed::in))
-        .mapToLong(number::applyAsInt)
+        .mapToDouble(number::applyAsInt)
         .sum();
   }
 

@@ -33,8 +33,8 @@ final class UnplacedPhones {
 
   /** A feed's refused rows of the last carry, times its phones for each row. */
   private double refused(Deliveries feed, long epoch) {
-    long refused = 0;
-    long received = 0;
+    double refused = 0;
+    double received = 0;
     BitSet reported = (BitSet) feed.in(epoch - carry).reported.clone();
     for (long each = epoch - carry + 1; each <= epoch; each++) {
       refused += feed.in(each).refused;
