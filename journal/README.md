@@ -23,7 +23,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Keeping each phone's last report](phone-tables.md)
 - [Strict CSV](strict-csv.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
-- [How an epoch knows what it lacks](coverage.md)
+- [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
+- [Named sources, and when one is complete](named-sources.md)
 - [What a feed declares, and how](declarations.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [What a proxy spends its time on](proxy-cost.md)
@@ -239,6 +240,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-23: as a feed's second silence ended, a short count read whole](bug-cover-23-a-second-silence-ends-as-whole.md)
 - [cover-24: in an outage, a tile of about 100 phones shows through less noise than it should](bug-cover-24-a-tile-moves-in-and-out-of-its-square.md)
 - [cover-25: An overload that ebbed slowly made the proxies forget a dead feed's phones](bug-cover-25-an-overload-that-ebbs-slowly.md)
+- [cover-26: a small town whose phones seldom report reads complete](bug-cover-26-a-small-town-of-seldom-phones.md)
 
 ### Leaks and ways in
 

@@ -27,3 +27,5 @@ The batch's own epoch would then wait for two more tallies and a decision, where
 **Tests.** Six in `CarryTest`. `StorageAudit` now checks epochs without reports too.
 
 **Cost.** When every feed stops, counts go on from carried reports for 20 s before the gap begins, as they always did when only some feeds stopped.
+
+**Closed by [named sources](named-sources.md).** The 99% is gone: the epoch is published, and says whether it is complete (`CarryTest.batchesWhosePhonesSwitchOffLeaveNoGap`). Phones that one batch leaves out are [a loss that nobody can see](../docs/promises.md#losses-that-nobody-can-see). Cost: when the only feed stops, up to two epochs have fading counts, at `complete: false`, where they were gaps.

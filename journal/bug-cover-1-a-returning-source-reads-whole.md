@@ -38,3 +38,5 @@ The seed's first fault comes before any of that feed's phones has run out, so no
 | A source is well once it counts as many phones as before | It calls a short count whole. In the simulation a feed came back with 400 new phones while its slow ones were still out, and their tile read 1.0 where it now reads 0.83. Nor did the marked test pass. |
 
 **What would do.** The feed would have to say that its input never stopped, and that it has sent again all that still stands. That is a new field on the wire.
+
+**Closed by [named sources](named-sources.md).** `complete` no longer goes by who is silent, so phones that switch off beside a healthy feed change nothing (`SwitchedOffPhonesTest`). During a fault, `coverage` compares the source's phones with those that it had, so a steady turnover cancels. A net fall during the fault is [a loss that nobody can see](../docs/promises.md#losses-that-nobody-can-see). The tests named above this paragraph went with the old design.

@@ -21,3 +21,5 @@ An older ledger is again taken for a lost one (`LastMemoryTest`). Coverage is th
 **A copy that fills a batching feed's holes.** A feed that sends every 13 or 15 s has a hole every few epochs. If it sends its last 90 s again, that fills one, and it has had a carry with none. It is then taken for an even feed,
 whose holes are [troubles for ten minutes](bug-cover-23-a-second-silence-ends-as-whole.md). With 1% of its phones switching off in each epoch, coverage fell to 0.79 for a true 1.
 Seeds 2407 and 2015 of `RandomFeedsCoverageTest` show it, and are expected to fail. A shorter wait would let an even feed's repeated silences read whole.
+
+**Closed by [named sources](named-sources.md).** The rules that these regressions were in are deleted. A batching feed's phones switch off with no effect (`SwitchedOffPhonesTest.evenBetweenBatches`). A batch that is thinned upstream is [a loss that nobody can see](../docs/promises.md#losses-that-nobody-can-see). The tests named above this paragraph went with the old design.

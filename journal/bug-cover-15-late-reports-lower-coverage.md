@@ -30,3 +30,5 @@ The second test first had as many phones switching on as off, and expected 1. Th
 `aLagLacksAsManyAsTheTownWouldHaveWithoutIt` holds that case to a twin town without a lag. Going by each phone's interval, so that an overdue phone is off, would read 1 there.
 
 **Options that lost on paper.** Believing notices only from a source's second epoch of them delays every real lag by an epoch, and a copy can span two. A filter of sent reports in the feed costs 150 MB at full size, and misses another feed's copy.
+
+**Closed by [named sources](named-sources.md).** Notices of late reports are deleted. Old reports that are sent again make their source incomplete for a carry, but its `coverage` goes by its phones, and so stays near 1 (`BadRowsTest.reportsThatAreSentAgainMakeItIncompleteForACarry`). The tests named above this paragraph went with the old design.

@@ -32,3 +32,5 @@ Seed 2216 has the library's first epoch: its silence begins half a second before
 Of 400 seeds, 11 have an epoch after their first 50 s that is over 0.1 too high. Ten follow a silence: eight in a feed that sends in batches, and two in a run that had been well for under a carry.
 Taking a sudden fall of such a source's phones for a loss would also take a crowd that switches off for one, so that was left.
 Counting a hole in any even source that is over five epochs old, steady or not, was tried on 2,000 seeds. It mended two (260 and 393) and broke one (944, 1.000 for a true 0.761), so it was left too.
+
+**Closed by [named sources](named-sources.md).** Each feed declares the longest jump of its newest time, which stragglers can't fill, and a closing feed is no longer excused. `SilencesTest` has silences from 2 s, in new and batching feeds too. The tests named above this paragraph went with the old design.

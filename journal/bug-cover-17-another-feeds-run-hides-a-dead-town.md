@@ -25,3 +25,5 @@
 |---|---|---|
 | The feed that closes for good has the dead one's certificate. | The closed one is run again, and the dead one stays dead. | `aFeedWithTheSameCertificateThatClosesForGoodDoesNotProlongItEither` |
 | The ledger is lost, or is of a release before 0.4.0, and 1% fewer phones report. Or a next run has a tenth fewer. | A feed with that share of the phones has not come back. Storage and the older ledgers know no sources. | `aCityThatShrankWhileItsLedgerWasLostHasItsCoverageBack` |
+
+**Closed by [named sources](named-sources.md).** A source's next run has its name, so nobody guesses which run succeeds which. It is complete a carry after it is back, with however many phones (`ProxyFaultsTest`). The tests named above this paragraph went with the old design.

@@ -26,3 +26,5 @@ So does a feed of short runs, once they have refused everything for 128 epochs. 
 
 One stale request also makes it unknown, for 40 s, if the closed feed has run again with a few percent fewer phones. In the epochs of the handover both runs have phones, as has a mirror that has since closed, and each is then taken to need a next run.
 Leaving such a run out could hide a small town's own feed. Seeds 2465 and 1252 of `RandomFeedsCoverageTest` show it, and are expected to fail.
+
+**Closed by [named sources](named-sources.md).** A next run that refuses every row reads 0 in its own town, and leaves others complete. A source that has never been complete still makes every area incomplete while it sends, but `status` names it, and it is forgotten a carry after it stops (`RunsTest`). The tests named above this paragraph went with the old design.

@@ -30,3 +30,5 @@ A report that misses its own epoch now shows its phone to be on for as long as t
 
 **What stays.** If only some of a feed's phones start to lag, nothing tells them from phones that have switched off until their first late report comes. The same holds if a lag ends by skipping reports.
 `CoverageLimitsTest.phonesThatStartToLagAreMissingAtOnce` is expected to fail. Late reports can also make [phones that have switched off missing](bug-cover-15-late-reports-lower-coverage.md).
+
+**Closed by [named sources](named-sources.md).** A feed whose newest time falls behind is incomplete in the epoch in which 1% of its phones have run out, and one that skips ahead has a hole (`BadRowsTest`). Some phones that start to lag before any late row has come are [a loss that nobody can see](../docs/promises.md#losses-that-nobody-can-see). The tests named above this paragraph went with the old design.

@@ -20,3 +20,5 @@ Of its 200 seeds, 17 had a coverage that was too high before this and [cover-22]
 **Cost.** A steady feed that turns to batches, with a break that silences phones, is failing for ten minutes, and one whose times have holes, or that is new, for 150 s. Those who switch off meanwhile are missing.
 
 **What stays.** A source whose silences go on for longer than that, with never a carry between them, is taken to send in batches. Its trouble then lapses once in about five delivering epochs, and that epoch can be short at coverage 1.
+
+**Closed by [named sources](named-sources.md).** A hole over `max-delay` always counts, and a shorter one is held to the median of the last five epochs, which rare silences don't move (`SilencesTest.silencesThatRecurNeverBecomeAHabit`). The tests named above this paragraph went with the old design.

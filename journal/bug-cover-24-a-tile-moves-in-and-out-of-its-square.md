@@ -21,3 +21,5 @@ One noisy number has a deviation of 15. A tile with under k phones is never list
 | A tile that has been listed stays so | The ledger has no field for that. |
 
 **Test.** `CoverageCloakTest.aTileThatIsListedOnlyAtTimesShowsOnlyThroughItsOwnNumber` is expected to fail.
+
+**Closed by [named sources](named-sources.md).** A square's number includes its tiles', each with its own noise, so listing a tile changes no other number. `PatchObserver` reads all three levels. The tests named above this paragraph went with the old design.

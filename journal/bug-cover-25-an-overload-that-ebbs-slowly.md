@@ -18,3 +18,5 @@ The second is a regression: `1793cd7` passed it.
 - One epoch that sheds 1.5% now costs every area its coverage for the rest of a dead source's hour, if that has 1% of the phones.
 
 The fix stays, since a wrong number is worse than none.
+
+**Closed by [named sources](named-sources.md).** The ledger remembers a source's phones as a number, which shedding can't erase. As shedding eases, the phones that were never shed tell how full the tables are (`ProxyFaultsTest.anOverloadDoesNotMakeADeadFeedsPhonesFewer`). The tests named above this paragraph went with the old design.

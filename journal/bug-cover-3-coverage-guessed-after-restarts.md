@@ -46,3 +46,5 @@ The allowance is still looser than the promise, since one phone is enough for it
 If the tables are lost and a feed never returns, a crowded tile that has really emptied meanwhile reads as missing, until it has phones again.
 
 [cover-12](bug-cover-12-regressions-of-the-new-coverage.md) has what a tester found in this design.
+
+**Closed by [named sources](named-sources.md).** A source is in the catalog, so it is waited for after an hour and after a lost ledger, however small it is and whoever else serves its ground (`ProxyFaultsTest`, `SilencesTest`). A successor with another name hides nothing (`RunsTest`). One with the same name that lacks phones is [a loss that nobody can see](../docs/promises.md#losses-that-nobody-can-see). The tests named above this paragraph went with the old design.

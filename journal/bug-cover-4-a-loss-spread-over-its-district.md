@@ -119,3 +119,5 @@ A small loss in thin ground mostly stays one part, and so gets no doubt.
 **What can't be fixed.** Two crowds in one cell, of which one is lost, give storage the same as one crowd that lost half. Telling them apart would name less than the minimum area, and `null` for both
 would take every area's coverage in an even loss. `PlaceOfLossTest.aLossShowsInItsOwnPartOfACell` is expected to fail. A corner of about 200 phones that fared otherwise than its tile is within the holdback's noise in the same way.
 A missing phone is also placed where it last was, however the crowd has moved since.
+
+**Closed by [named sources](named-sources.md).** Any part of a tile that an incomplete source serves is `complete: false` (`PlaceOfLossTest`). `coverage` is now an estimate by tile, and `null` where an area cuts tiles whose losses differ too much. Cost: the old numbers by cell are gone. The tests named above this paragraph went with the old design.

@@ -24,3 +24,5 @@ A phone that has had no good fix for an hour, or ever, is counted in the total a
 
 **What stays, and can't be fixed.** A smaller area's coverage is that of the phones with a position, which are those that its `min` bounds. The proxies get the same reports wherever the others are, so any share of them would be a guess.
 `null` for every area would let one feed with 160 such phones take every estimate in a country, though no region lost a phone. `PlaceOfLossTest.phonesWithNoPositionAreMissingFromTheirTown` is expected to fail.
+
+**Closed by [named sources](named-sources.md).** A row with a poor fix carries a rough position. Its phone is missing from that tile while it has no good one, and also when its feed dies (`PlaceOfLossTest`). The tests named above this paragraph went with the old design.

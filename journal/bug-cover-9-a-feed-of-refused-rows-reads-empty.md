@@ -20,3 +20,5 @@ and lasts while it silences phones. No more than that share of the source's phon
 **Limits.** A feed's next run that refuses most of its reports makes coverage [unknown](bug-cover-18-a-next-run-that-refuses-everything.md). The `v-cover` tester, a model, showed that one which refuses 45% reads 4,650 of 8,500 at coverage 1 (`CoverageLimitsTest.soAreThoseThatANextRunRefuses`, expected to fail).
 A lower share would take a steady share of bad rows and an evening's drift for such a run. In any other feed, phones that were refused from the start are never missed:
 the proxies get only a number of rows, as they do for stray copies that keep nobody out. `CoverageLimitsTest.phonesWhoseClocksAreAheadFromTheStartAreMissing` is expected to fail. Nor is a share that creeps up by under 1% an epoch. In a long trouble the missing are placed among all of the source's silent phones.
+
+**Closed by [named sources](named-sources.md).** Refused rows are declared from a run's first, by part and by tile. A town that is refused from the start is never complete, even as under 1% of its source (`BadRowsTest`, `RunsTest`). The tests named above this paragraph went with the old design.

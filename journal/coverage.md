@@ -1,4 +1,6 @@
-# How an epoch knows what it lacks
+# How an epoch knew what it lacked, up to 0.4.0
+
+[Named sources](named-sources.md) replaced this design. Its code and tests are in release 0.4.0.
 
 ## The problem
 
