@@ -36,7 +36,6 @@ final class ParcelReplicator {
 
   private final Loop loop;
   private final PeerClient peers;
-  private final long hedgeMillis;
   private final ThinLinks thinLinks;
 
   /** The holder of each copy that is late. */
@@ -45,7 +44,6 @@ final class ParcelReplicator {
   ParcelReplicator(NodeContext context, PeerClient peers) {
     this.peers = peers;
     loop = context.loop();
-    hedgeMillis = context.settings().parameters().clock().timeoutMillis(HEDGE_MILLIS);
     thinLinks = new ThinLinks(context, peers);
   }
 
@@ -111,7 +109,7 @@ final class ParcelReplicator {
           }
         };
     loop.when(
-        loop.hedged(call, hedgeMillis, onSlow)
+        loop.hedged(call, peers.hedgeMillis(HEDGE_MILLIS), onSlow)
             .handle((receipt, failure) -> receipt == Receipt.HELD)
             .thenCompose(held -> held ? completedFuture(true) : substitutes.get()),
         copied::complete,

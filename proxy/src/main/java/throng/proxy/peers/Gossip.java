@@ -59,6 +59,7 @@ public final class Gossip {
 
   private void tick() {
     peers.links().tick();
+    peers.setAllSlow(shedder.outpaced());
     for (Node node : peers.others()) {
       Peer peer = peers.peer(node);
       if (peer.heartbeats.idle()) {

@@ -36,6 +36,7 @@ public final class PeerClient {
   private final long boot;
   private List<Node> nodes = List.of();
   private Shards shards = new Shards(nodes);
+  private boolean allSlow;
   private long lastLossAt = Long.MIN_VALUE;
 
   /** A wait for a proxy, which is given up once a test of that proxy fails. */
@@ -74,6 +75,18 @@ public final class PeerClient {
 
   public SlowLinks links() {
     return links;
+  }
+
+  void setAllSlow(boolean slow) {
+    allSlow = slow;
+  }
+
+  /**
+   * How long to wait before asking another proxy too. When all are slow for their load, that only
+   * adds to it, so it is kept for one that is not just busy.
+   */
+  public long hedgeMillis(long usualMillis) {
+    return timeout(allSlow ? CONTACT_MILLIS : usualMillis);
   }
 
   private boolean isSelf(Node node) {

@@ -19,12 +19,10 @@ public final class Stragglers {
 
   private final Loop loop;
   private final PeerClient peers;
-  private final long graceMillis;
 
   public Stragglers(NodeContext context, PeerClient peers) {
     this.peers = peers;
     loop = context.loop();
-    graceMillis = context.settings().parameters().clock().timeoutMillis(GRACE_MILLIS);
   }
 
   /** Gives the proxies whose work is late, or none once all of it has ended. The work goes on. */
@@ -45,7 +43,7 @@ public final class Stragglers {
 
   /** Runs a task if one piece of work, which has no others to be compared with, is late. */
   public <T> CompletableFuture<T> ifLate(CompletableFuture<T> work, Runnable task) {
-    return loop.hedged(work, graceMillis, task);
+    return loop.hedged(work, peers.hedgeMillis(GRACE_MILLIS), task);
   }
 
   private final class Watch {
@@ -70,7 +68,8 @@ public final class Stragglers {
         late.complete(Set.of());
       } else if (!counting && !peers.shards().sites().span(Sets.union(working, missing))) {
         counting = true;
-        long patience = Math.max(graceMillis, (loop.elapsedMillis() - startedAt) / 2);
+        long patience =
+            Math.max(peers.hedgeMillis(GRACE_MILLIS), (loop.elapsedMillis() - startedAt) / 2);
         loop.timeout(patience, () -> late.complete(new TreeSet<>(working)));
       }
     }

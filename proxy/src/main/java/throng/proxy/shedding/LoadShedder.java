@@ -136,6 +136,12 @@ public final class LoadShedder {
     return limit;
   }
 
+  /** Whether phones are being shed because the proxies of two sites can't tally them in time. */
+  public boolean outpaced() {
+    return limit < capacity.reports()
+        && loads.values().stream().anyMatch(load -> load.share < Shedding.ALL);
+  }
+
   /** Takes another proxy's {@link #shares} and {@link #pace}. */
   public void heard(String proxy, Map<Long, Integer> shares, long itsPace) {
     paces.put(proxy, itsPace);
