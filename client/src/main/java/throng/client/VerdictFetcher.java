@@ -94,7 +94,7 @@ final class VerdictFetcher {
     account.asking.addAll(question.shards);
     loop.when(
         proxies.call(
-            question.proxy, FeedProtocol.ASK, new Ask(feed, account.epoch, question.shards)),
+            question.proxy, FeedProtocol.ASK, new Ask(feed, account.epoch, question.shards, true)),
         answer -> {
           answer.rulings().forEach(ruling -> apply(account.shards.get(ruling.shard()), ruling));
           if (!answer.rulings().isEmpty()) {
@@ -121,20 +121,22 @@ final class VerdictFetcher {
   private void apply(List<PendingParcel> parcels, Ruling ruling) {
     int[] exceptions = ruling.exceptions();
     int next = 0;
-    for (int sequence : ruling.included()) {
+    for (int place = 0; place < ruling.included().length; place++) {
+      int sequence = ruling.included()[place];
       PendingParcel parcel = parcels.get(sequence);
-      if (next == exceptions.length || exceptions[next] != sequence) {
+      if (ruling.overloaded().isEmpty()
+          && (next == exceptions.length || exceptions[next] != sequence)) {
         tracker.answer(parcel, row -> Verdict.COUNTED);
         continue;
       }
       Verdict[] verdicts = new Verdict[parcel.size()];
       Arrays.fill(verdicts, Verdict.COUNTED);
       for (; next < exceptions.length && exceptions[next] == sequence; next += 3) {
-        int row = exceptions[next + 1];
-        Verdict verdict = VERDICTS.get(exceptions[next + 2]);
-        verdicts[row] =
-            verdict == Verdict.OVERLOADED ? tracker.ownReason(parcel, row, verdict) : verdict;
+        verdicts[exceptions[next + 1]] = VERDICTS.get(exceptions[next + 2]);
       }
+      ruling
+          .overloadedRows(place)
+          .forEach(row -> verdicts[row] = tracker.ownReason(parcel, row, Verdict.OVERLOADED));
       tracker.answer(parcel, each -> verdicts[each]);
     }
     parcels.forEach(tracker::refuse);

@@ -1,11 +1,14 @@
 package throng.client.wire;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.client.Verdict;
 import throng.model.Node;
 import throng.model.Role;
 import throng.model.RuleChange;
@@ -115,9 +118,16 @@ public final class FeedProtocol {
   public static final RpcMethod<Progress, Empty> PROGRESS =
       cbor(102, "progress", Progress.class, Empty.class);
 
-  /** Asks for a feed's verdicts in some shards of a published epoch. */
+  /**
+   * Asks for a feed's verdicts in some shards of a published epoch.
+   *
+   * @param bitmaps whether the feed reads {@link Ruling#overloaded}
+   */
   public record Ask(
-      @JsonDeserialize(using = FeedId.class) long feed, long epoch, List<Integer> shards) {
+      @JsonDeserialize(using = FeedId.class) long feed,
+      long epoch,
+      List<Integer> shards,
+      boolean bitmaps) {
     public Ask {
       shards = List.copyOf(shards);
     }
@@ -128,11 +138,38 @@ public final class FeedProtocol {
    *
    * @param included the sequences of the parcels that were tallied; the others added nothing
    * @param exceptions sequence, row and verdict, for each included row that was not counted
+   * @param overloaded none, or for each included parcel a {@link BitSet} of rows with that verdict,
+   *     which are then not among the exceptions. In an overload they are millions.
    */
-  public record Ruling(int shard, int[] included, int[] exceptions) {
+  public record Ruling(int shard, int[] included, int[] exceptions, List<byte[]> overloaded) {
     /** None of the feed's parcels was tallied. */
     public static Ruling nothing(int shard) {
-      return new Ruling(shard, new int[0], new int[0]);
+      return new Ruling(shard, new int[0], new int[0], List.of());
+    }
+
+    /** The same, with every row that was not counted among the exceptions. */
+    public Ruling withoutBitmaps() {
+      if (overloaded.isEmpty()) {
+        return this;
+      }
+      IntStream.Builder all = IntStream.builder();
+      int next = 0;
+      for (int parcel = 0; parcel < included.length; parcel++) {
+        int sequence = included[parcel];
+        for (; next < exceptions.length && exceptions[next] == sequence; next += 3) {
+          all.add(sequence).add(exceptions[next + 1]).add(exceptions[next + 2]);
+        }
+        overloadedRows(parcel)
+            .forEach(row -> all.add(sequence).add(row).add(Verdict.OVERLOADED.code()));
+      }
+      return new Ruling(shard, included, all.build().toArray(), List.of());
+    }
+
+    /** The rows in the bitmap of a parcel, by its place among the included. */
+    public IntStream overloadedRows(int parcel) {
+      return overloaded.isEmpty()
+          ? IntStream.empty()
+          : BitSet.valueOf(overloaded.get(parcel)).stream();
     }
   }
 

@@ -19,7 +19,7 @@ class FeedProtocolTest {
   @Test
   void aFeedMayWriteItsIdUnsigned() {
     assertThat(ask("a3" + FEED_AND_EPOCH + "66736861726473" + "8101"))
-        .isEqualTo(new Ask(-2, 7, List.of(1)));
+        .isEqualTo(new Ask(-2, 7, List.of(1), false));
   }
 
   @Test

@@ -3,7 +3,6 @@ package throng.proxy.holding;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -241,7 +240,7 @@ public final class RulingStore {
   }
 
   /** As many of some rulings as fit one answer, and at least one. */
-  public static Rulings page(Collection<Ruling> rulings) {
+  public static Rulings page(Iterable<Ruling> rulings) {
     List<Ruling> page = new ArrayList<>();
     long numbers = 0;
     for (Ruling ruling : rulings) {
@@ -255,7 +254,9 @@ public final class RulingStore {
   }
 
   private static int numbers(Ruling ruling) {
-    return ruling.included().length + ruling.exceptions().length;
+    return ruling.included().length
+        + ruling.exceptions().length
+        + ruling.overloaded().stream().mapToInt(bitmap -> bitmap.length).sum() / Integer.BYTES;
   }
 
   private ShardRulings rule(

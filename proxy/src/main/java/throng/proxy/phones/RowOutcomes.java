@@ -1,6 +1,7 @@
 package throng.proxy.phones;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -51,14 +52,18 @@ public final class RowOutcomes {
     Map<Long, Ruling> rulings = new HashMap<>();
     IntArrayList included = new IntArrayList();
     IntArrayList exceptions = new IntArrayList();
+    List<byte[]> overloaded = new ArrayList<>();
     int first = 0;
     for (int i = 0; i < parcels.size(); i++) {
       HeldParcel parcel = parcels.get(i);
       included.add(parcel.sequence());
       int before = exceptions.size();
+      BitSet shed = new BitSet();
       for (int row = 0, size = parcel.size(); row < size; row++) {
         int outcome = outcomes[first + row];
-        if (outcome < 0 || !denseTiles.get(outcome)) {
+        if (outcome == ~Verdict.OVERLOADED.code()) {
+          shed.set(row);
+        } else if (outcome < 0 || !denseTiles.get(outcome)) {
           int code = outcome < 0 ? ~outcome : Verdict.SPARSE.code();
           totals[code]++;
           exceptions.add(parcel.sequence());
@@ -66,11 +71,21 @@ public final class RowOutcomes {
           exceptions.add(code);
         }
       }
-      totals[Verdict.COUNTED.code()] += parcel.size() - (exceptions.size() - before) / 3;
+      totals[Verdict.COUNTED.code()] +=
+          parcel.size() - (exceptions.size() - before) / 3 - shed.cardinality();
+      totals[Verdict.OVERLOADED.code()] += shed.cardinality();
+      overloaded.add(shed.toByteArray());
       first += parcel.size();
       if (i + 1 == parcels.size() || parcels.get(i + 1).feed() != parcel.feed()) {
+        boolean any = overloaded.stream().anyMatch(bitmap -> bitmap.length > 0);
         rulings.put(
-            parcel.feed(), new Ruling(shard, included.toIntArray(), exceptions.toIntArray()));
+            parcel.feed(),
+            new Ruling(
+                shard,
+                included.toIntArray(),
+                exceptions.toIntArray(),
+                any ? List.copyOf(overloaded) : List.of()));
+        overloaded.clear();
         included.clear();
         exceptions.clear();
       }

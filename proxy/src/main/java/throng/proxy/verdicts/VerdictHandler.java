@@ -1,5 +1,6 @@
 package throng.proxy.verdicts;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,14 +157,18 @@ public final class VerdictHandler {
         askOthers();
       }
       if (--calls == 0 || unanswered().shards().isEmpty()) {
-        done.complete(RulingStore.page(found.values()));
+        done.complete(
+            RulingStore.page(
+                ask.bitmaps()
+                    ? found.values()
+                    : Iterables.transform(found.values(), Ruling::withoutBitmaps)));
       }
     }
 
     private Ask unanswered() {
       List<Integer> shards =
           ask.shards().stream().filter(each -> !found.containsKey(each)).toList();
-      return new Ask(ask.feed(), ask.epoch(), shards);
+      return new Ask(ask.feed(), ask.epoch(), shards, true);
     }
   }
 }

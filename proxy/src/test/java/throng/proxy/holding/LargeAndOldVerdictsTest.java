@@ -3,9 +3,10 @@ package throng.proxy.holding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.Verdict;
@@ -15,6 +16,7 @@ import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.Shards;
 import throng.model.ClockSource;
 import throng.model.Epochs;
+import throng.net.rpc.Network;
 import throng.proxy.ProxyCluster;
 import throng.proxy.decisions.LedgerState;
 import throng.testkit.World;
@@ -39,21 +41,51 @@ class LargeAndOldVerdictsTest {
 
     assertThat(verdicts.count(Verdict.COUNTED)).isEqualTo(phones);
     assertThat(verdicts.count(Verdict.DUPLICATE)).isEqualTo(rows - phones);
+    assertThat(
+            askAll(cluster, asked[0], false).mapToInt(ruling -> ruling.exceptions().length).sum())
+        .isBetween(1, RulingStore.PAGE_NUMBERS);
+  }
+
+  @Test
+  void aShedRowTakesABitUnlessItsFeedWantsEveryRowListed() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", 5000);
+    Feed feed = cluster.feed("a");
+    Ask[] asked = new Ask[1];
+    cluster.world.tap(call -> call.request(FeedProtocol.ASK).ifPresent(ask -> asked[0] = ask));
+    cluster.sendCrowd(feed, 30_000, cluster.world.nowMillis());
+    cluster.sendCrowd(feed, 1000, cluster.world.nowMillis());
+    cluster.finish(feed);
+    long shed = cluster.totals().get(Verdict.OVERLOADED);
+    long duplicates = cluster.totals().get(Verdict.DUPLICATE);
+
+    assertThat(shed).isGreaterThan(20_000);
+    assertThat(askAll(cluster, asked[0], true).mapToLong(each -> each.exceptions().length).sum())
+        .isEqualTo(3 * duplicates);
+    Multiset<Integer> listed = HashMultiset.create();
+    for (Ruling ruling : askAll(cluster, asked[0], false).toList()) {
+      assertThat(ruling.overloaded()).isEmpty();
+      for (int at = 2; at < ruling.exceptions().length; at += 3) {
+        listed.add(ruling.exceptions()[at]);
+      }
+    }
+    assertThat(listed.count(Verdict.OVERLOADED.code())).isEqualTo(shed);
+    assertThat(listed.count(Verdict.DUPLICATE.code())).isEqualTo(duplicates);
+  }
+
+  /** The first page of rulings for every shard of what feed "a" has asked about. */
+  private static Stream<Ruling> askAll(ProxyCluster cluster, Ask asked, boolean bitmaps) {
     Ask all =
         new Ask(
-            asked[0].feed(), asked[0].epoch(), IntStream.range(0, Shards.COUNT).boxed().toList());
-    List<Ruling> page =
-        cluster
-            .world
-            .await(
-                cluster
-                    .world
-                    .machine("a")
-                    .network()
-                    .call(cluster.proxies.get(0).node(), FeedProtocol.ASK, all, 5000))
-            .rulings();
-    assertThat(page.stream().mapToInt(ruling -> ruling.exceptions().length).sum())
-        .isBetween(1, RulingStore.PAGE_NUMBERS);
+            asked.feed(),
+            asked.epoch(),
+            IntStream.range(0, Shards.COUNT).boxed().toList(),
+            bitmaps);
+    Network network = cluster.world.machine("a").network();
+    return cluster
+        .world
+        .await(network.call(cluster.proxies.get(0).node(), FeedProtocol.ASK, all, 5000))
+        .rulings()
+        .stream();
   }
 
   @Test

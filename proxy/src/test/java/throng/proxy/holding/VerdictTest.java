@@ -161,7 +161,7 @@ class VerdictTest {
       assertThat(cluster.world.await(raw.call(proxy.node(), FeedProtocol.SUBMIT, batch, 1000)))
           .isEqualTo(Receipt.HELD);
     }
-    Ask ask = new Ask(42, epoch, List.of(7));
+    Ask ask = new Ask(42, epoch, List.of(7), false);
     assertThat(
             cluster
                 .world
