@@ -22,7 +22,7 @@ The rules were first written on paper, and attacked there by a second model, whi
 
 ## Rules that changed
 
-**"Not silent for longer than `max-delay`" lets a quarter of a town out.** With phones every 10 s that come 1 to 7 s late, about 25% have run out after 24 s of silence. With phones every 20 s, a hole of 4 s leaves up to 20% out for an epoch.
+**"Not silent for longer than `max-delay`" lets a quarter of a town out.** With phones every 10 s that come 1 to 7 s late, about 25% have, by arithmetic, run out after 24 s of silence. With phones every 20 s, a hole of 4 s leaves up to 20% out for an epoch.
 The proxies can see both, so neither is an exception. Four ways were weighed; only the last was built.
 
 | Option | Why not |
@@ -51,7 +51,7 @@ They are counted by tile as well as by square: 400 refused in one tile of a squa
 **The sample's window is ten minutes, and also the last one**, where the plan had an hour. A source that had been well for an hour would take half an hour to show that a tenth of its phones had gone seldom.
 Absences that end in a fault, or just after it, are left out. Otherwise every outage would read as `carry-too-short`.
 
-**A lag within `max-delay` hides the phones that have just switched on**: 7% of a town, at a lag of 24 s and a turnover of 3% an epoch. The scan counts the epochs that such phones missed, and over 2% is `delayed`.
+**A lag within `max-delay` hides the phones that have just switched on**: about 7% of a town, by arithmetic, at a lag of 24 s and a turnover of 3% an epoch. The scan counts the epochs that such phones missed, and over 2% is `delayed`.
 
 **A source that was never complete is not always a stray.** One that has had 200 phones for five minutes enters the catalog. One whose phones all report in rounds, further apart than the carry, is waited for through its next round.
 The first form of that also held on to any source with seldom phones. On real processes it kept every area incomplete for minutes after its feed had stopped, and `source retire` could not reach it.
@@ -89,13 +89,11 @@ The mean is now scaled too, and a patch shows from about 160 phones.
 
 `PatchObserver` has its own phones at a lonely address, and makes every epoch list the address's three patches. That is the most looks that any number gets: shares and the places of missing phones have the same noise, and are stored only in an outage.
 
-STUDY
-
 Not covered: a source with a handful of phones shows by `complete` whether it is sending. One phone that sends ten times as many bad rows as others counts as ten refused phones, and is hidden that much less.
 
 ## What it costs
 
-- The package has about as many lines as the one that it replaces, where the plan was a third. Most of the difference is holes, unnamed runs and placing a loss.
+- `proxy.sources` has about 2,900 lines, and 3,500 were deleted from the proxy. The plan was for 800 new ones. Most of the difference is holes, unnamed runs and placing a loss.
 - An unnamed run that closes beside a newer one comes back as a missing part if the source loses 1% of its phones in the next carry. With a long carry, an evening's decline will do that. Named parts have no such rule.
 - A real hole, with a carry of an hour, keeps its source incomplete for the hour. It could be bounded by the rows that the hole held.
 - The least admitted share comes from the ledger's last 128 decisions, which is too few for a carry over 21 minutes.

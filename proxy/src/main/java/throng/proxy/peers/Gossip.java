@@ -59,6 +59,7 @@ public final class Gossip {
 
   private void tick() {
     peers.links().tick();
+    peers.setAllSlow(shedder.outpaced());
     for (Node node : peers.others()) {
       Peer peer = peers.peer(node);
       if (peer.heartbeats.idle()) {
@@ -110,7 +111,6 @@ public final class Gossip {
         peers.links().lagMillis(),
         peers.down().size(),
         shedder.shares(),
-        shedder.pace(),
-        true);
+        shedder.pace());
   }
 }

@@ -39,7 +39,6 @@ public final class ProxyProtocol {
    * @param down how many of the others it can't reach
    * @param admitted the share of phones that each epoch takes, where that is not all
    * @param pace how many reports of an epoch it can tally in time
-   * @param fine whether it reads manifests of version 4; an older release does not say
    */
   public record Heartbeat(
       String proxy,
@@ -51,8 +50,7 @@ public final class ProxyProtocol {
       long lagMillis,
       int down,
       Map<Long, Integer> admitted,
-      long pace,
-      boolean fine) {}
+      long pace) {}
 
   public static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
       cbor(110, "pulse", Heartbeat.class, Heartbeat.class).asControl();
