@@ -60,7 +60,7 @@ The first try stated every phone with no visit left, and added them to every `hi
 | All with no visit left | 86% | 229% |
 | Those that were refused | 60% | 151% |
 
-Many phones pass a place again and again, and few of them are inside at once. So only those that come to rest inside are stated now. [The manual](../docs/place-accuracy.md) has the widths with that, on new seeds.
+Many phones pass a place again and again, and few of them are inside at once. So only those that come to rest inside are stated now. The widths with that have not been measured. Do that first: if they are still far over those of 0.4.0, the refused belong in `max` alone.
 
 ## What it shows of one phone
 
