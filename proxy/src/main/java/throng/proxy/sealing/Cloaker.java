@@ -6,8 +6,11 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import throng.cloak.CellTally;
@@ -24,12 +27,14 @@ import throng.net.node.NodeContext;
 import throng.proxy.catalog.Geography;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.peers.PeerClient;
+import throng.proxy.peers.Stragglers;
 import throng.proxy.places.PlaceCloak;
 import throng.proxy.places.PlaceTally;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
 import throng.proxy.wire.ProxyProtocol.CloakedBlock;
+import throng.proxy.wire.ProxyProtocol.RelayedTallies;
 import throng.proxy.wire.ProxyProtocol.Tallies;
 import throng.proxy.wire.ProxyProtocol.TallyRequest;
 import throng.proxy.wire.ProxyProtocol.Terms;
@@ -38,6 +43,8 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 public final class Cloaker {
   private static final int REMEMBERED = 16;
 
+  private final String self;
+  private final Stragglers stragglers;
   private final Loop loop;
   private final Parameters parameters;
   private final PeerClient peers;
@@ -56,6 +63,14 @@ public final class Cloaker {
     this.peers = peers;
     this.geographies = geographies;
     this.secret = secret;
+    self = context.self().name();
+    stragglers = new Stragglers(context, peers);
+    context
+        .router()
+        .on(
+            ProxyProtocol.RELAY_TALLIES,
+            relayed ->
+                peers.work(relayed.source(), ProxyProtocol.FETCH_TALLIES, relayed.request()));
     loop = context.loop();
     parameters = context.settings().parameters();
   }
@@ -68,21 +83,45 @@ public final class Cloaker {
     if (begun != null) {
       return begun;
     }
-    List<CompletableFuture<Tallies>> fetches =
-        task.tallies().entrySet().stream()
-            .map(
-                held ->
-                    peers.work(
-                        held.getKey(),
-                        ProxyProtocol.FETCH_TALLIES,
-                        new TallyRequest(task.terms().epoch(), held.getValue(), task.partitions())))
-            .toList();
-    return Futures.all(fetches)
+    return fetch(task)
         .thenCompose(
             fetched ->
                 geographies
                     .get(terms.rules(), terms.catalog())
                     .thenCompose(known -> once(work, () -> cloak(task, known, fetched))));
+  }
+
+  /** The sealer can't see a slow link between two others, so a late fetch is hedged from here. */
+  private CompletableFuture<List<Tallies>> fetch(CloakTask task) {
+    Map<String, CompletableFuture<Tallies>> fetches = new LinkedHashMap<>();
+    for (String tallier : task.tallies().keySet()) {
+      fetches.put(
+          tallier, peers.work(tallier, ProxyProtocol.FETCH_TALLIES, request(task, tallier)).copy());
+    }
+    loop.when(stragglers.among(fetches), late -> goRound(task, late, fetches), failure -> {});
+    return Futures.all(List.copyOf(fetches.values()));
+  }
+
+  private void goRound(
+      CloakTask task, Set<String> late, Map<String, CompletableFuture<Tallies>> fetches) {
+    fetches.keySet().stream()
+        .filter(proxy -> !proxy.equals(self) && !late.contains(proxy))
+        .findFirst()
+        .ifPresent(
+            relay -> {
+              for (String tallier : late) {
+                RelayedTallies relayed = new RelayedTallies(tallier, request(task, tallier));
+                loop.when(
+                    peers.work(relay, ProxyProtocol.RELAY_TALLIES, relayed),
+                    Objects.requireNonNull(fetches.get(tallier))::complete,
+                    failure -> {});
+              }
+            });
+  }
+
+  private static TallyRequest request(CloakTask task, String tallier) {
+    return new TallyRequest(
+        task.terms().epoch(), task.tallies().getOrDefault(tallier, List.of()), task.partitions());
   }
 
   /**

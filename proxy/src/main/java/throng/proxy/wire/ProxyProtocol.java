@@ -212,6 +212,12 @@ public final class ProxyProtocol {
   public static final RpcMethod<TallyRequest, Tallies> FETCH_TALLIES =
       cbor(125, "fetch-tallies", TallyRequest.class, Tallies.class);
 
+  public record RelayedTallies(String source, TallyRequest request) {}
+
+  /** Fetch tallies from a proxy to which the caller's link is slow. */
+  public static final RpcMethod<RelayedTallies, Tallies> RELAY_TALLIES =
+      cbor(115, "relay-tallies", RelayedTallies.class, Tallies.class);
+
   /** Asks for some of a phone table that the decision of an epoch names. */
   public record TableRequest(long epoch, int shard, long table, int firstPiece) {}
 
