@@ -25,8 +25,12 @@ Each proxy times its largest copy to each holder every second (`ThinLinks`). It 
 | Make feeds wait longer before they send again | Every dead or paused proxy would cost that much more. |
 | Compare copies with heartbeats | They take over 10 ms on such a link themselves, and on real processes it passed. The empty probe is used. |
 
-**What is left.** A copy counts only if it takes 10 ms and five round trips, since TCP may need as many to ramp up. So a thin link passes if it is also long, or if all batches are small, as with many JSON requests.
-Nor is one seen before it has carried copies in eight seconds. `SlowNodeTest.soIsOneInADistantSite` is expected to fail.
+**A link that is long, or small batches.** A copy counted only if it took 10 ms and five round trips, since TCP may need as many to ramp up. So such a link passed, however thin.
+The mistake was to take "can't tell" for "well". Now a link must be *proven*: by any copy that was quick for its size, which ramping up can't fake. If none has been for 8 s, it is sent padding,
+which doubles each second until it proves the link, or takes so long that ramping up is no excuse. Three such failures in a row name it. So the probe that lost above is sent only to links in doubt, and holds one for about ten round trips at most.
+A proof by padding stands for a minute, so such a link that turns thin is named that much later. Padding stops at 32 MB, which is enough for copies of 25 MB/s on a link of 50 ms. Past that, a link that only padding could judge still passes.
+
+`SlowNodeTest.soIsOneInADistantSite` failed before. The padding was not tried on a real long link, since the tester's relay delays bytes without TCP's ramp.
 
 **Tests.** `CutOffServerTest.evenIfTheLeaderReachesIt` and `SlowNodeTest.soIsOneThatIsTooSlowToStandInForAnother`, which failed before, and `VoterReachTest`. On real processes, `status --check` now fails in each of the first three cases.
 `SlowNodeTest.aFollowerThatIsTooThinToStandInIsAProblem` failed before `ThinLinks`. In one run of the tester's script with 30 kB/s, both other proxies now name the follower.

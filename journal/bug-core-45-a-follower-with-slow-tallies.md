@@ -1,12 +1,16 @@
 # core-45: one follower that is short of CPU makes counts late, and the cluster shed
 
-**Found by** the `t-record` tester, a model. **It is open.**
+**Found by** the `t-record` tester, a model.
 
 **How it showed.** Three proxies had 3 million phones, and one follower ran for 12 ms in every 162. Then 6 to 12% of each epoch's reports were `overloaded`, and the slowest verdict took 16.5 s. The other two had room for five times the load.
 
 **Cause.** A proxy is passed over only for its round trips, which stayed under 300 ms. So the sealer waits for its tally, and after three slow ones it lowers every proxy's share. That takes over a million reports a proxy.
 
-**Fix.** None was built. A proxy could say that it is slow after a long tally, but in a real overload all would, and each would be passed over. It must compare its tallies with the others', which no call tells it.
-The sealer could compare them. But passing a proxy over copies its tables at full size and adds half to the others' tallies, and then nothing times it again. That needs runs at this size before it can be trusted.
+**Fix.** [A late tally is raced](racing.md) on the shard's standby, and a proxy [sheds](overload.md) by its own pace only if another site is as slow. The slow proxy stays a holder. The sealer names it in `status` once it has been late with every epoch for 10 s.
+With 4 million phones and up to ten busy loops on the follower's core, nothing was shed, and the slowest verdict took 13.5 s.
 
-**Test.** `SlowTallyTest.aFollowerWhoseWorkIsSlowMakesNoReportLate` is expected to fail. It shows the lateness; the shedding needs more reports than a seeded test can take.
+**Options that lost.** A proxy could say that it is slow after a long tally, but in a real overload all would. The sealer could compare tallies and pass the slowest over, but that copies its tables at full size, and then nothing times it again.
+
+**Test.** `SlowTallyTest`, in which a report took 16.9 s before.
+
+**Cost.** The first late epoch takes about two and a half times a usual tally. While the proxy stays slow, the others do its tallies before the decision, where they would have scanned the same shards after it.

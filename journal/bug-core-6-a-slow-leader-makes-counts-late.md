@@ -38,7 +38,7 @@ The worst of those seeds takes 13.0 s (`norDoesALeaderWhoseLinksAreOnlyJustTooTh
 
 With five proxies 8 ms apart, a leader's site that was killed or paused at the freeze gave 12.2 to 13.0 s in four faults, of which the election was under 0.9 s. On shared cores such faults have given 13.0 to 14.7 s.
 One gave 18.5 s, on six cores that had nothing to spare while the site's four nodes started. Two new leaders in turn took their own lack of CPU for slow links, and handed over before they had sealed. The `v-core` tester, a model, saw 17.7 s and seven hand-overs once, also on shared cores.
-`SlowNodeTest.aNewLeaderThatIsBusyForAMomentMakesNoReportLate` is expected to fail: each proxy answers 200 ms late for the first 1.5 s in which it leads. Three lead in turn, and a report takes 15.4 s.
+`SlowNodeTest.aNewLeaderThatIsBusyForAMomentMakesNoReportLate` failed: each proxy answers 200 ms late for the first 1.5 s in which it leads. Three lead in turn, and a report takes 15.4 s.
 With hand-overs switched off it takes 13.5 s. That is no fix, since a new leader can't tell such a moment from links that stay slow, and with those it must go at once ([core-28](bug-core-28-the-lead-goes-to-a-slow-site-mate.md)).
 In one `chaos` run (seed 7101), cold leaders stood aside in turn, at 138 ms against 6. The first fault then lost tables, and 4,576 reports were `unknown`.
 A leader on 20 kB/s gave 14.4 s before the last change, and 12.9 s in one fault after it.
@@ -46,3 +46,38 @@ A leader on 20 kB/s gave 14.4 s before the last change, and 12.9 s in one fault 
 ## What did not work
 
 Weighing round trips by their length alone. A leader on a thin link then took 14.3 s in virtual time, where the ledger's own links cost nothing.
+
+## Tables lost among cold proxies
+
+All of the above is 0.4.0, whose detectors [have since been replaced](racing.md).
+
+**Cause.** The hand-overs were only the trigger. An epoch could be decided while one proxy alone could make some of its tables, though no proxy had failed.
+
+1. A leader that stood aside said that it was slow, and any proxy whose pings lagged was found so. It was left out of the freeze, and a proxy without its tables stood by in its place.
+2. That standby was to fetch the old tables from it ([core-39](bug-core-39-a-leader-with-one-bad-link.md)), but it did not ask a proxy that was slow. It fell back on copying the new tables from the tallier, one to a round trip.
+3. Its parcels were waited for 700 ms, and then the epoch was decided without a look at whether they were the tallier's.
+4. If the tallier then restarted, the next sealer found no table in any inventory, and scanned from nothing, even while a standby was making it.
+
+**Fix.** Nobody is left out for its pings. No epoch is decided before a second proxy has the tallied parcels, unless every one that could has failed. A standby that lacks the old tables fetches them for as long as their holder lives,
+small ones side by side, in a race with the copy. Its inventory says so, and the sealer waits for it.
+
+**Test.** `ColdStartTest` starves one proxy after another for up to 2 s, and kills, restarts or pauses one at a random moment. 0.4.0 lost phones in 17 of 300 runs, up to 16% of an epoch. Now none of them does.
+
+**Cost.** A decision waits for the standby's parcels, while the epoch is being cloaked. If a holder is dead, its shards still have one holder until their tables are copied, and `status --check` fails until then.
+
+## What is left
+
+On five cores with seven busy loops and 4 million phones, each proxy gets about a quarter of a core, and a count takes 12.8 to 13.8 s with no fault. The leader's death at the freeze made that 16.1 to 16.7 s in four of four kills, from 20 to 28 s. Nothing is lost.
+No work is thrown away any more. One kill, in seconds after the close:
+
+| Step | Ends at | It takes, with no fault |
+|---|---|---|
+| A stand-in freezes | 0.7 | |
+| All is tallied | 1.9 | 1.1 |
+| A leader is elected | 2.7 | |
+| The release is ready | 3.1 | 0.35 |
+| It is committed | 4.6 | 0.2 |
+| Storage has it | 6.0 | 0.5 |
+
+The election, the new leader's first commit and its first publishing all run on cold code, and the compilers take a third of each process's share meanwhile. The next things to try are to have followers rehearse signing and publishing,
+and to give the compilers a lower priority. Since those runs, a new leader keeps a stand-in's offer until it may decide, and starts no attempt of its own beside it.

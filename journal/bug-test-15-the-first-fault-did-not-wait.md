@@ -16,7 +16,7 @@ So coverage was rightly unknown. The next fault may come only once `status --che
 **Left.** A starved proxy can still be passed over between the wait and the strike. On two cores, where freshness fails too, the checker raised another false alarm, which would need an allowance and so stays.
 If the load is late with its first epoch, the second has many new phones, and a loss in it makes coverage unknown though it kept nobody out.
 
-**Cost.** None to the product.
+**Cost.** None to the product. The loss itself was the product's, and is [mended](bug-core-6-a-slow-leader-makes-counts-late.md#tables-lost-among-cold-proxies) since.
 
 **It broke one planted bug's run.** With `P1-acknowledge-before-storing` the cluster is never healthy, so the new wait ended the run after 120 s. `chaos` failed, but for availability, and never checked P1.
 `checker/planted/run` therefore reported it as missed. Now the wait's end is a finding, the run has no faults, and its record is checked as usual. That run takes two minutes longer than the others.
