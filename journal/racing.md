@@ -74,8 +74,8 @@ So a leader hands over early only if no round trip was quick for a second, and o
 
 The sealer's detectors went first, and the script above was run. The rest went together, and not one at a time as planned. The sweep below was run after that.
 
-Counting the `static final` durations and tick counts, `proxy`, `client` and `ledger` had 79, 22 and 21. This change removed 17 from `proxy`, and added 14, of which 8 are in `SlowLinks`.
-That is far less than we had hoped. What changed is what they decide: the choice of talliers and standbys went by ten of them, and now goes by one.
+Counting the `static final` durations and tick counts, `proxy`, `client` and `ledger` had 79, 22 and 21. This change removed 19 from `proxy`, and added 17, of which 8 are in `SlowLinks`.
+That is far less than we had hoped. What changed is what they decide: the choice of talliers and standbys went by a dozen of them, and now goes by one.
 
 ## The sweep
 
