@@ -42,7 +42,7 @@ final class UnsentRows {
       for (int rows = next.getCount(); rows > 0; rows--) {
         declare.run();
       }
-      waiting.pollFirstEntry();
+      waiting.setCount(next.getElement(), 0);
     }
   }
 }
