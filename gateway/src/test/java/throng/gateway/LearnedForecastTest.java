@@ -108,6 +108,25 @@ class LearnedForecastTest {
         .isCloseTo(8000, withinPercentage(5));
   }
 
+  /** Both matches' platforms fill for four minutes, and a train empties them before each mark. */
+  @Test
+  void anEventsPeakBetweenTheFiveMinuteMarksIsForecast() {
+    long today = 3 * DAY + 2 * HOUR;
+    station.stay("staff", 200, -ALWAYS, ALWAYS);
+    for (int train = 0; train < 3; train++) {
+      station.stay("train " + train, 500 * (train + 1), train * SLOT + 5, (train + 1) * SLOT - 1);
+    }
+    station.publish(0, 3 * SLOT);
+    station.publish(today, today + 2);
+
+    JsonNode answer =
+        cluster
+            .count("{%s,'to':'+14m','events':[%s,%s]}".formatted(PLACE, event(0), event(today)))
+            .json();
+
+    assertThat(answer.at("/peak/estimate/value").asInt()).isCloseTo(1700, withinPercentage(10));
+  }
+
   @Test
   void eventsWithNoDataLeaveTheEarlierDays() {
     rush(0, 3000);

@@ -45,7 +45,21 @@ class LeavingCrowdTest {
   void theFirstToGetUpMayBeFollowedByMany() {
     publish(epoch -> FANS, epoch -> 40 * Math.max(0, epoch + 25));
 
-    assertHolds(nextQuarter(stadium).at("/series/14"), FANS / 2);
+    JsonNode later = nextQuarter(stadium).at("/series/14");
+
+    assertHolds(later, FANS / 2);
+    assertThat(later.at("/estimate/high").asInt()).as("no more come").isLessThan(FANS + 2000);
+  }
+
+  /** The square's own count rises, but all who are new in it are on their way through. */
+  @Test
+  void aCrowdThatIsPassingDoesNotGoOnGathering() {
+    publish(epoch -> 100 + 40 * Math.max(0, epoch + 50), epoch -> 40 * Math.max(0, epoch + 50));
+
+    JsonNode later = nextQuarter(stadium).at("/series/14");
+
+    assertThat(later.at("/estimate/value").asInt()).isLessThan(2200);
+    assertHolds(later, 5000);
   }
 
   @Test

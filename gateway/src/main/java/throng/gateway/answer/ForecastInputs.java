@@ -13,13 +13,13 @@ import throng.protocol.EpochSummary;
 /**
  * What a forecast has of the past.
  *
- * @param bySlot the {@link Lessons} of the first epoch of each of the last hours' slots
+ * @param today by epoch, the {@link Lessons} of the first of each of the last hours' slots
  * @param phones in the whole service area in the newest epoch
  * @param whole false if storage was too slow with any of it, so that asking again may give more
  */
 public record ForecastInputs(
     Recent recent,
-    LongToDoubleFunction bySlot,
+    LongToDoubleFunction today,
     Experience experience,
     List<LeavingCrowds.Crowd> crowds,
     double phones,

@@ -133,13 +133,7 @@ record Forecaster(
         epochs,
         newest.epoch(),
         now.present(),
-        epoch ->
-            reached
-                * recent.getOrDefault(
-                    epoch,
-                    epoch % epochs.perSlot() == 0
-                        ? past.bySlot().applyAsDouble(epochs.slot(epoch))
-                        : Double.NaN));
+        epoch -> reached * recent.getOrDefault(epoch, past.today().applyAsDouble(epoch)));
   }
 
   private Forecast forecast(EpochEstimate now, Today today, boolean mayPass) {

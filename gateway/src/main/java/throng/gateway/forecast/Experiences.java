@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.QuestionWorker;
@@ -96,12 +97,21 @@ final class Experiences {
   }
 
   private CompletableFuture<Experience> learn(Subject subject, Key key, long newest) {
+    List<Long> inFull = slots.hours(Experience.slotsInFull(key.hour, key.precedents), newest);
     return slots
-        .read(subject, hours(key, newest), newest, TIMEOUTS, worker)
+        .read(subject, hours(key, newest), epochs.perSlot(), newest, TIMEOUTS, worker)
+        .thenCombine(slots.read(subject, inFull, 1, newest, TIMEOUTS, worker), Experiences::either)
         .thenCompose(
-            bySlot ->
+            people ->
                 worker.compute(
-                    () -> Experience.learn(key.hour, key.precedents, bySlot, key.fewest)));
+                    () -> Experience.learn(epochs, key.hour, key.precedents, people, key.fewest)));
+  }
+
+  private static LongToDoubleFunction either(LongToDoubleFunction one, LongToDoubleFunction other) {
+    return epoch -> {
+      double people = one.applyAsDouble(epoch);
+      return Double.isNaN(people) ? other.applyAsDouble(epoch) : people;
+    };
   }
 
   private @Nullable CompletableFuture<Experience> find(Key key) {
@@ -110,9 +120,7 @@ final class Experiences {
   }
 
   private List<Long> hours(Key key, long newest) {
-    return slots.hours(
-        key.precedents.all().stream().map(each -> Experience.slots(key.hour, each)).toList(),
-        newest);
+    return slots.hours(Experience.slotsSampled(key.hour, key.precedents), newest);
   }
 
   private Key key(Subject subject, Precedents precedents, long newest) {

@@ -88,7 +88,7 @@ public final class ForecastReader {
     Deadline deadline = new Deadline(loop);
     CompletableFuture<Recent> recent = recent(subject, epoch, deadline, worker);
     CompletableFuture<LongToDoubleFunction> today =
-        deadline.orElse(today(subject, epoch, worker), slot -> Double.NaN);
+        deadline.orElse(today(subject, epoch, worker), earlier -> Double.NaN);
     CompletableFuture<Experience> experience =
         deadline.orElse(experience(subject, precedents(plan), epoch), Experience.NONE);
     CompletableFuture<List<Crowd>> near =
@@ -157,7 +157,7 @@ public final class ForecastReader {
       Subject subject, long newest, QuestionWorker worker) {
     long slot = epochs.slot(newest);
     List<Long> hours = slots.hours(List.of(Range.closed(slot - Today.SLOTS, slot)), newest);
-    return slots.read(subject, hours, newest, TIMEOUTS, worker);
+    return slots.read(subject, hours, epochs.perSlot(), newest, TIMEOUTS, worker);
   }
 
   /** That of the first kind of precedent that has any data. */

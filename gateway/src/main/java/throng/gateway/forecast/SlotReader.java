@@ -32,12 +32,17 @@ import throng.model.Place;
 import throng.protocol.EpochSummary;
 import throng.protocol.ReplicaReader;
 
-/** Reads the {@link Lessons} of each slot's first epoch, and caches them by the hour. */
+/**
+ * Reads the {@link Lessons} of each slot's first epoch, or of every epoch, and caches them by the
+ * hour.
+ */
 final class SlotReader {
   private static final int SLOTS_AN_HOUR = 12;
 
-  /** About 30 MB, and all that 400 areas need at once. */
-  private static final int MAX_HOURS = 200_000;
+  /** All that 400 areas need at once. */
+  private static final long MAX_BYTES = 32 << 20;
+
+  private static final int BYTES_PER_HOUR = 130;
 
   /** So many hours are read together, which bounds the sums that are held meanwhile. */
   private static final int BATCH = 140;
@@ -45,15 +50,20 @@ final class SlotReader {
   /**
    * One subject's hour.
    *
-   * @param slots how many of them have begun
+   * @param stride the epochs from each that is read to the next
+   * @param known how many of those are stored
    */
-  private record Key(HashCode subject, long hour, int slots) {}
+  private record Key(HashCode subject, long hour, int stride, int known) {}
 
   private final StorageReaders readers;
   private final ReferenceFrames frames;
   private final Epochs epochs;
   private final Cache<Key, float[]> cache =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_HOURS).build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_BYTES)
+          .weigher((Key key, float[] people) -> BYTES_PER_HOUR + Float.BYTES * people.length)
+          .build();
 
   SlotReader(StorageReaders readers) {
     this.readers = readers;
@@ -80,24 +90,25 @@ final class SlotReader {
         .toList();
   }
 
-  /** How many of some hours it would have to read. */
+  /** How many of some hours it would have to read by slots. */
   long unread(Subject subject, List<Long> hours, long newest) {
     return hours.stream()
-        .filter(hour -> !cache.asMap().containsKey(key(subject, hour, newest)))
+        .filter(hour -> !cache.asMap().containsKey(key(subject, hour, epochs.perSlot(), newest)))
         .count();
   }
 
-  /** The people by slot in some hours, which are in order, up to the newest epoch. */
+  /** The people in each so many epochs of some hours, which are in order, up to the newest. */
   CompletableFuture<LongToDoubleFunction> read(
       Subject subject,
       List<Long> hours,
+      int stride,
       long newest,
       ReplicaReader.Timeouts timeouts,
       QuestionWorker worker) {
     Map<Long, float[]> found = new HashMap<>();
     List<Long> missing = new ArrayList<>();
     for (long hour : hours) {
-      float[] known = cache.getIfPresent(key(subject, hour, newest));
+      float[] known = cache.getIfPresent(key(subject, hour, stride, newest));
       if (known == null) {
         missing.add(hour);
       } else {
@@ -108,21 +119,23 @@ final class SlotReader {
     for (List<Long> batch : Lists.partition(missing, BATCH)) {
       read =
           read.thenCompose(done -> summaries(batch, newest))
-              .thenCompose(summaries -> people(subject, summaries, timeouts, worker))
+              .thenCompose(summaries -> people(subject, summaries, stride, timeouts, worker))
               .thenAccept(
                   people -> {
                     for (long hour : batch) {
-                      float[] slots = slots(people, hour);
-                      cache.put(key(subject, hour, newest), slots);
+                      float[] slots = packed(people, hour, stride);
+                      cache.put(key(subject, hour, stride, newest), slots);
                       found.put(hour, slots);
                     }
                   });
     }
     return read.thenApply(
         done ->
-            slot -> {
-              float[] slots = found.get(Math.floorDiv(slot, SLOTS_AN_HOUR));
-              return slots == null ? Double.NaN : slots[Math.floorMod(slot, SLOTS_AN_HOUR)];
+            epoch -> {
+              float[] people = epoch % stride == 0 ? found.get(hourOf(epoch)) : null;
+              return people == null
+                  ? Double.NaN
+                  : people[Math.floorMod(epoch, frames.epochsPerSpan()) / stride];
             });
   }
 
@@ -150,10 +163,11 @@ final class SlotReader {
   private CompletableFuture<Map<Long, Double>> people(
       Subject subject,
       List<EpochSummary> summaries,
+      int stride,
       ReplicaReader.Timeouts timeouts,
       QuestionWorker worker) {
     List<EpochSummary> firsts =
-        summaries.stream().filter(each -> each.epoch() % epochs.perSlot() == 0).toList();
+        summaries.stream().filter(each -> each.epoch() % stride == 0).toList();
     Place place = subject.place();
     if (place == null) {
       return readers
@@ -192,18 +206,18 @@ final class SlotReader {
     return people;
   }
 
-  private float[] slots(Map<Long, Double> people, long hour) {
-    float[] slots = new float[SLOTS_AN_HOUR];
-    for (int slot = 0; slot < slots.length; slot++) {
-      long epoch = (hour * SLOTS_AN_HOUR + slot) * epochs.perSlot();
-      slots[slot] = people.getOrDefault(epoch, Double.NaN).floatValue();
+  private float[] packed(Map<Long, Double> people, long hour, int stride) {
+    float[] packed = new float[frames.epochsPerSpan() / stride];
+    for (int i = 0; i < packed.length; i++) {
+      long epoch = hour * frames.epochsPerSpan() + (long) i * stride;
+      packed[i] = people.getOrDefault(epoch, Double.NaN).floatValue();
     }
-    return slots;
+    return packed;
   }
 
-  private Key key(Subject subject, long hour, long newest) {
-    long begun = epochs.slot(newest) - hour * SLOTS_AN_HOUR + 1;
-    return new Key(subject.id(), hour, (int) Math.min(SLOTS_AN_HOUR, begun));
+  private Key key(Subject subject, long hour, int stride, long newest) {
+    long last = Math.min(frames.epochsPerSpan() - 1, newest - hour * frames.epochsPerSpan());
+    return new Key(subject.id(), hour, stride, (int) last / stride + 1);
   }
 
   private long hourOf(long epoch) {

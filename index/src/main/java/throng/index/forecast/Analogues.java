@@ -153,7 +153,9 @@ final class Analogues {
     Arrays.setAll(signals, i -> orZero(signals[i]));
     return new Outlook(
         signals,
-        LEAST_SPREAD + disagreement + SPREAD_OF_MISMATCH * Math.sqrt(slots / 3.0) * mismatch);
+        known == 0
+            ? Double.NaN
+            : LEAST_SPREAD + disagreement + SPREAD_OF_MISMATCH * Math.sqrt(slots / 3.0) * mismatch);
   }
 
   private void search(double[] row, double unlike) {

@@ -27,7 +27,7 @@ public final class Experience {
   private static final int WINDOW = 12;
 
   // A row holds the hour, every analogue's last hour, and every analogue's next one.
-  private static final int SLOTS_BEFORE = 2 * SLOTS_AN_HOUR;
+  static final int SLOTS_BEFORE = 2 * SLOTS_AN_HOUR;
   static final int SLOTS_AFTER = 3 * SLOTS_AN_HOUR;
   static final int ROW_LENGTH = SLOTS_BEFORE + SLOTS_AFTER;
 
@@ -48,7 +48,7 @@ public final class Experience {
   private static final double USUAL = 2;
 
   public static final Experience NONE =
-      new Experience(0, Analogues.Others.of(0, List.of(), WEEK, 0), List.of(), 0);
+      new Experience(0, Analogues.Others.of(0, List.of(), WEEK, 0), List.of(), 0, List.of());
 
   /** When the rows begin, had they been of today. */
   private final long firstMillis;
@@ -59,8 +59,15 @@ public final class Experience {
   /** Nine in ten past moments had analogues at least as like them as this. */
   private final double usualMismatch;
 
+  private final List<Ripple> ripples;
+
   private Experience(
-      long firstMillis, Analogues.Others others, List<Regression> regressions, double usual) {
+      long firstMillis,
+      Analogues.Others others,
+      List<Regression> regressions,
+      double usual,
+      List<Ripple> ripples) {
+    this.ripples = ripples;
     this.firstMillis = firstMillis;
     this.others = others;
     this.regressions = regressions;
@@ -73,22 +80,44 @@ public final class Experience {
         Math.floorDiv(epochs.slot(newest), SLOTS_AN_HOUR) * SLOTS_AN_HOUR * Epochs.SLOT_MILLIS);
   }
 
-  /** The slots that {@link #learn} reads of one precedent, as a closed range. */
-  public static Range<Long> slots(Instant hour, Precedent precedent) {
-    long first = hour.toEpochMilli() - precedent.millisAgo() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
-    long last = first + ROW_LENGTH * Epochs.SLOT_MILLIS - 1;
+  /** The slots whose first epochs {@link #learn} reads, as closed ranges. */
+  public static List<Range<Long>> slotsSampled(Instant hour, Precedents precedents) {
+    long first = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
+    return precedents.all().stream()
+        .map(each -> slots(first - each.millisAgo(), ROW_LENGTH))
+        .toList();
+  }
+
+  /** Those of which it reads every epoch. */
+  public static List<Range<Long>> slotsInFull(Instant hour, Precedents precedents) {
+    return rippled(precedents).stream().map(event -> Ripple.slots(hour, event)).toList();
+  }
+
+  private static List<Precedent> rippled(Precedents precedents) {
+    return precedents.latest(precedents.ofEvents() ? Ripple.EVENTS : 0).all();
+  }
+
+  /** The slots that so many slots' time from some moment overlaps. */
+  static Range<Long> slots(long firstMillis, int length) {
     return Range.closed(
-        Math.floorDiv(first, Epochs.SLOT_MILLIS), Math.floorDiv(last, Epochs.SLOT_MILLIS));
+        Math.floorDiv(firstMillis, Epochs.SLOT_MILLIS),
+        Math.floorDiv(firstMillis - 1, Epochs.SLOT_MILLIS) + length);
   }
 
   /**
    * Forecasts each of the latest days from the others, and fits the weights and the range to that.
    *
-   * @param bySlot the people in each slot's first epoch, or NaN
+   * @param people in an epoch, or NaN
    * @param fewest a count under this may be a blank, which seems to hold stiller than people do
    */
   public static Experience learn(
-      Instant hour, Precedents precedents, LongToDoubleFunction bySlot, double fewest) {
+      Epochs epochs,
+      Instant hour,
+      Precedents precedents,
+      LongToDoubleFunction people,
+      double fewest) {
+    LongToDoubleFunction bySlot = slot -> people.applyAsDouble(slot * epochs.perSlot());
+    List<Ripple> ripples = new ArrayList<>();
     long firstMillis = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
     List<Analogues.Day> days = new ArrayList<>();
     for (Precedent precedent : precedents.all()) {
@@ -98,6 +127,9 @@ public final class Experience {
       if (Arrays.stream(row, SLOTS_BEFORE, SLOTS_BEFORE + SLOTS_AN_HOUR)
           .anyMatch(Double::isFinite)) {
         days.add(new Analogues.Day(precedent.ago(), row));
+        if (rippled(precedents).contains(precedent)) {
+          ripples.add(new Ripple(epochs, hour, precedent, row, people));
+        }
       }
     }
     int week = precedents.ofEvents() ? 1 : WEEK;
@@ -124,7 +156,8 @@ public final class Experience {
         firstMillis,
         Analogues.Others.of(0, days, week, window),
         examples.stream().map(Regression::fit).toList(),
-        mismatches.isEmpty() ? 0 : Quantiles.percentiles().index(90).compute(mismatches));
+        mismatches.isEmpty() ? 0 : Quantiles.percentiles().index(90).compute(mismatches),
+        ripples);
   }
 
   private static void addExamples(
@@ -161,11 +194,12 @@ public final class Experience {
             epochs.startMillis(now),
             Analogues.Others.of(0, days, precedents.ofEvents() ? 1 : WEEK, 0),
             Collections.nCopies(HORIZONS, Regression.PRIOR),
-            0);
+            0,
+            List.of());
   }
 
   /** Straight between the first epochs of the slots around a time. */
-  static double rootAt(LongToDoubleFunction bySlot, long unixMillis) {
+  private static double rootAt(LongToDoubleFunction bySlot, long unixMillis) {
     long slot = Math.floorDiv(unixMillis, Epochs.SLOT_MILLIS);
     double share = (double) Math.floorMod(unixMillis, Epochs.SLOT_MILLIS) / Epochs.SLOT_MILLIS;
     double first = Math.sqrt(bySlot.applyAsDouble(slot));
@@ -177,6 +211,17 @@ public final class Experience {
   /** How many earlier days or events had data. */
   public int precedents() {
     return others.days().size();
+  }
+
+  /** The change in roots that earlier events add between two epochs, beyond their rows. */
+  double ripple(long now, long then) {
+    double[] known = new double[ripples.size()];
+    int count = 0;
+    for (Ripple ripple : ripples) {
+      known[count] = ripple.between(now, then);
+      count += Double.isNaN(known[count]) ? 0 : 1;
+    }
+    return Rows.orZero(Rows.median(known, count));
   }
 
   /** What it expects after a moment with this root, and these rises of it. */

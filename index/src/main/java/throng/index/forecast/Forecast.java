@@ -19,8 +19,12 @@ public final class Forecast {
    */
   private static final int FEWEST_FOR_A_PATTERN = 3;
 
+  /** Nor is so small a change of the root on those days believed. */
+  private static final double CHANCE = 1.5;
+
   private final boolean isPattern;
   private final Today today;
+  private final Experience experience;
   private final Expectation learned;
   private final Momentum momentum;
   private final Approximation swings;
@@ -32,6 +36,7 @@ public final class Forecast {
   public Forecast(
       Today today, Experience experience, Vectors vectors, LeavingCrowds leaving, double phones) {
     this.today = today;
+    this.experience = experience;
     this.vectors = vectors;
     this.leaving = leaving;
     this.phones = phones;
@@ -48,8 +53,14 @@ public final class Forecast {
     Approximation then = momentum.after(slots);
     double familiarity = learned.familiarity();
     if (familiarity > 0) {
-      Approximation usual = people(present.value(), learned.after(slots));
-      usual = isPattern ? usual : usual.holding(present.value());
+      Approximation change =
+          learned
+              .after(slots)
+              .plusAlike(Approximation.normal(experience.ripple(vectors.newest(), epoch), 0));
+      if (!isPattern) {
+        change = change.at(change.value() * Course.belief(change.value(), CHANCE)).holding(0);
+      }
+      Approximation usual = people(present.value(), change);
       then =
           Approximation.between(
               between(then.low(), usual.low(), familiarity),

@@ -93,7 +93,8 @@ public final class LeavingCrowds {
       arrived += moving * Doubles.constrainToRange(slots - each.metres / METRES_A_SLOT, 0, 1);
     }
     double gone = Math.min(vectors.now(), vectors.ofAll(inside) * Math.min(1, slots));
-    double come = arrived - gone;
+    // An area that holds a third of them is where they come from.
+    double come = arrived - (areMuchOf(vectors) ? 3 * vectors.now() : gone);
     return Approximation.between(
         gone > 0 ? Math.min(expected.low(), vectors.now() - gone) : expected.low(),
         expected.value(),

@@ -74,9 +74,11 @@ final class Momentum {
    */
   Momentum(Today today, Vectors vectors, boolean setOut) {
     now = today.present().value();
-    double trend = today.trend();
     double flow = vectors.changeAfter(1);
     double farFlow = vectors.changeAfter(Vectors.FAR);
+    // Where most are walking through, a rise is the crowd's passing, and no gathering.
+    boolean passing = setOut && -farFlow > now / 2;
+    double trend = passing ? Math.min(0, today.trend()) : today.trend();
     double exodus = trend > 0 || !setOut ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
     double evidence = Math.sqrt(square(trend) + EXODUS_EVIDENCE * square(exodus));
     // In roots, as the two limits are.
@@ -85,7 +87,7 @@ final class Momentum {
     clear = belief(Math.max(evidence, today.tide()), TREND_ROUGHNESS * today.roughness());
     near = beyondChance * (trend > 0 ? GROWING_NEAR : SHRINKING_NEAR).change(trend, flow);
     far = beyondChance * (trend > 0 ? GROWING_FAR : SHRINKING_FAR).change(trend, farFlow);
-    possible = EARLY * trend;
+    possible = EARLY * today.trend();
     stopped = today.stopped();
     double usual = Math.max(today.usualChange(1), today.usualChange(3) / Math.sqrt(3));
     reach =

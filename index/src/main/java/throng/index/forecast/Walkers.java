@@ -2,6 +2,7 @@ package throng.index.forecast;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -10,6 +11,7 @@ import throng.index.geometry.ReferenceFrame;
 import throng.model.CloakedObjects;
 import throng.model.Epochs;
 import throng.model.Grid;
+import throng.model.HoldbackSpec;
 import throng.model.Motions;
 
 /** Where one partition's objects had people on foot, by squares of four cells a side. */
@@ -25,7 +27,8 @@ public final class Walkers {
 
   private static final double FEW = 60;
 
-  private record Square(double walking, double people) {}
+  /** Each object of walkers stands for more, who are held back or passed up. */
+  private record Square(double walking, double heldBack, double people) {}
 
   /** Only those in which somebody walked, by region. */
   private final SortedMap<Long, Square> squares = new TreeMap<>();
@@ -36,7 +39,8 @@ public final class Walkers {
     int level = Math.min(LEVEL, grid.topLevel());
     Motions motions = frame.motions();
     Map<Long, Integer> people = new HashMap<>();
-    Map<Long, Integer> walking = new HashMap<>();
+    Map<Long, IntSummaryStatistics> walking = new HashMap<>();
+    double heldBack = HoldbackSpec.MOVING.scaled(frame.rules().holdback()).mean() + frame.k() / 2.0;
     for (int i = 0; i < objects.size(); i++) {
       long region = objects.region(i);
       while (grid.level(region) < level) {
@@ -47,14 +51,20 @@ public final class Walkers {
         people.merge(region, objects.weight(i), Integer::sum);
         if (motion != Motions.STILL
             && StrictMath.hypot(motions.east(motion), motions.north(motion)) < FASTEST) {
-          walking.merge(region, objects.weight(i), Integer::sum);
+          walking
+              .computeIfAbsent(region, none -> new IntSummaryStatistics())
+              .accept(objects.weight(i));
         }
       }
     }
     walking.forEach(
-        (region, count) ->
+        (region, weights) ->
             squares.put(
-                region, new Square(count / admitted, people.getOrDefault(region, 0) / admitted)));
+                region,
+                new Square(
+                    weights.getSum() / admitted,
+                    weights.getCount() * heldBack / admitted,
+                    people.getOrDefault(region, 0) / admitted)));
   }
 
   /** The epoch that the newest is compared with, five to ten minutes before it. */
@@ -67,11 +77,11 @@ public final class Walkers {
     List<LeavingCrowds.Crowd> crowds = new ArrayList<>();
     squares.forEach(
         (region, square) -> {
-          double before = earlier.squares.getOrDefault(region, new Square(0, 0)).walking;
+          double before = earlier.squares.getOrDefault(region, new Square(0, 0, 0)).walking;
           double more = square.walking - before;
           double chance = USUAL_SHARE * before + FEW;
           if (more > chance) {
-            crowds.add(new LeavingCrowds.Crowd(region, more, square.people));
+            crowds.add(new LeavingCrowds.Crowd(region, more + square.heldBack, square.people));
           }
         });
     return crowds;

@@ -205,7 +205,7 @@ class ForecastTest {
     Precedents days = Precedents.days(EPOCHS.start(NEWEST), ZoneOffset.UTC, Precedents.ALL_DAYS);
     return new Forecast(
         new Today(EPOCHS, NEWEST, Approximation.normal(now, 20), stored),
-        Experience.learn(EPOCHS.start(NEWEST), days, slot -> stored.applyAsDouble(slot * 30), 115),
+        Experience.learn(EPOCHS, EPOCHS.start(NEWEST), days, stored, 115),
         new Vectors(EPOCHS, NEWEST, now, epoch -> straight.applyAsDouble(epoch - NEWEST), false),
         LeavingCrowds.NONE,
         1e6);

@@ -152,7 +152,7 @@ final class FutureTrial {
       for (int ago = 0; ago <= Today.SLOTS; ago++) {
         needed.add((now / TREND - ago) * TREND);
       }
-      Range<Long> slots = Experience.slots(hour(now), yesterday(now).all().get(0));
+      Range<Long> slots = Experience.slotsSampled(hour(now), yesterday(now)).get(0);
       for (long slot = slots.lowerEndpoint(); slot <= slots.upperEndpoint(); slot++) {
         needed.add(slot * TREND);
       }
@@ -218,7 +218,7 @@ final class FutureTrial {
                             Optional.of(
                                 new ForecastInputs(
                                     new ForecastInputs.Recent(trend, null),
-                                    bySlot(like, zone),
+                                    people(like, zone),
                                     experience,
                                     crowds,
                                     population.phones(),
@@ -241,15 +241,19 @@ final class FutureTrial {
 
   private Experience learn(LongFunction<Moment> days, int zone, long now) {
     return Experience.learn(
+        Population.EPOCHS,
         hour(now),
         yesterday(now),
-        bySlot(days, zone),
+        people(days, zone),
         AreaEstimator.hidden(pipeline.frame.rules()));
   }
 
-  private static LongToDoubleFunction bySlot(LongFunction<Moment> days, int zone) {
-    return slot -> {
-      SpanCounts stored = days.apply(slot * TREND).stored.get(zone);
+  private static LongToDoubleFunction people(LongFunction<Moment> days, int zone) {
+    return epoch -> {
+      if (epoch % TREND != 0) {
+        return Double.NaN;
+      }
+      SpanCounts stored = days.apply(epoch).stored.get(zone);
       return Lessons.people(stored.area(), stored.counts().get(), stored.present().get(0));
     };
   }

@@ -28,11 +28,7 @@ final class PlaceForecasts {
       long newest, Approximation now, LongToDoubleFunction earlier, Precedents precedents) {
     return new Forecast(
         new Today(EPOCHS, newest, now, earlier),
-        Experience.learn(
-            Experience.hourOf(EPOCHS, newest),
-            precedents,
-            slot -> earlier.applyAsDouble(slot * EPOCHS.perSlot()),
-            FEWEST),
+        Experience.learn(EPOCHS, Experience.hourOf(EPOCHS, newest), precedents, earlier, FEWEST),
         new Vectors(EPOCHS, newest, now.value(), epoch -> 0, false),
         LeavingCrowds.NONE,
         Double.POSITIVE_INFINITY);
