@@ -92,7 +92,7 @@ A change only takes effect later, so every catalog that came from that one gives
 | A gateway or a ledger that has only its settings | Went by them, with keys that a lost catalog had revoked | Waits for a catalog if the manifest names a later version. |
 
 **A race that this would have exposed.** A release could be drafted under one catalog, and commit after a change that takes effect in its epoch. Its digest would then fit no later catalog.
-The ledger now passes over such a release, and the epoch is sealed again (`ClosedPlacesTest.norIsAReleaseThatWasDraftedBeforeAChangeOfItsEpoch`).
+The ledger now passes over such a release, and the epoch is sealed again (`ClosedPlacesTest.anEpochThatAChangeOvertakesWhileItIsCloakedIsSealedAgain`).
 
 | Option | Why not |
 |---|---|

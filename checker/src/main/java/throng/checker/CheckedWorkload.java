@@ -55,7 +55,7 @@ import throng.cluster.export.StoredEpochs;
 import throng.cluster.folder.Addresses;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -300,7 +300,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
     stored.forEach(
         (epoch, release) -> {
           if (release.summary().totals() instanceof EpochTotals.V2 totals
-              && totals.coverage().admitted() < EpochCoverage.WHOLE) {
+              && totals.coverage().admitted() < Completeness.WHOLE) {
             admitted.put(epoch, totals.coverage().admitted());
           }
         });

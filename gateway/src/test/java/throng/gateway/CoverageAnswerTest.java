@@ -13,10 +13,10 @@ import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage.District;
-import throng.model.EpochCoverage.Patch;
 import throng.model.Grid;
 import throng.model.Parameters;
+import throng.model.legacy.EpochCoverage.District;
+import throng.model.legacy.EpochCoverage.Patch;
 
 /** How an epoch's coverage reaches answers. */
 class CoverageAnswerTest {

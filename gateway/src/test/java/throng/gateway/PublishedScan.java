@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Manifest;
@@ -26,6 +25,7 @@ import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rest;
 import throng.model.Rules;
+import throng.model.legacy.EpochCoverage;
 
 /** Counts a box by looking at every published object, with none of the indexes' code. */
 final class PublishedScan {

@@ -16,11 +16,11 @@ import org.junit.jupiter.api.Test;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage;
 import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Rest;
 import throng.model.Rules;
+import throng.model.legacy.EpochCoverage;
 import throng.protocol.CountProtocol;
 
 /** A cluster is upgraded late in an hour, and from the next has a higher k and more ground. */

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 
 /** A named place's numbers in and after an overload. */
 class ShedVisitorsTest {
@@ -23,9 +23,9 @@ class ShedVisitorsTest {
         new StationCrowds(1, 120_000)
             .stay("taken", 900, end - 16, ALWAYS)
             .stay("shed", 2100, end + 12, ALWAYS);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
+    station.cluster.publisher.admitted = Completeness.WHOLE * 3 / 10;
     station.publish(end - 30, end);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
+    station.cluster.publisher.admitted = Completeness.WHOLE;
     station.publish(end, end + 30);
     return station;
   }
@@ -53,7 +53,7 @@ class ShedVisitorsTest {
     station.cluster.publisher.follow(
         station.cluster.world.parameters().initialRules().inVersion(2));
     station.publish(0, overload);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
+    station.cluster.publisher.admitted = Completeness.WHOLE * 3 / 10;
     station.publish(overload, overload + 30);
     return station;
   }
@@ -86,7 +86,7 @@ class ShedVisitorsTest {
   void visitorsAreScaledByTheShareThatWasTakenWhenTheyCame(int comes, int counted) {
     StationCrowds station = new StationCrowds(1, 0).stay("early", 500, -9, -8);
     station.stay("crowd", counted, comes, comes + 4).publish(0, 20);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE / 4;
+    station.cluster.publisher.admitted = Completeness.WHOLE / 4;
     station.publish(20, 28);
 
     assertNear(station.ask(0, 28).get("people"), 3000, 0.1);
@@ -133,9 +133,9 @@ class ShedVisitorsTest {
   /** 30% are taken in epochs 35 to 40. */
   private static void overloadAndEase(StationCrowds station) {
     station.publish(0, 35);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE * 3 / 10;
+    station.cluster.publisher.admitted = Completeness.WHOLE * 3 / 10;
     station.publish(35, 41);
-    station.cluster.publisher.admitted = EpochCoverage.WHOLE;
+    station.cluster.publisher.admitted = Completeness.WHOLE;
     station.publish(41, 58);
   }
 

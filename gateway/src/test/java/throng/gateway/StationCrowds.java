@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.HoldbackSpec;
@@ -179,7 +179,7 @@ final class StationCrowds {
   private PlaceNotes notes(long epoch) {
     FakePublisher publisher = cluster.publisher;
     if (epoch - 4 > lastEpoch
-        || publisher.admitted < EpochCoverage.WHOLE
+        || publisher.admitted < Completeness.WHOLE
         || publisher.wholeShards < FakePublisher.SHARDS
         || !publisher.districts.isEmpty()) {
       lastFault = epoch;

@@ -14,10 +14,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage;
-import throng.model.EpochCoverage.District;
 import throng.model.Grid;
 import throng.model.Parameters;
+import throng.model.legacy.EpochCoverage;
+import throng.model.legacy.EpochCoverage.District;
 
 /** 2,500 join 500 during a fault, in a place with a {@code min_stay} of 30 epochs. */
 class UnprovedStaysTest {

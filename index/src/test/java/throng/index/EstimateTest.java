@@ -28,12 +28,12 @@ import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Digest;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
+import throng.model.legacy.EpochCoverage;
 
 class EstimateTest {
   private static final long SPAN = 499_000;

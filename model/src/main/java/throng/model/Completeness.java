@@ -27,7 +27,7 @@ public record Completeness(
     List<Patch> districts,
     List<Patch> squares,
     List<Patch> tiles) {
-  public static final int WHOLE = EpochCoverage.WHOLE;
+  public static final int WHOLE = 10_000;
   public static final int MAX_SQUARES = 4096;
   public static final int MAX_TILES = 2048;
 

@@ -3,6 +3,7 @@ package throng.model;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import throng.model.legacy.EpochCoverage;
 
 /** What a {@link Manifest} says of its epoch as a whole, beside the blocks, in either version. */
 public sealed interface EpochTotals {

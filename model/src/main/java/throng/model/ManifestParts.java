@@ -1,7 +1,6 @@
 package throng.model;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,10 +33,6 @@ public record ManifestParts(Map<ManifestPart<?>, Object> values) {
             .putAll(values)
             .put(part, value)
             .buildKeepingLast());
-  }
-
-  public ManifestParts without(ManifestPart<?> part) {
-    return new ManifestParts(Maps.filterKeys(values, other -> !other.equals(part)));
   }
 
   /** Leaves out each value that a reader has from {@code before}. */

@@ -6,13 +6,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Completeness;
-import throng.model.EpochCoverage;
 import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Role;
 import throng.model.Signed;
+import throng.model.legacy.EpochCoverage;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
 

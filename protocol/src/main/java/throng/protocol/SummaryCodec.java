@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.BlockId;
 import throng.model.Box;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.FormatException;
 import throng.model.Input;
@@ -18,6 +17,7 @@ import throng.model.Output;
 import throng.model.PlaceCount;
 import throng.model.Rest;
 import throng.model.Rules;
+import throng.model.legacy.EpochCoverage;
 
 /**
  * Writes or reads one list of {@link EpochSummary}. Each starts with flags that say which fields

@@ -19,7 +19,6 @@ import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CatalogStamp;
 import throng.model.Digest;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.FormatException;
 import throng.model.ManifestId;
@@ -29,6 +28,7 @@ import throng.model.PlaceCount;
 import throng.model.Rest;
 import throng.model.Rules;
 import throng.model.Signed;
+import throng.model.legacy.EpochCoverage;
 import throng.net.rpc.Codec;
 
 /** Each message survives the wire, and no damage to it is worse than a {@link FormatException}. */

@@ -17,7 +17,6 @@ import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Manifest;
-import throng.model.ManifestPart;
 import throng.model.Partitions;
 import throng.model.PlaceBlock;
 import throng.model.Placement;
@@ -34,6 +33,7 @@ import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
 import throng.protocol.Slice;
 import throng.protocol.SliceResult;
+import throng.testkit.VersionFour;
 
 /** Stands in for all storage servers, and checks everything that any of them receives. */
 public final class FakeStorage {
@@ -134,22 +134,15 @@ public final class FakeStorage {
     blocks.keySet().removeIf(key -> Partitions.holdsPlaces(key.partition));
   }
 
-  /** Makes the newest manifest one that does not name its catalog, as before version 5. */
+  /** Makes the newest manifest as release 0.4.0 wrote it, which does not name its catalog. */
   public void dropStamp(PrivateKey key) {
     Stored stamped = manifests.lastEntry().getValue();
     Manifest was = Manifest.decode(stamped.bytes);
-    EpochTotals.V2 stated = (EpochTotals.V2) was.totals();
-    EpochTotals.V2 totals =
-        new EpochTotals.V2(
-            stated.rules(),
-            stated.secretVersion(),
-            stated.restWeight(),
-            stated.releasingTiles(),
-            stated.coverage(),
-            stated.parts().without(ManifestPart.CATALOG));
+    EpochTotals.V2 totals = (EpochTotals.V2) was.totals();
     Stored bare =
         new Stored(
-            Manifest.of(was.epoch(), was.parent(), was.blocks(), totals, was.expiredBefore())
+            VersionFour.manifest(
+                    was.epoch(), was.parent(), was.blocks(), totals, was.expiredBefore())
                 .encode());
     bare.servers.addAll(stamped.servers);
     manifests.put(was.epoch(), bare);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import throng.ledger.Ledger;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -39,6 +40,7 @@ public final class ModelLedger {
   private long noElectionUntil;
   private long commitGapMillis;
   private long nextCommitAt;
+  private Consumer<byte[]> beforeCommit = entry -> {};
 
   private record Snapshot(int applied, byte[] bytes) {}
 
@@ -133,6 +135,17 @@ public final class ModelLedger {
     cutOff.clear();
   }
 
+  /** Has an entry committed just ahead of each release of an epoch. */
+  public void overtake(long epoch, LedgerEntry first) {
+    beforeCommit =
+        bytes -> {
+          if (LedgerEntry.decode(bytes) instanceof LedgerEntry.Release release
+              && release.decision().epoch() == epoch) {
+            log.add(first.encode());
+          }
+        };
+  }
+
   private void tick() {
     List<Member> healthy = members.values().stream().filter(Member::healthy).toList();
     if (leader != null && (!leader.healthy() || 2 * healthy.size() <= members.size())) {
@@ -205,6 +218,7 @@ public final class ModelLedger {
     private void commit(byte[] entry, CompletableFuture<Void> committed) {
       if (leader != null && equals(members.get(name)) && world.nowMillis() >= nextCommitAt) {
         nextCommitAt = world.nowMillis() + commitGapMillis;
+        beforeCommit.accept(entry);
         log.add(entry);
         if (healthy()) {
           committed.complete(null);

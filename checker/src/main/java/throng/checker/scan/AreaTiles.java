@@ -10,11 +10,11 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import throng.checker.scan.ScanArea.Overlap;
 import throng.model.Box;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Rules;
+import throng.model.legacy.EpochCoverage;
 
 /** The tiles that an area overlaps, and the numbers that follow from tiles alone. */
 final class AreaTiles {

@@ -23,7 +23,7 @@ import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Motions;
@@ -212,7 +212,7 @@ public final class StoredObjects {
     EpochSummary manifest = manifests.get(epoch);
     return manifest != null
         && manifest.totals() instanceof EpochTotals.V2 totals
-        && totals.coverage().admitted() < EpochCoverage.WHOLE;
+        && totals.coverage().admitted() < Completeness.WHOLE;
   }
 
   /** Whether an epoch is not a gap. */

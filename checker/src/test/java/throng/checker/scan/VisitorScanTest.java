@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.Parameters;
 import throng.model.PlaceBlock;
 
@@ -24,7 +24,7 @@ class VisitorScanTest {
             last,
             last,
             PARAMETERS.initialRules(),
-            EpochCoverage.WHOLE,
+            Completeness.WHOLE,
             new PlaceBlock.Entry(1, 1, 770, 700, ImmutableIntArray.of(667)));
 
     assertThat(VisitorScan.parts(PARAMETERS.epochs(), new TreeMap<>(Map.of(last, sample))))

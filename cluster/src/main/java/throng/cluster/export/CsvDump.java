@@ -22,7 +22,6 @@ import throng.model.Block;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.Completeness;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
@@ -32,6 +31,7 @@ import throng.model.Partitions;
 import throng.model.Place;
 import throng.model.Rest;
 import throng.model.Rules;
+import throng.model.legacy.EpochCoverage;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.EpochSummary;
 

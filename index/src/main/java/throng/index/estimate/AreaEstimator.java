@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.index.geometry.Figure;
 import throng.index.geometry.Share;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.HoldbackSpec;
 import throng.model.Rules;
@@ -94,7 +94,7 @@ public final class AreaEstimator {
   /** The share of phones that were not shed, which estimates are scaled up by. */
   public static double admitted(EpochTotals totals) {
     return totals instanceof EpochTotals.V2 second
-        ? (double) Math.max(1, second.coverage().admitted()) / EpochCoverage.WHOLE
+        ? (double) Math.max(1, second.coverage().admitted()) / Completeness.WHOLE
         : 1;
   }
 

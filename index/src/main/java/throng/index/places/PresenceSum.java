@@ -1,7 +1,7 @@
 package throng.index.places;
 
 import throng.index.counts.Approximation;
-import throng.model.EpochCoverage;
+import throng.model.Completeness;
 
 /**
  * The phones present at a named place in some epochs. The sums are of integers, so they are the
@@ -41,9 +41,9 @@ public final class PresenceSum {
     one.mayLack = Math.round(sample.mayLack() * PARTS);
     one.lacking = sample.uncounted().blank() ? 0 : 1;
     one.expected = Math.round(present.expected() * PARTS);
-    one.leastKept = Math.round(sample.kept().low() * EpochCoverage.WHOLE);
-    one.kept = Math.round(sample.kept().value() * EpochCoverage.WHOLE);
-    one.mostKept = Math.round(sample.kept().high() * EpochCoverage.WHOLE);
+    one.leastKept = Math.round(sample.kept().low() * Completeness.WHOLE);
+    one.kept = Math.round(sample.kept().value() * Completeness.WHOLE);
+    one.mostKept = Math.round(sample.kept().high() * Completeness.WHOLE);
     if (present.blank()) {
       one.blankBelow = Math.round(estimate.below() * PARTS);
       one.blankAbove = Math.round(estimate.above() * PARTS);
@@ -98,7 +98,7 @@ public final class PresenceSum {
     double scales = epochs == 1 ? 0 : StrictMath.log((double) epochs) / StrictMath.log(4);
     double left = Math.max(NEVER_AVERAGED, 1 - AVERAGED_PER_SCALE * scales);
     double parts = PARTS * epochs;
-    double share = (double) shares / EpochCoverage.WHOLE / epochs;
+    double share = (double) shares / Completeness.WHOLE / epochs;
     double sd = Math.sqrt(left) * noise / parts;
     Approximation all =
         new Approximation(expected / parts, blankBelow / parts, blankAbove / parts).blurred(sd);

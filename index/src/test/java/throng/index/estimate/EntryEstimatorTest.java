@@ -11,9 +11,9 @@ import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Bounds;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Parameters;
+import throng.model.legacy.EpochCoverage;
 
 /** One tile, a sixteenth of whose mixed object would drift in each epoch. */
 class EntryEstimatorTest {

@@ -20,11 +20,11 @@ import throng.index.geometry.ShareTest;
 import throng.model.Block;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.Partitions;
 import throng.model.Rest;
+import throng.model.legacy.EpochCoverage;
 
 class DualSpaceIndexTest {
   private static final long NOW = 179_900_000;

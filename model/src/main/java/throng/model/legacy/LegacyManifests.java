@@ -4,7 +4,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import throng.model.Box;
 import throng.model.Digest;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.Input;
 import throng.model.Manifest;

@@ -7,7 +7,6 @@ import static throng.proxy.decisions.ReconcilingTest.EPOCH;
 import static throng.proxy.decisions.ReconcilingTest.assertCounts;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -16,13 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Catalog;
-import throng.model.CatalogStamp;
 import throng.model.ClockSource;
-import throng.model.EpochTotals;
-import throng.model.Epochs;
-import throng.model.Manifest;
-import throng.model.ManifestId;
-import throng.model.ManifestPart;
 import throng.model.Node;
 import throng.model.Place;
 import throng.model.Role;
@@ -332,25 +325,17 @@ class ClosedPlacesTest {
   }
 
   @Test
-  void norIsAReleaseThatWasDraftedBeforeAChangeOfItsEpoch() {
-    Epochs epochs = cluster.parameters.epochs();
-    LedgerState changed = new LedgerState(catalog(2, retired), null, List.of(), List.of(), false);
+  void anEpochThatAChangeOvertakesWhileItIsCloakedIsSealedAgain() {
+    assertCounts(cluster, EPOCH * 10_000);
+    Catalog changed = catalog(9, retired);
+    cluster.ledger.overtake(LATER, new LedgerEntry.Change(changed));
 
-    assertThat(List.of(EPOCH, LATER))
-        .map(epoch -> changed.apply(draftedUnder(first, epoch), epochs).lastEpoch())
-        .containsExactly(EPOCH, Epochs.NONE);
-    assertThat(changed.apply(draftedUnder(catalog(2, retired), LATER), epochs).lastEpoch())
-        .isEqualTo(LATER);
-  }
+    assertCounts(cluster, LATER * 10_000);
 
-  private LedgerEntry draftedUnder(Catalog catalog, long epoch) {
-    EpochTotals.V2 totals =
-        EpochTotals.V2
-            .ofGap(cluster.parameters.initialRules())
-            .with(
-                ManifestPart.CATALOG, CatalogStamp.of(catalog, cluster.parameters.epochs(), epoch));
-    Manifest manifest = Manifest.of(epoch, ManifestId.NONE, Map.of(), totals, Epochs.NONE);
-    return new LedgerEntry.Release(Decision.gap(manifest, LedgerState.NOTHING, null), List.of());
+    assertEverywhere(changed);
+    assertThat(cluster.archive.manifests())
+        .anyMatch(manifest -> manifest.epoch() == LATER && !manifest.gap())
+        .allMatch(manifest -> manifest.fits(changed, cluster.parameters.epochs()));
   }
 
   private void loseTheLedger() {

@@ -22,12 +22,12 @@ import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
 import throng.model.ClockSource;
-import throng.model.EpochCoverage;
 import throng.model.EpochTotals;
 import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.VaguePhones;
+import throng.model.legacy.EpochCoverage;
 import throng.protocol.EpochSummary;
 
 /** Takes epochs from reports to what storage would hold, through the real cloak, and to answers. */

@@ -1,10 +1,14 @@
-package throng.model;
+package throng.model.legacy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.LongToDoubleFunction;
+import throng.model.Completeness;
+import throng.model.Grid;
+import throng.model.Input;
+import throng.model.Output;
 
 /**
  * How many phones a fault or overload kept out of an epoch, and where, as manifests of versions 2
@@ -19,13 +23,13 @@ import java.util.function.LongToDoubleFunction;
  *     and an area that they are too coarse for has no coverage
  */
 public record EpochCoverage(int admitted, int reached, List<District> districts, boolean fine) {
-  public static final int WHOLE = 10_000;
+  public static final int WHOLE = Completeness.WHOLE;
   public static final EpochCoverage FULL = new EpochCoverage(WHOLE, WHOLE, List.of());
 
   public static final EpochCoverage UNKNOWN = new EpochCoverage(WHOLE, 0, List.of());
 
   /** Splitting tiles adds so many patches to an epoch at most. */
-  public static final int MAX_BY_SPLITS = 1024;
+  private static final int MAX_BY_SPLITS = 1024;
 
   private static final int LEAST_ROOM = 1024;
   private static final int MOST_ROOM = 2048;
@@ -97,12 +101,12 @@ public record EpochCoverage(int admitted, int reached, List<District> districts,
   }
 
   /** Of those, the tiles. */
-  public static int maxTiles(Grid grid) {
+  private static int maxTiles(Grid grid) {
     return Math.min(grid.tiles(), Math.max(LEAST_ROOM, maxQuarters(grid)));
   }
 
   /** And the squares of 4 by 4 tiles. */
-  public static int maxQuarters(Grid grid) {
+  private static int maxQuarters(Grid grid) {
     return (int) Math.min(MOST_ROOM, (long) QUARTERS_OF_DISTRICT * grid.districts());
   }
 

@@ -1,12 +1,12 @@
-package throng.model;
+package throng.model.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import throng.model.EpochCoverage.District;
-import throng.model.EpochCoverage.Patch;
+import throng.model.legacy.EpochCoverage.District;
+import throng.model.legacy.EpochCoverage.Patch;
 
 /** A dead district with a crowd in patch 1, beside a live one with a crowd in patch 2. */
 class EpochCoverageTest {

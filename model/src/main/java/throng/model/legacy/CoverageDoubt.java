@@ -1,10 +1,11 @@
-package throng.model;
+package throng.model.legacy;
 
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import throng.model.HoldbackSpec;
 
 /**
  * How far an area's coverage could be off. Nothing says where in a patch its phones stand, which
