@@ -37,4 +37,7 @@ The extra bytes are mostly the shards' field names and holders. A proxy has load
 **Wrong guesses.** The catalog's new field was left out of JSON while it was empty, but the reader of `settings.json` insists on every field, and no old folder opened. `SavedDataIT` caught it, and no unit test did.
 The catalog's digest was meant only to be compared, but working out when it could differ showed [a race](bug-ops-26-an-old-disk-backdates-changes.md#the-manifest-names-its-catalog) between a release and a change of places.
 
+**An old command dropped the parts.** Calls skip fields that they don't know. So `key create` of 0.4.0, run from a folder that the new release had not touched, proposed the next catalog without its sources, and the proxies took it.
+They can't tell that from a change that empties the last part. The call that proposes a catalog has a new id, so a command and a proxy of different releases now refuse each other.
+
 **Old readers** are in `model.legacy` and `proxy.decisions.legacy`. One package can't hold both, since the untrusted side may not depend on the ledger's types.

@@ -26,9 +26,12 @@ public final class AdminProtocol {
    * Proposes the next version, and answers once the ledger has decided that version. If the answer
    * is not the proposal, another change came first: apply yours to it and propose again. A change
    * that is not allowed fails as {@code INVALID}, with the reason.
+   *
+   * <p>Release 0.4.0 used id 21, which is now refused: its commands and proxies would drop a
+   * catalog's parts without a word.
    */
   public static final RpcMethod<Catalog, Current> PROPOSE =
-      RpcMethod.of(21, "propose-catalog", Catalog.class, Current.class, Role.OPERATOR);
+      RpcMethod.of(25, "propose-catalog", Catalog.class, Current.class, Role.OPERATOR);
 
   /** This epoch, and all before it, take no reports. */
   public record Closed(long epoch) {}

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.Place;
@@ -23,6 +24,7 @@ import throng.model.RuleChange;
 import throng.model.Signed;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
+import throng.net.rpc.RpcMethod;
 import throng.protocol.AdminProtocol;
 import throng.protocol.PublishProtocol;
 import throng.protocol.PublishProtocol.Tip;
@@ -166,6 +168,23 @@ class ClosedPlacesTest {
     assertThatThrownBy(() -> propose(catalog(3, SQUARE, "edge"))).hasMessageContaining("upgrade");
 
     assertEverywhere(withLongerCarry());
+  }
+
+  @Test
+  void norCanOneThatKnowsNothingOfPartsDropThose() {
+    Catalog zoned = propose(catalog(2, SQUARE).with(CatalogPart.TIME_ZONE, "Europe/Rome"));
+    RpcMethod<Catalog, AdminProtocol.Current> ofEarlierReleases =
+        RpcMethod.of(
+            21, "propose-catalog", Catalog.class, AdminProtocol.Current.class, Role.OPERATOR);
+    Node leader = cluster.world.machine(cluster.ledger.leader()).node();
+
+    assertThatThrownBy(
+            () ->
+                cluster.world.await(
+                    operator.call(leader, ofEarlierReleases, catalog(3, SQUARE, "edge"), 5000)))
+        .hasMessageContaining("no method");
+
+    assertEverywhere(zoned);
   }
 
   @Test
