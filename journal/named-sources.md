@@ -56,6 +56,8 @@ Absences that end in a fault, or just after it, are left out. Otherwise every ou
 **A source that was never complete is not always a stray.** One that has had 200 phones for five minutes enters the catalog. One whose phones all report in rounds, further apart than the carry, is waited for through its next round.
 The first form of that also held on to any source with seldom phones. On real processes it kept every area incomplete for minutes after its feed had stopped, and `source retire` could not reach it.
 
+**`max-delay` has to allow for the epoch.** A recording with 60 s epochs, and every row at its epoch's middle, was never complete.
+
 **A source enters the catalog in the same ledger entry as its release.** With a proposal of its own, a `source retire` between the two would be undone.
 
 **Shedding is no reason to keep phones that ran out.** At first every incomplete source kept them, for its places' stays. Under shedding they filled the tables, so the shedding did not end (`FullTablesTest`: 68% admitted, six epochs after the load had gone).
@@ -79,6 +81,7 @@ With these, the worst error of an even loss in that run was 0.014. Shares remain
 As shedding eases, `now / then` says nothing, since the load has usually changed too. The phones that no epoch of the last carry shed are a fair sample, and give the share that is back. Where that sample's deviation is over 0.01, coverage is `null`.
 
 On real processes, with one of two consumers closed for 70 s in a city of 200,000 phones, the whole area read 0.4997 to 0.4999 with 0.4998 of its phones, and the centre 0.498 to 0.500. It read 1 before.
+With 4 million phones, of which 6% switched off in each epoch for 100 s, all of 300 areas read 1 throughout.
 
 ## Privacy
 
@@ -88,6 +91,19 @@ A phone is in a tile, a square and a district, so each has √3 times a cell's d
 The mean is now scaled too, and a patch shows from about 160 phones.
 
 `PatchObserver` has its own phones at a lonely address, and makes every epoch list the address's three patches. That is the most looks that any number gets: shares and the places of missing phones have the same noise, and are stored only in an outage.
+
+`./study PatchStudy` gives the share of 400 real stays that it is sure of, and in brackets its mean log odds. A tenth of the holdback has 50 trials.
+
+| Read from | Holdback | 5 minutes | An hour | 8 hours |
+|---|---|---|---|---|
+| The cells | 1 | 0 (0.07) | 0 (0.14) | 0 (0.17) |
+| The patches' counted phones | 1 | 0 (0.05) | 0 (0.03) | 0 (0.03) |
+| Their missing phones | 1 | 0 (0.04) | 0 (0.05) | 0 (0.06) |
+| Cells and counted phones | 1 | 0 (0.12) | 0 (0.17) | 0 (0.20) |
+| The cells | 0.1 | 0 | 0 | 0 |
+| The patches' counted phones | 0.1 | 60% | 66% | 70% |
+
+At a tenth of the holdback the cells did better, probably because 600 phones are not near a multiple of k once that is taken off. Patches are not rounded.
 
 Not covered: a source with a handful of phones shows by `complete` whether it is sending. One phone that sends ten times as many bad rows as others counts as ten refused phones, and is hidden that much less.
 

@@ -5,11 +5,13 @@ import throng.model.SourceStatus.Failure;
 
 /** Looks for holes and silences in the rows of a part, or of a whole source. */
 record FlowRules(Subject subject, Findings findings) {
+  private static final long USUAL_EPOCH_MILLIS = 10_000;
+
   /** Judges the longest hole that has just ended. */
   void judgeHole(Rhythm before, long holeMillis, int part, boolean whole) {
     EpochFacts facts = subject.facts();
     Failure hole = new Failure(SourceRule.HOLE, part, Double.NaN);
-    if (holeMillis > subject.limits().maxDelayMillis() && (whole || judgedAlone(before))) {
+    if (holeMillis > longestGap() && (whole || judgedAlone(before))) {
       findings.hold(hole);
     } else if (before.unusualHole(holeMillis, facts.epochMillis())) {
       findings.interrupt(new Interruption(hole, facts.heldThrough(), subject.phonesOf(before), 0));
@@ -33,11 +35,17 @@ record FlowRules(Subject subject, Findings findings) {
   }
 
   boolean pastMaxDelay(long millis) {
-    return subject.facts().endMillis() - millis > subject.limits().maxDelayMillis();
+    return subject.facts().endMillis() - millis > longestGap();
+  }
+
+  /** A source may send once an epoch, so a longer epoch than the usual adds to its max-delay. */
+  private long longestGap() {
+    return subject.limits().maxDelayMillis()
+        + Math.max(0, subject.facts().epochMillis() - USUAL_EPOCH_MILLIS);
   }
 
   /** A part with few rows is silent by chance now and then, so it is judged with the rest. */
   private boolean judgedAlone(Rhythm rhythm) {
-    return rhythm.tells(subject.limits().maxDelayMillis(), subject.facts().epochMillis());
+    return rhythm.tells(longestGap(), subject.facts().epochMillis());
   }
 }

@@ -52,7 +52,21 @@ class RecordingsTest {
   }
 
   @Test
-  void oneThatIsAbandonedIs() {
+  void rowsMayBeALongEpochApart() {
+    cluster = new ProxyCluster(1, 3, 60_000, ClockSource.FEED);
+    Feed feed = cluster.feed("a");
+    for (long epoch = FIRST / 6; epoch < FIRST / 6 + 4; epoch++) {
+      feed.advanceTo(epoch);
+      cluster.sendCrowd(feed, PHONES, epoch * 60_000 + 30_000);
+      cluster.world.runFor(1000);
+    }
+    cluster.finish(feed);
+
+    assertThat(flags()).containsExactly(false, true, true, true);
+  }
+
+  @Test
+  void anAbandonedRecordingIsWaitedFor() {
     Feed first = replay(cluster.feed("first"), 0, 5, PHONES);
     first.abandon();
     cluster.world.runFor(15_000);
