@@ -82,6 +82,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
 - [How peak load grows with machines](scaling.md)
 - [Fault testing](fault-testing.md)
+- [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
 - [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)

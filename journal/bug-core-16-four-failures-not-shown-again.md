@@ -24,3 +24,7 @@ No fix of that is possible short of reading every file for each `status`, since 
 **Test.** `DamageTest.aFileThatAnotherProgramWroteToIsHealedLongBeforeItsTurn`, with the server up and down. Both failed before.
 
 **Cost.** A `stat` of each file every 30 s, about 28,000 for 92 days, and their times in memory. Each new file is read back once more, within the scrubber's rate. Neither was measured.
+
+## Checked as a limit
+
+A bit can flip just after any read, and no partner's answer is wrong for it. But `status` says that all is well, and not how long ago the files were read. So [the check](checking-the-limits.md) lists it only as a bug.

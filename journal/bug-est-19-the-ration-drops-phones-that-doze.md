@@ -42,3 +42,8 @@ A phone stays in each until it has a visit again, wherever it goes, so neither f
 `crowdsThatWakeInTurnWithNoVisitAreAllVisitors` now passes. `aPhoneThatComesInASeventhTimeIsPresent` asked for what the ration forbids. It gave way to `aPhoneWithNoVisitLeftIsStatedWhereverItIsUntilItHasOne` and `aCrowdThatWalksInASeventhTimeIsWithinTheBounds`.
 
 **The limit.** Storage gets the same whether a refused crowd comes again or stays away, so `value` lacks it. Under about 90 such phones are blank, and taken for none.
+
+## Checked as a limit
+
+Where the refused phones are is a limit. That a blank adds nothing to `max` or the range is a bug, since the answer is then sure of what it does not know.
+In [the check](checking-the-limits.md), 300 staff and 60 refused phones read 298 (272 to 330). With 80 they read 298 (272 to 370). Adding a blank's top would hold them, at the price of wider ranges everywhere. It has no marked test yet.

@@ -66,3 +66,15 @@ Three wrong guesses, each shown by the tests:
 `LastReports` keeps a sample of at most 65,536 phones.
 
 **A limit.** If most phones share a wrong clock, the recording is, byte for byte, a true one. So is one in which k of the first phones' clocks jump ahead by less than the rest of its length, and a first file that is dated up to five years ahead.
+
+## Checked as a limit
+
+It is still a bug. [The check](checking-the-limits.md) found recordings in which a minority moves time, and `CrowdFollower` held it in the first two.
+
+| Recording | Time goes too far by | As a stream | Cause |
+|---|---|---|---|
+| Phones stay a minute on average, and a fifth are an hour fast | An hour | 20,947 of 42,583 rows are late | Across a hole, those who came add up over all later epochs. The overdue are one epoch's. |
+| Each id reports once, and a twentieth are ten minutes fast | Ten minutes | 26,272 of 30,000 | Such a phone is never overdue if the next epoch has any row. |
+| 160 fast phones that report each 10 s, beside 2,000 that report each five minutes | 15 minutes | Not run | The overdue are counted afresh at each step. |
+
+It has no marked test yet. A majority with one wrong clock remains something that no rule can tell.

@@ -49,3 +49,10 @@ A stolen folder also has the phone key, and a proxy's the signing key, which no 
 | **The least expiry** | One number a name covers every older copy. Times are whole seconds, so a renewal's expiry is at least a second after the last. |
 
 Tests: `RenewalTest` in `net`, and `CommandsIT.renewedCertificatesWorkAndRevokedOnesDoNot`, which also revokes the old certificates of running proxies.
+
+## Checked as a limit
+
+[The check](checking-the-limits.md) keeps one part as a limit: k counts reported positions. Two others are listed as bugs, and their tests are still marked.
+
+- **A daily habit.** The argument shows that some habit beats any noise. It does not show that every fix leaks within a month, and no fix was measured.
+- **Two stolen keys.** The two runs are sound, but the feed neither refuses nor says that it could not tell. It sends its reports to the thieves.

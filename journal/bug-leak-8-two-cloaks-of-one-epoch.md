@@ -38,5 +38,10 @@ A second model checked that argument, and found one premise unstated: that a clu
 | Draw new noise after each cold start | Storage still gets two cloaks. And a changing secret [shows more](holdback.md) of a person who stays at home. |
 
 Version 5 of the formats let the manifest and the ledger state new facts, so the case was tried again. Any fact that the cluster stores goes back with its disks.
-A refusal must then refuse the power cut as well, which is the first row above. So this is a [limit](../docs/limits.md#privacy).
+A refusal must then refuse the power cut as well, which is the first row above.
 Its test, which was expected to fail, has gone: it emptied every disk, and then asked the cluster not to behave as a new one.
+
+## Checked as a limit
+
+[The check](checking-the-limits.md) agrees that the two runs look the same. But a limit needs a refusal or an answer that says so, and here the promise breaks in silence.
+Asking for `reopen` after a cold start under the feed clock would be such a refusal, as asking for `--to` is in a replay. So it is listed as a bug. It has no marked test.

@@ -25,3 +25,7 @@ No check of the data can notice a move. Two clusters of 0.3.0 were fed one crowd
 manifests and notice differed, and neither states the bounds. So bounds that were moved look like a cluster that was made there. The guide has the operator check them.
 `EditedBoundsTest` shows that the two have the same tiles. Asking the operator to state the bounds at the first start would not help: whoever edited them would state the edited ones.
 A test that was expected to fail has gone. Its history was one zero byte, so it showed only that a node with data and no record takes its peer's word.
+
+## Checked as a limit
+
+[The check](checking-the-limits.md) agrees that the data can't show a move. But a limit's answer must say what it does not know, and these closed answers move with no sign and no refusal. So it is listed as a bug. It has no marked test.

@@ -107,4 +107,9 @@ The gateway's `RestoreTest.norToAKeyThatTheLostCatalogHadRevoked` is new.
 **Cost.** 20 bytes a manifest, and one hash of the places for each epoch on the sealer, and for each slot on a gateway. A gateway that sees a manifest before its catalog asks again 100 ms later.
 Without a digest, a server that returns before `reopen` now brings its places only together with its epochs.
 
-**Left.** While the newest epoch is of 0.4.0, the first case of the list above is a [limit](../docs/limits.md#operations): `LostCatalogTest` has its two runs. A gateway then also goes by the first catalog while no server has one.
+**Left.** While the newest epoch is of 0.4.0, the first case of the list above can't be told from a lost catalog: `LostCatalogTest` has its two runs. A gateway then also goes by the first catalog while no server has one.
+
+## Checked as a limit
+
+[The check](checking-the-limits.md) lists what is left as a bug. The ledger's two runs are sound, but it takes the settings with no sign and no refusal, and closed answers change.
+The gateway's case was not in the list of limits, and has a fix that was not tried: reading the blocks before it answers. Neither has a marked test.
