@@ -30,7 +30,7 @@ The mistake was to take "can't tell" for "well". Now a link must be *proven*: by
 which doubles each second until it proves the link, or takes so long that ramping up is no excuse. Three such failures in a row name it. So the probe that lost above is sent only to links in doubt, and holds one for about ten round trips at most.
 A proof by padding stands for a minute, so such a link that turns thin is named that much later. Padding stops at 32 MB, which is enough for copies of 25 MB/s on a link of 50 ms. Past that, a link that only padding could judge still passes.
 
-`SlowNodeTest.soIsOneInADistantSite` failed before. The padding was not tried on a real long link, since the tester's relay delays bytes without TCP's ramp.
+`SlowNodeTest.soIsOneInADistantSite` failed before. On real processes, in sites 25 ms apart, a follower with 30 or 60 kB/s was named, and one with 400 kB/s was not. A real long link was not tried: the tester's relay delays bytes without TCP's ramp.
 
 **Tests.** `CutOffServerTest.evenIfTheLeaderReachesIt` and `SlowNodeTest.soIsOneThatIsTooSlowToStandInForAnother`, which failed before, and `VoterReachTest`. On real processes, `status --check` now fails in each of the first three cases.
 `SlowNodeTest.aFollowerThatIsTooThinToStandInIsAProblem` failed before `ThinLinks`. In one run of the tester's script with 30 kB/s, both other proxies now name the follower.

@@ -48,6 +48,7 @@ Each of these rules has a test in `StandInTest`, which failed when the rule was 
 |---|---|---|---|
 | 0.4.0 | 39 to 48% | | passes |
 | Hedged tallies, with 0.4.0's shedder | nothing | 13.5 s | fails each time |
+| All of this entry, and shedding by pace | nothing | 14.1 s | fails each time |
 
 | The leader of five is killed three times, on five cores with seven busy loops | Slowest to countable, s | Hand-overs |
 |---|---|---|

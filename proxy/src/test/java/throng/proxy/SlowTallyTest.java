@@ -71,11 +71,15 @@ class SlowTallyTest {
     run(4);
     world.runFor(3000);
     world.machine(cluster.ledger.leader()).crash();
-    run(3);
+    long epoch = cluster.sendCrowd(feed, 10, world.nowMillis()).get(0).epoch;
     cluster.finish(feed);
 
     StorageAudit.check(cluster);
-    assertThat(cluster.archive.manifests()).allMatch(each -> each.gap() || each.coverage() == 1);
+    assertThat(cluster.archive.manifests())
+        .filteredOn(each -> each.epoch() == epoch)
+        .extracting(cluster.archive::weight)
+        .as("the phones of the epoch before are carried")
+        .containsExactly(PHONES);
   }
 
   private void start(String racks, boolean leads) {
