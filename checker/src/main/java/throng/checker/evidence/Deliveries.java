@@ -2,6 +2,7 @@ package throng.checker.evidence;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -108,6 +109,11 @@ public final class Deliveries {
   /** The first epoch in which it had a report. */
   public long firstEpoch() {
     return counts.firstKey();
+  }
+
+  /** When its first report arrived, at the earliest. */
+  public long firstMillis() {
+    return Collections.min(slots.keySet()) * SLOT_MILLIS;
   }
 
   /** Every pause at whose end the newest report so far may be older than some time, in order. */

@@ -43,6 +43,8 @@ public final class LeakCheck {
       phones += ids.length;
       secrets.addAll(LongArrayList.wrap(ids));
     }
+    // A phone that no feed of the run carries has no hash.
+    secrets.remove(0L);
     long stride = 1 + phones * reports.epochs().size() / MAX_POSITIONS;
     reports.forEach(
         (sheet, phone) -> {
@@ -94,8 +96,7 @@ public final class LeakCheck {
     long window = 0;
     for (byte next : bytes) {
       window = (window << Byte.SIZE) | Byte.toUnsignedLong(next);
-      if (window != 0
-          && (secrets.contains(window) || secrets.contains(Long.reverseBytes(window)))) {
+      if (secrets.contains(window) || secrets.contains(Long.reverseBytes(window))) {
         return true;
       }
     }

@@ -74,7 +74,8 @@ final class SourceModel {
     limit = HeldBackLimit.ofSource(parameters);
     first = parts.stream().mapToLong(Deliveries::firstEpoch).min().orElseThrow();
     for (Deliveries part : parts) {
-      fail(first, part.firstEpoch() + carry - 1, "settling");
+      fail(first, epochs.at(part.firstMillis() - CLOCK_DOUBT_MILLIS) + carry - 1, "settling");
+      doubt(first, epochs.at(part.firstMillis() + CLOCK_DOUBT_MILLIS) + carry - 1, "settling");
       judgeRows(List.of(part));
       judgePauses(part);
     }

@@ -171,7 +171,8 @@ class CompletenessCheckTest {
       ReportSheet sheet = run.sheet(epoch);
       for (int phone = 0; phone < PHONES; phone++) {
         long millis = epoch * 10_000 + phone;
-        Fate fate = story.of(phone, millis);
+        // The first report comes well inside its epoch, whatever the feed's clock says.
+        Fate fate = millis < 600 ? Fate.OFF : story.of(phone, millis);
         if (fate != Fate.OFF) {
           sheet.send(phone, run.at(millis, 0, 0), millis);
           sheet.answer(phone, fate == Fate.COUNTED ? COUNTED : UNAVAILABLE, epoch, millis + 11_000);

@@ -30,7 +30,15 @@ class LeakCheckTest {
     reports
         .newSheet(new FeedSpec("feed", 0, 1, false), 0)
         .send(0, new Reading(0, 9.7654321, 45.1234567, 0, 0, false), 0);
-    check = new LeakCheck(List.of(new long[] {PHONE}), reports, findings);
+    check = new LeakCheck(List.of(new long[] {PHONE, 0}), reports, findings);
+  }
+
+  @Test
+  void aPhoneThatNoFeedCarriedMakesNoZeroALeak() {
+    check.search("a log", "from epoch -4611686018427387904".getBytes(UTF_8));
+    check.search("a file", new byte[16]);
+
+    assertThat(findings.broken()).isEmpty();
   }
 
   @ParameterizedTest
