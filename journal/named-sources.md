@@ -43,6 +43,11 @@ The second also showed that a harmless hole inherited the phones of the fault be
 **"99% were tallied" failed a feed that stood still for 2 s** across an epoch's end. Its last rows missed their epoch, were sent again, and were all counted. With 3% of the phones switching off in each epoch, the town was incomplete for three epochs.
 A run now says how many of its rows are sent again, and those are taken off what was lost.
 
+**Lost rows can keep out phones that never run out.** After a table is lost, the phones of shards that stay cut off are in no table. Two of 150 random fault runs read `true`, one with 63% of a town.
+While a source is settling, each lost row now counts as a phone that ran out.
+
+**`feed` saw two losses that it did not declare**, as a model found by using it: rows with latitude and longitude swapped, which were merely `outside`, and rows of wrong clocks, which `--from` and `--to` made unwanted. Half of a recording read `true`.
+
 **Refused rows are judged over the last carry, not by epoch.** Any epoch over 1% would hold a source back for a carry, which is an hour if the carry is. The window is in the proxies' memory, since it says where single rows were.
 They are counted by tile as well as by square: 400 refused in one tile of a square of 100,000 would read as 0.4%.
 

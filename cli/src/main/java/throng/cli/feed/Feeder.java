@@ -257,11 +257,14 @@ final class Feeder {
       long time = report.timeMillis();
       long epoch = epochs.at(time);
       PositionUse use = feed.useOf(report.lat(), report.lon(), report.accuracy(), epoch);
-      unsent.read(epoch);
       if (time < fromMillis || time >= toMillis) {
         losses.noteUnwanted();
+        unsent.addUnwanted(time < fromMillis ? fromMillis - time : time - toMillis);
         refuse(number, epoch, time < fromMillis ? Verdict.LATE : Verdict.FUTURE);
-      } else if (use == PositionUse.NONE) {
+        return;
+      }
+      unsent.read(epoch);
+      if (use == PositionUse.NONE) {
         if (PositionUse.noFix(report.lat(), report.lon(), report.accuracy())) {
           unsent.add();
         }
@@ -294,6 +297,7 @@ final class Feeder {
     private void noteOutside(Row row) {
       if (feed.serves(row.longitude(), row.latitude())) {
         losses.noteSwapped(row);
+        unsent.add();
         if (!outside) {
           notes.accept(
               "row " + row.number() + " is outside the service area; are lat and lon swapped?");

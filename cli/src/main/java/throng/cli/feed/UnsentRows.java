@@ -10,10 +10,14 @@ import throng.model.Epochs;
  * sends, so each waits until the replay reaches its epoch.
  */
 final class UnsentRows {
+  /** Rows come so far out of order that those around either end lie among each other. */
+  private static final long DISORDER_MILLIS = 60_000;
+
   private final Runnable declare;
   private final SortedMultiset<Long> waiting = TreeMultiset.create();
   private long lastRead = Epochs.NONE;
   private long reached;
+  private long unwanted;
 
   /** {@code declare} is run once for each row; at once, unless this is for a {@code replay}. */
   UnsentRows(boolean replay, Runnable declare) {
@@ -21,9 +25,20 @@ final class UnsentRows {
     reached = replay ? Epochs.NONE : Long.MAX_VALUE;
   }
 
-  /** Notes the epoch of each row that has one. */
+  /** Notes the epoch of each row that has one, and is wanted. */
   void read(long epoch) {
+    for (; unwanted > 0; unwanted--) {
+      add();
+    }
     lastRead = epoch;
+  }
+
+  /**
+   * Notes a row that is so far beyond {@code --from} or {@code --to}. One that lies among wanted
+   * rows has a wrong clock, and its phone is missing. The rest of a longer recording is no loss.
+   */
+  void addUnwanted(long beyondMillis) {
+    unwanted += lastRead != Epochs.NONE && beyondMillis > DISORDER_MILLIS ? 1 : 0;
   }
 
   /** Adds a row, to the epoch of the last that had one. */

@@ -24,6 +24,19 @@ class UnsentRowsTest {
   }
 
   @Test
+  void unwantedRowsAreDeclaredOnlyIfTheyAreFarOffAndAmongWantedOnes() {
+    UnsentRows rows = new UnsentRows(false, () -> declared++);
+    rows.addUnwanted(3_600_000);
+    rows.read(7);
+    rows.addUnwanted(5000);
+    rows.addUnwanted(3_600_000);
+    rows.read(8);
+    rows.addUnwanted(3_600_000);
+
+    assertThat(declared).isEqualTo(1);
+  }
+
+  @Test
   void aLiveFeedDeclaresAtOnce() {
     UnsentRows rows = new UnsentRows(false, () -> declared++);
     rows.read(7);

@@ -79,8 +79,10 @@ final class SourceJudge {
     }
     long phones = Math.max(before.phones(), count.phones());
     if (lately.through() >= facts.epoch() && lately.share() > Subject.SLACK) {
+      // While tables fill, a lost row's phone may be in none, and so can't be seen to run out.
+      long unseen = findings.settling() || before.rhythm() == null ? missed : 0;
       findings.interrupt(
-          new Interruption(whole(SourceRule.LOST, lately.share()), facts.epoch(), phones, 0));
+          new Interruption(whole(SourceRule.LOST, lately.share()), facts.epoch(), phones, unseen));
     }
     // A request that never reached this side declares nothing here either.
     if (declared.turnedAway()
