@@ -29,5 +29,14 @@ Around the emptying stadium, 15 minutes ahead at 400,000 phones, the range went 
 **Cost.** A forecast reads two more epochs. A seated crowd, or an office district at noon, has a `low` far under its value. Wider ranges; [accuracy.md](../docs/accuracy.md) has them. Three weights went back to what `ForecastTest` first allowed, and a trend must now last, so the value follows a moving
 crowd a little less closely.
 
-**Open again: the demo's range.** In four runs of `5f7e36d`, the demo's `low` 15 minutes ahead was 3,130 to 3,703, for a true 2,682. In four of `1793cd7` it was 2,464 to 3,697, and held once.
+**The demo's range, and the station's.** In four runs of `5f7e36d`, the demo's `low` 15 minutes ahead was 3,130 to 3,703, for a true 2,682. In four of `1793cd7` it was 2,464 to 3,697, and held once.
 So one run above was no evidence: the range varies much from run to run, probably with the cluster's secret. The cause was not traced, no fix was tried, and it has no test.
+
+The same fault showed at the stadium's station. Nine minutes after the whistle, with a million phones, it was blank, and its range missed the 2,150 that it reached.
+
+**Cause.** Both forecasts saw only vectors that cross the area's own outline. Five minutes after the whistle hardly any cross a circle of 500 m, and the holdback decides which. Fans then follow the streets, so straight lines miss their station.
+
+**Fix.** `LeavingCrowds` goes by the walkers in each square of 400 m, against those of five to ten minutes before, wherever they head. [The forecast](forecast.md#a-crowd-that-is-leaving) has the rule. `LeavingCrowdTest` covers it.
+The demo's `low` is now 482 and 1,095 in two runs, for a true 2,679. The station reads 55 (2 to 15,017).
+
+**Cost.** Every area within a walk of such a crowd has a `high` of about the whole crowd. The demo's value is still the same as now.

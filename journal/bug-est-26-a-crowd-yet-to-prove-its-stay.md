@@ -20,3 +20,7 @@ in all. While there is such a region, the forecast is never "too few" (`soMayASm
 
 **What that fix left.** A tester, a model, asked about empty places from five minutes ago to 15 ahead. One run gave 68 visitors (2 to 606), where there had been no estimate, and another 65 (0 to 560).
 From reading, a forecast that may fill the place makes the whole window count as released, so the past's blank is stated too. The fix stays, since a missed crowd is worse. A test with a crowd beside an empty place did not show the miss, so it has none.
+
+**Its cause and fix.** A forecast's range was to hold "the same as now", but held only the present value, 43 for a blank, less the present range. Once anything raised the value, the range left 0.
+It now holds the present range itself, unless the area's own past says otherwise. `PlaceForecastAnswerTest.anEmptyPlaceMayHaveNoVisitorsThoughACrowdMayCome` gave 440 (3 to 1,027) without that, for a place with no `min_stay`.
+The tester's own case was not seen again, before the fix or after it.

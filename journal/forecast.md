@@ -2,11 +2,93 @@
 
 ## The problem
 
+Release 0.4.0 had two forecasters, for areas and for named places, both fitted to our own simulator. On five real series the place's had 0.74 to 1.06 of the error of "the same as now", 15 minutes ahead.
+A heat map used no past at all, so one cell read 634 (517 to 772) inside a stadium that was forecast at 132. [The first forecast](#the-first-forecast-up-to-release-040) is described at the end; its code is in that release.
+
+Figures are errors as a share of that of the same as now, 15 / 60 minutes ahead on real series, and 5 / 15 in the simulator.
+
+## How the constants were chosen
+
+The method and its first constants came from a study in Python, on all the series. So none is wholly unseen. Every later choice was made on the arenas, Dodgers, half of Hangzhou's stations, and the simulator's seeds 1 and 2.
+The gym, Münster, the other stations and Cologne were then run once, and met their targets. One change followed, after Cologne had joined the tuning set: the gate on a single day's change, below.
+
+## What each part gains
+
+The study measured the learned part's signals:
+
+| | Arenas | Dodgers | Gym | Hangzhou | Münster |
+|---|---|---|---|---|---|
+| Release 0.4.0 | 0.91 / 0.82 | 1.06 / 0.92 | 1.04 / 0.92 | 0.74 / 0.49 | 0.90 / 0.68 |
+| The four-week mean | 7.21 / 2.10 | 1.05 / 0.72 | 1.21 / 0.83 | 0.91 / 0.51 | 3.17 / 1.07 |
+| That, scaled to now | 1.03 / 0.78 | 1.05 / 0.83 | 1.05 / 0.90 | 0.87 / 0.54 | 0.79 / 0.49 |
+| Trends and mean days, regressed | 0.80 / 0.69 | 0.84 / 0.65 | 0.81 / 0.71 | 0.57 / 0.36 | 0.68 / 0.45 |
+| Analogues alone | 0.63 / 0.51 | 0.81 / 0.63 | 0.85 / 0.73 | 0.58 / 0.38 | 0.62 / 0.41 |
+| Both, fitted on whole days | 0.62 / 0.50 | 0.79 / 0.61 | 0.79 / 0.68 | 0.51 / 0.34 | 0.58 / 0.39 |
+| Gradient boosting | 0.58 / 0.48 | 0.78 / 0.60 | 0.79 / 0.69 | 0.49 / 0.32 | 0.54 / 0.38 |
+| **Both, fitted on five hours a day** (built) | 0.64 / 0.51 | 0.79 / 0.61 | 0.80 / 0.69 | 0.53 / 0.35 | 0.62 / 0.40 |
+
+Boosting gains a few hundredths, and would need a model that is trained elsewhere. In the week after the clocks changed, days of 24 hours raised Münster's error from 0.61 / 0.43 to 0.82 / 0.65.
+
+These were measured on the Java classes, each against the same code without it:
+
+| Change | Without | With |
+|---|---|---|
+| Declared events, at Cologne | 0.95 / 0.78 | 0.42 / 0.27 |
+| The same, at Dodgers, where the game is a small part of the traffic | 0.86 / 0.65 | 0.86 / 0.66 |
+| An event's every epoch (`Ripple`): the simulated station's peak on a second match day, for a true 2,167 | 1,552 | 2,149 |
+| Falling back on the trend when no analogue is alike, against always trusting them: Cologne, days 3 to 7 | 1.16 / 1.11 | 0.98 / 0.93 |
+| A trend must pass ten roughnesses, not three: Hangzhou's first day | 1.13 / 1.01 | 1.00 / 1.00 |
+| A steady quarter of an hour may pass that test in its place: the stadium filling | 0.83 / 0.84 | 0.42 / 0.55 |
+| The range holds twice a trend that is not yet believed: it holds, as the stadium fills | 86% / 86% | 90% / 88% |
+| An analogue is within as many slots as there are days, not an hour: a day with no match after one with | 1.71 / 5.85 | 1.00 / 1.00 |
+| A single day's change is believed only beyond 1.5 in roots: day 2 at Cologne, Dodgers and the arenas, 15 minutes | 1.14, 1.02, 0.80 | 1.04, 0.99, 0.85 |
+| The present range is a floor, not added in squares: Hangzhou's range holds | 97% / 93% | 94% / 90% |
+| Leaving out analogues four times as far as the nearest | No change on real series | Kept, for steep slopes with one earlier day |
+
+The steady quarter of an hour, the narrower window and leaving out far analogues were tried in one run, and are told apart only by the scenes that they bear on. The rules for a step, for growth that has stopped, and for a gathered crowd were carried over with their tests; their entries are est-3, est-11 and est-1.
+
+## Five hours a day
+
+Whole days would be 2,016 segments for a new area. An hour's forecasts need only the five hours around it, so it reads 420, and 84 more in each later hour. The weights and the range are fitted on those hours too,
+each day against all the others, earlier or later. That costs 0.01 to 0.04 against whole days. It costs more where events are rare and undeclared, perhaps because few of them fall in the band: around Cologne's matches the study had 0.75 / 0.58, against 0.95 / 0.78.
+A window of half an hour cost up to 0.01.
+
+| On one thread of a busy machine | CPU |
+|---|---|
+| A new area's first forecast, with gateway and storage in one simulated process, and 84 days of only the epochs that it samples | 90 to 130 ms; 290 for the gateway's very first |
+| Of that, the fit, once an hour | 20 to 35 ms |
+| A forecast from a cached fit, of 90 and of 360 epochs | 0.08 and 0.13 ms |
+
+Full hours on real servers were not measured. A gateway's first forecast must also fetch 150,000 summaries, which all areas then share.
+
+## A slow read
+
+Every gateway must give the same bytes, and no question may lose its estimate. Both can't hold while storage is silent. The first forecast gave none then. This one waits two seconds, goes by what it has, and says `earlier_days: null`.
+Such an answer is not cached, and the read goes on. Waiting for as long as it takes would hold up the exact numbers too.
+
+What is learned is shared among keys. So a partner who guesses another's exact polygon could tell, by the time taken, that it was asked about in this hour. A cache for each key would read the same days again for each.
+
+## A crowd that is leaving
+
+Straight lines miss where a crowd goes, and a count misses that it has begun to. Walkers show both: a square of 400 m in which their number has more than doubled in five to ten minutes, by over 60.
+The range holds ten times those, up to the square's people, leaving, or coming to any area within 1,260 m. The value does not move, since nothing says where they will go.
+
+- At first the walkers who are held back were left out. The demo then saw about 220 walkers, and its `low` was 2,275 to 2,513 for a true 2,679: too close to rely on. With them it is 482 to 1,095.
+- Vectors that empty an area used to count as a crowd on its way out. At a named station, passers-by did that. They now count only where such squares hold a quarter of the area's people. Around the emptying stadium that costs 0.48 to 0.56 at 15 minutes.
+- Cells at the stadium's gates grow as the crowd passes, and were forecast to go on: 501 (206 to 13,683) for a true 51. Vectors could not tell passing from gathering, since half the walkers keep none. The squares' totals can: before a match they gain more people than walkers.
+
+## Heat maps
+
+One epoch of a city's map costs as much as a small area's twelve weeks. So a map reads ten more epochs, and gives them to the same classes: the trend, one of five hours ago, and two of each of three earlier days.
+Its cells then follow a question about them on a first day, to within 2% of the crowd in `LeavingCrowdTest`. With weeks of history they are the rougher.
+
+## The first forecast, up to release 0.4.0
+
 Straight lines are the exact predictive count, but they are a poor guide. While the stadium filled, their error 15 minutes
 ahead was 1.6 to 1.7 times that of "the same as now": fans who will stop in their seats are carried out of the far side, and
 those who have yet to set out are not seen. The target was half.
 
-## What was tried
+### What was tried
 
 All fitting was on seed 1, in both cities, with an epoch a minute and before the cloak had a margin. Figures are mean
 absolute error as a ratio to "the same as now", 5 / 15 minutes ahead, for Halvern at 400,000 phones. The stadium areas are
@@ -50,13 +132,13 @@ fit would pull a count almost all the way to yesterday's level; the model goes h
 alike than real ones. And it allows a little chance in likeness, where the fit allowed none. The simulator has no weeks, so the study never exercises the
 day a week ago; it has the same rule as yesterday.
 
-## Where it runs
+### Where it ran
 
 In the gateway, from counts that storage already answers, so storage learns no new call. The forecast is the same for any
 window that holds a given epoch. Its reads are all or nothing and wait half a second at most. A forecast made from whichever
 days happened to arrive would differ between gateways, and nobody could tell why.
 
-## What is left
+### What was left
 
 It can't foresee the final whistle without a like day, and it makes a main station worse, where trains fill and empty the
-hall every five minutes. [docs/accuracy.md](../docs/accuracy.md) has the figures on unseen seeds.
+hall every five minutes.

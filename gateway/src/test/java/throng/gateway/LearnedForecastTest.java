@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.Completeness;
 
 /**
  * A station with earlier days. Epochs count from {@code START}, and only those that a forecast
@@ -73,6 +74,32 @@ class LearnedForecastTest {
 
     assertAbout(answer, 3000);
     assertThat(answer.at("/forecast/earlier_days").asInt()).isOne();
+  }
+
+  /** Each of those days lacks only a twentieth of its phones, by its own account. */
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void norDoesAnEpochThatIsNotComplete(String where) {
+    cluster.publisher.completeness =
+        new Completeness(
+            Completeness.WHOLE,
+            Completeness.WHOLE,
+            new Completeness.Patch(0, 950_000, 50_000, Completeness.State.SHORT),
+            List.of(),
+            List.of(),
+            List.of());
+    rush(0, 3000);
+    cluster.publisher.completeness = Completeness.COMPLETE;
+    now(DAY);
+
+    assertThat(in50Minutes(0, where, "").at("/forecast/earlier_days").asInt(-1)).isZero();
+    assertThat(
+            cluster
+                .post("/v1/grid", "{'time':'+50m'}")
+                .json()
+                .at("/forecast/earlier_days")
+                .asInt(-1))
+        .isZero();
   }
 
   /** Rome's clocks go forward on 28 March, so the rush then comes an hour earlier by UTC. */

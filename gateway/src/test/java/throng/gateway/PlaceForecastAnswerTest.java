@@ -180,6 +180,22 @@ class PlaceForecastAnswerTest {
     assertHolds(station.nextQuarter().at("/series/5"), 290);
   }
 
+  /** Its forecast may fill, so the window has an estimate although its past is blank. */
+  @ParameterizedTest
+  @CsvSource({"300000, 0", "300000, 400", "0, 400"})
+  void anEmptyPlaceMayHaveNoVisitorsThoughACrowdMayCome(long minStayMillis, int driving) {
+    StationCrowds station = new StationCrowds(1, minStayMillis);
+    station.standing = driving == 0 ? 200 : 0;
+    station.standingLevel = 4;
+    station.driving = driving;
+    station.publish(0, 40);
+
+    JsonNode answer = station.ask(10, 130);
+
+    assertHolds(answer.get("people"), 0);
+    assertHolds(answer.get("peak"), 0);
+  }
+
   @Test
   void anEmptyPlaceWithNobodyAroundItHasTooFew() {
     StationCrowds station = new StationCrowds(1, 300_000);

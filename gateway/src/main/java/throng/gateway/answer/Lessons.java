@@ -10,7 +10,7 @@ import throng.protocol.EpochSummary;
 
 /**
  * Which stored epochs may teach a forecast, and what they teach: the people who would have been
- * counted, had no report been lost. It is NaN for any other epoch.
+ * counted, had no report been lost. It is NaN where that can't be told.
  */
 public final class Lessons {
   /** A larger loss of reports may have fallen far more on some areas than on others. */
@@ -19,8 +19,17 @@ public final class Lessons {
   private Lessons() {}
 
   /**
+   * Whether a forecast may learn from an epoch. The last five minutes need only a {@link #reached},
+   * since an overload must not hide a crowd's trend.
+   */
+  public static boolean teaches(Area area, EpochSummary summary) {
+    return !area.coverageIn(summary.totals()).isIncomplete()
+        && !Double.isNaN(reached(area, summary));
+  }
+
+  /**
    * The share of an area's phones that an epoch reached, but for shedding, which estimates make up
-   * for. It is NaN if the epoch may teach nothing. Every forecast decides that here.
+   * for. It is NaN if the epoch can't be compared with others.
    */
   public static double reached(Area area, EpochSummary summary) {
     double reached = area.coverage(summary.totals()) / AreaEstimator.admitted(summary.totals());

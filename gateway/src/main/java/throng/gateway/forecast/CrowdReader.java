@@ -23,8 +23,8 @@ import throng.protocol.EpochSummary;
 
 /** Finds the crowds that have lately set out on foot, once for each partition of an epoch. */
 final class CrowdReader {
-  /** Every partition of a country, in a few epochs. */
-  private static final int MAX_KEPT = 1024;
+  /** Every partition of a country, in two epochs. */
+  private static final int MAX_KEPT = 512;
 
   private record Key(int history, long epoch, int partition) {}
 

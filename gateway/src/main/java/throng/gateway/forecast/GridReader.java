@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.answer.GridPast;
 import throng.gateway.answer.GridSums;
+import throng.gateway.answer.Lessons;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.read.EpochSnapshot;
@@ -99,9 +100,15 @@ final class GridReader {
     return read;
   }
 
+  private boolean isRecent(EpochSummary summary) {
+    return summary.epoch() >= newest.summary().epoch() - epochs.perSlot();
+  }
+
   /** An epoch on another grid has other cells. */
   private CompletableFuture<Void> read(EpochSummary summary) {
-    if (summary.gap() || !summary.totals().hasRulesOf(newest.summary().totals())) {
+    if (summary.gap()
+        || !summary.totals().hasRulesOf(newest.summary().totals())
+        || !(isRecent(summary) || Lessons.teaches(question.view(), summary))) {
       return completedFuture(null);
     }
     SnapshotCache snapshots = readers.snapshots();

@@ -186,7 +186,9 @@ final class SlotReader {
     Map<Long, Double> people = new HashMap<>();
     for (SpanCounts span : spans) {
       Counts counts = span.counts().get();
-      span.present().forEach(at -> people.put(at.epoch(), Lessons.people(span.area(), counts, at)));
+      span.present().stream()
+          .filter(at -> Lessons.teaches(span.area(), at))
+          .forEach(at -> people.put(at.epoch(), Lessons.people(span.area(), counts, at)));
     }
     return people;
   }
@@ -200,7 +202,8 @@ final class SlotReader {
           .in(run.frame())
           .ifPresent(
               outline ->
-                  run.present()
+                  run.present().stream()
+                      .filter(at -> Lessons.teaches(outline, at))
                       .forEach(at -> people.put(at.epoch(), Lessons.people(outline, hours, at))));
     }
     return people;

@@ -41,7 +41,7 @@ public final class Forecast {
     this.leaving = leaving;
     this.phones = phones;
     learned = today.expectedBy(experience);
-    momentum = new Momentum(today, vectors, leaving.areMuchOf(vectors));
+    momentum = new Momentum(today, vectors, leaving);
     isPattern = experience.precedents() >= FEWEST_FOR_A_PATTERN;
     swings = today.swings();
   }
@@ -58,7 +58,7 @@ public final class Forecast {
               .after(slots)
               .plusAlike(Approximation.normal(experience.ripple(vectors.newest(), epoch), 0));
       if (!isPattern) {
-        change = change.at(change.value() * Course.belief(change.value(), CHANCE)).holding(0);
+        change = change.at(change.value() * Course.belief(change.value(), CHANCE));
       }
       Approximation usual = people(present.value(), change);
       then =
@@ -66,6 +66,11 @@ public final class Forecast {
               between(then.low(), usual.low(), familiarity),
               between(then.value(), usual.value(), familiarity),
               between(then.high(), usual.high(), familiarity));
+    }
+    // A blank may stand for nobody, and so may a forecast that stays within one.
+    boolean staysBlank = present.low() <= 0 && then.value() <= present.high();
+    if (!isPattern || familiarity < 0.5 || staysBlank) {
+      then = then.holding(present);
     }
     then = then.holding(then.value() + swings.low()).holding(then.value() + swings.high());
     then = leaving.widen(vectors.addTo(then, epoch), vectors, slots);

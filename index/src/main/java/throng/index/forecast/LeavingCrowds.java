@@ -32,8 +32,9 @@ public final class LeavingCrowds {
    * A square in which many have set out on foot.
    *
    * @param people all who are in it
+   * @param grown by how many those have risen meanwhile
    */
-  public record Crowd(long region, double setOut, double people) {}
+  public record Crowd(long region, double setOut, double people, double grown) {}
 
   /** One of them, by the share of its square that is in the area, and how far away it is. */
   private record Near(Crowd crowd, double inside, double metres) {}
@@ -79,6 +80,15 @@ public final class LeavingCrowds {
   boolean areMuchOf(Vectors area) {
     double inside = near.stream().mapToDouble(each -> each.inside * each.crowd.people).sum();
     return area.ofAll(inside) > area.now() / 4;
+  }
+
+  /**
+   * Whether people who sat beside the area have got up. Where walkers come to stay, as before a
+   * match, the squares gain more people than walkers.
+   */
+  boolean arePassing() {
+    return near.stream().anyMatch(each -> each.metres < METRES_A_SLOT / 2)
+        && near.stream().mapToDouble(each -> each.crowd.setOut - each.crowd.grown).sum() > 0;
   }
 
   /** Widens a forecast of so many slots ahead. */

@@ -69,17 +69,14 @@ final class Momentum {
   /** Those who were not there some hours ago, and have stopped coming. */
   private final double gathered;
 
-  /**
-   * Takes whether a crowd in the area has set out on foot. Vectors speak for that before a count.
-   */
-  Momentum(Today today, Vectors vectors, boolean setOut) {
+  Momentum(Today today, Vectors vectors, LeavingCrowds leaving) {
     now = today.present().value();
     double flow = vectors.changeAfter(1);
     double farFlow = vectors.changeAfter(Vectors.FAR);
-    // Where most are walking through, a rise is the crowd's passing, and no gathering.
-    boolean passing = setOut && -farFlow > now / 2;
-    double trend = passing ? Math.min(0, today.trend()) : today.trend();
-    double exodus = trend > 0 || !setOut ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
+    // Beside a crowd that is leaving, a rise is its passing, and no gathering.
+    double trend = leaving.arePassing() ? Math.min(0, today.trend()) : today.trend();
+    double exodus =
+        trend > 0 || !leaving.areMuchOf(vectors) ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
     double evidence = Math.sqrt(square(trend) + EXODUS_EVIDENCE * square(exodus));
     // In roots, as the two limits are.
     evidence /= 2 * Math.sqrt(Math.max(1, now));

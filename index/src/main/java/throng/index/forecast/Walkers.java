@@ -1,5 +1,6 @@
 package throng.index.forecast;
 
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -28,17 +29,18 @@ public final class Walkers {
   private static final double FEW = 60;
 
   /** Each object of walkers stands for more, who are held back or passed up. */
-  private record Square(double walking, double heldBack, double people) {}
+  private record Square(double walking, double heldBack) {}
 
   /** Only those in which somebody walked, by region. */
   private final SortedMap<Long, Square> squares = new TreeMap<>();
+
+  private final Long2DoubleOpenHashMap people = new Long2DoubleOpenHashMap();
 
   /** Takes the share of phones that were not shed. */
   public Walkers(ReferenceFrame frame, CloakedObjects objects, double admitted) {
     Grid grid = frame.grid();
     int level = Math.min(LEVEL, grid.topLevel());
     Motions motions = frame.motions();
-    Map<Long, Integer> people = new HashMap<>();
     Map<Long, IntSummaryStatistics> walking = new HashMap<>();
     double heldBack = HoldbackSpec.MOVING.scaled(frame.rules().holdback()).mean() + frame.k() / 2.0;
     for (int i = 0; i < objects.size(); i++) {
@@ -48,7 +50,7 @@ public final class Walkers {
       }
       if (grid.level(region) == level) {
         int motion = objects.motion(i);
-        people.merge(region, objects.weight(i), Integer::sum);
+        people.addTo(region, objects.weight(i) / admitted);
         if (motion != Motions.STILL
             && StrictMath.hypot(motions.east(motion), motions.north(motion)) < FASTEST) {
           walking
@@ -61,10 +63,7 @@ public final class Walkers {
         (region, weights) ->
             squares.put(
                 region,
-                new Square(
-                    weights.getSum() / admitted,
-                    weights.getCount() * heldBack / admitted,
-                    people.getOrDefault(region, 0) / admitted)));
+                new Square(weights.getSum() / admitted, weights.getCount() * heldBack / admitted)));
   }
 
   /** The epoch that the newest is compared with, five to ten minutes before it. */
@@ -77,11 +76,17 @@ public final class Walkers {
     List<LeavingCrowds.Crowd> crowds = new ArrayList<>();
     squares.forEach(
         (region, square) -> {
-          double before = earlier.squares.getOrDefault(region, new Square(0, 0, 0)).walking;
+          double before = earlier.squares.getOrDefault(region, new Square(0, 0)).walking;
           double more = square.walking - before;
           double chance = USUAL_SHARE * before + FEW;
           if (more > chance) {
-            crowds.add(new LeavingCrowds.Crowd(region, more + square.heldBack, square.people));
+            double inAll = people.get(region.longValue());
+            crowds.add(
+                new LeavingCrowds.Crowd(
+                    region,
+                    more + square.heldBack,
+                    inAll,
+                    inAll - earlier.people.get(region.longValue())));
           }
         });
     return crowds;
