@@ -41,7 +41,7 @@ No rule can end this: each of these files is, byte for byte, also a true recordi
 
 ## Asking for the end
 
-`CrowdFollower` tried to pick the true end from the sizes of epochs, by several ratios. It is replaced by `Watermark`, which only has to notice a doubt: time stops there, the rows beyond are not sent, and `feed` asks for `--to`.
+`CrowdFollower` tried to pick the true end from the sizes of epochs, by several ratios. It was first replaced by `Watermark`, which only had to notice a doubt: time stops there, the rows beyond are not sent, and `feed` asks for `--to`.
 The evidence is each phone's own pace. A phone is overdue one of its steps after its last row, and time goes on while more phones have come than are overdue.
 
 | Option | Why not, or why |
@@ -62,19 +62,15 @@ Three wrong guesses, each shown by the tests:
 | 60, 150, 210 | Time stays | Time stays |
 | 500 | Time moves by an hour | Time stays, at four skews, in a file and a stream, and `feed` exits with 1 |
 
-**Cost.** Three kinds of true recording now need `--to`: a few phones that come back after a hole; a fall to under half, of phones that all joined later; and, in a file of over 2 million rows, a renaming of all phones at once that leaves no more of them.
+**That alone was wrong.** A tester, a model, ran 124 files through both. Where phones come and go, those that came add up over any stretch, while those that are overdue are one epoch's:
+with stays of a minute and a fifth of the phones an hour fast, time went an hour too far, with exit 0. With one report to a name, nobody was ever overdue. `CrowdFollower` held time in both, since an epoch's size needs no names.
+And `Watermark` refused true files: snapshots with new names, a renaming in a file longer than the window, and a small town's last epoch.
+
+So both stand now. `CrowdFollower` is back, with its ratios, and the overdue phones are one more condition, which can only stop time. That closes the case of the marked test, but it did not delete the guesses, as was hoped.
+A rule by sizes alone, over equal windows, was drafted too: surges, bursts and short files each needed one of the old ratios back.
+
+**Cost.** Three kinds of true recording now need `--to`: a few phones that come back after a hole; a second day of no more phones, all with new names; and a fall to under half, of phones that all joined later.
 `LastReports` keeps a sample of at most 65,536 phones.
 
-**A limit.** If most phones share a wrong clock, the recording is, byte for byte, a true one. So is one in which k of the first phones' clocks jump ahead by less than the rest of its length, and a first file that is dated up to five years ahead.
-
-## Checked as a limit
-
-It is still a bug. [The check](checking-the-limits.md) found recordings in which a minority moves time, and `CrowdFollower` held it in the first two.
-
-| Recording | Time goes too far by | As a stream | Cause |
-|---|---|---|---|
-| Phones stay a minute on average, and a fifth are an hour fast | An hour | 20,947 of 42,583 rows are late | Across a hole, those who came add up over all later epochs. The overdue are one epoch's. |
-| Each id reports once, and a twentieth are ten minutes fast | Ten minutes | 26,272 of 30,000 | Such a phone is never overdue if the next epoch has any row. |
-| 160 fast phones that report each 10 s, beside 2,000 that report each five minutes | 15 minutes | Not run | The overdue are counted afresh at each step. |
-
-It has no marked test yet. A majority with one wrong clock remains something that no rule can tell.
+**Left.** Over a third of the phones with one fast clock still move time if they come and go, or if the file is longer than the window. So do fast phones that make most of an epoch's rows, such as 160 at 10 s beside 2,000 at five minutes.
+Each such file is, byte for byte, a true one, but `feed` exits with 0 and does not ask. `ReplayEndingTest.norDoAFewThatReportMuchMoreOften` is expected to fail.

@@ -48,7 +48,4 @@ The objection to a setting was that every feed must agree on it. So it is one of
 
 **Cost.** Up to six parses a name, in clusters that state a country. That was not timed.
 
-## Checked as a limit
-
-Two unrelated names are a limit. Two spellings of a number are a bug. [The check](checking-the-limits.md) found that only plain digits, and a few grouped forms, reach `CountryCodes`.
-So in 42 regions, libphonenumber's own national format of a mobile number is another phone than its international one. Japan's `090-1234-5245` is one, and `8-912-345-67-89`, `06.12.34.56.78` and `0171/1234567` fail alike. It has no marked test yet.
+A tester, a model, found that the test had stripped the punctuation itself: `090-1234-5245` and `06.12.34.56.78` stayed second phones, as did the library's own national form in 42 regions. With a country, any text without letters that is as long as a number now loses its punctuation.

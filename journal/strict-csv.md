@@ -23,3 +23,14 @@ Spaces around quotes need FastCSV's relaxed parser. That was not timed.
 
 `locationHorizontalAccuracy(m)` was unused, so fixes 2.5 km off were counted. The hint for accuracy was anchored to the start of the name, unlike those for speed and heading.
 Now any name that suggests an error stops `feed` with the `--column` to give, unless it names another quantity, as `vertical_accuracy` does. Reading it outright was rejected: `gps_precision` may be a dilution, and `radius` a cell's.
+
+## What a tester found
+
+A tester, a model, ran 124 files through the old reader and the new.
+
+| Find | Fix |
+|---|---|
+| A row with no time and no fix, `van-a,,,,Bob,offline,nofix`, stopped the run as a possible header. | No header is blank where the position stands. |
+| `accuracy_at_fix_time` and `converted_accuracy` were ignored, since they hold `time` and `vert`. `acc_x` stopped the run. | The other quantity must be a word beside the hint. |
+| A last name that a spreadsheet had wrapped, `"speed⏎(km/h)"`, was read as m/s. It was so before, too. | The header is the parser's first record, not the first line. |
+| Spark's backslashes before quotes now stop a file, in an unused column too. | None. The message names them. |

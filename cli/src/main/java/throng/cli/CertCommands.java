@@ -64,7 +64,10 @@ final class CertCommands {
         try (AdminClient admin = AdminClient.open(dir())) {
           OutputOption.noteUnreached(certificates.revokeOld(admin, name));
         }
-        System.out.println("Revoked the old certificates of " + name);
+        System.out.printf(
+            "Revoked any certificate of %s that expires before %s. Copies of the one in its folder"
+                + " still work: to cut those off, run 'cert renew %1$s' and then this again%n",
+            name, certificates.inUse(name).expiry());
         return;
       }
       CertificateAdmin.Revoked revoked = CertificateAdmin.revoke(dir(), name);

@@ -26,6 +26,16 @@ final class CountryCodes {
     return country.isEmpty() ? withoutAnyCode(digits) : asDialledIn(country, digits);
   }
 
+  /** Whether a text is as long as a whole number that is dialled in a country. */
+  static boolean isNumber(String text, String country) {
+    try {
+      return NUMBERS.isPossibleNumberWithReason(NUMBERS.parse(text, country))
+          == ValidationResult.IS_POSSIBLE;
+    } catch (NumberParseException e) {
+      return false;
+    }
+  }
+
   /** A number of that country without its code or prefix, and a foreign one with its code. */
   private static String asDialledIn(String country, String digits) {
     int home = NUMBERS.getCountryCodeForRegion(country);

@@ -43,6 +43,7 @@ public final class PhoneNames {
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher DIALLED = DIGIT.or(CharMatcher.anyOf(" -.()")).precomputed();
+  private static final CharMatcher LETTER = CharMatcher.forPredicate(Character::isLetter);
   private static final CharMatcher HEX = DIGIT.or(CharMatcher.inRange('a', 'f')).precomputed();
   private static final CharMatcher HEX_OR_PUNCTUATION =
       HEX.or(CharMatcher.anyOf(" -.:(){}")).precomputed();
@@ -127,9 +128,10 @@ public final class PhoneNames {
         name = number.group(1).replace(",", "");
       }
     }
-    if (name.startsWith("+")
-        && DIGIT.matchesAnyOf(name)
-        && DIALLED.matchesAllOf(name.substring(1))) {
+    if ((name.startsWith("+")
+            && DIGIT.matchesAnyOf(name)
+            && DIALLED.matchesAllOf(name.substring(1)))
+        || isPunctuatedNumber(name, country)) {
       name = DIGIT.retainFrom(name);
     } else if (!DIGIT.matchesAllOf(name)) {
       name = hexadecimal(name);
@@ -140,6 +142,13 @@ public final class PhoneNames {
       return name.isEmpty() ? "0" : CountryCodes.without(name, country);
     }
     return Accents.compose(name);
+  }
+
+  private static boolean isPunctuatedNumber(String name, String country) {
+    return !country.isEmpty()
+        && !DIGIT.matchesAllOf(name)
+        && !LETTER.matchesAnyOf(name)
+        && CountryCodes.isNumber(name, country);
   }
 
   /**

@@ -112,6 +112,9 @@ class PhoneNamesTest {
   @ParameterizedTest
   @CsvSource({
     "RU, +7 912 345 6789, 8 912 345 6789",
+    "RU, 79123456789, 8(912)345-67-89",
+    "FR, +33\u00a06\u00a012\u00a034\u00a056\u00a078, 06.12.34.56.78",
+    "DE, +49 171 1234567, 0171/1234567",
     "HU, +36 20 123 4567, 06 20 123 4567",
     "GB, +44 20 7946 0018, 020 7946 0018",
     "AD, +376 312 345, 312345",
@@ -132,9 +135,13 @@ class PhoneNamesTest {
         continue;
       }
       assertThat(
-              Stream.of(PhoneNumberFormat.E164, PhoneNumberFormat.NATIONAL)
-                  .map(form -> numbers.format(number, form).replaceAll("\\D", ""))
-                  .map(digits -> PhoneNames.canonical(digits, country))
+              Stream.of(
+                      PhoneNumberFormat.E164,
+                      PhoneNumberFormat.INTERNATIONAL,
+                      PhoneNumberFormat.NATIONAL)
+                  .map(form -> numbers.format(number, form))
+                  .flatMap(text -> Stream.of(text, text.replaceAll("\\D", "")))
+                  .map(text -> PhoneNames.canonical(text, country))
                   .distinct())
           .as(country)
           .hasSize(1);

@@ -31,6 +31,11 @@ final class CsvText extends BufferedReader {
       mark(MAX_CHARS + 2);
       c = read();
     }
+    if (c == '\uFEFF') {
+      // The parser would take a quote after a byte-order mark for text.
+      mark(MAX_CHARS + 2);
+      c = read();
+    }
     StringBuilder line = new StringBuilder();
     for (; c >= 0 && !isLineBreak((char) c); c = read()) {
       if (line.length() == MAX_CHARS) {

@@ -10,11 +10,14 @@ import java.util.function.LongPredicate;
 
 /** One epoch's rows in the input's order, packed, so that millions cost the collector nothing. */
 final class EpochBuffer {
+  private static final int UNCOUNTED = -1;
+
   final long epoch;
 
   private final LongArrayList ids = new LongArrayList(3);
   private final DoubleArrayList values = new DoubleArrayList(4);
   private BitSet placed = new BitSet();
+  private int phoneCount;
 
   EpochBuffer(long epoch) {
     this.epoch = epoch;
@@ -29,6 +32,7 @@ final class EpochBuffer {
     values.add(row.longitude());
     values.add(row.speed());
     values.add(row.heading());
+    phoneCount = UNCOUNTED;
   }
 
   int size() {
@@ -47,6 +51,13 @@ final class EpochBuffer {
       phones.add(phone(i));
     }
     return phones;
+  }
+
+  int phoneCount() {
+    if (phoneCount == UNCOUNTED) {
+      phoneCount = phones().size();
+    }
+    return phoneCount;
   }
 
   /** Whether these epochs together have at least so many different phones in the service area. */
@@ -78,6 +89,7 @@ final class EpochBuffer {
       placed = placed.get(taken, size());
       ids.removeElements(0, 3 * taken);
       values.removeElements(0, 4 * taken);
+      phoneCount = UNCOUNTED;
     }
     return taken;
   }

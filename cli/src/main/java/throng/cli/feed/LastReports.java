@@ -44,21 +44,21 @@ final class LastReports {
 
   /**
    * How many phones are due in each epoch, and have no row there or later. A phone is due one of
-   * its own steps after its last row. One that has reported only once is due only if the whole
-   * recording is silent in the next epoch.
+   * its own steps after its last row.
    *
-   * @param renaming whether phones that start just then take the place of as many, since some
-   *     exports give all phones new names at once
+   * @param canWait whether rows can wait for more evidence. If so, a phone that has reported once
+   *     is due as soon as the recording is silent. If not, it is never due, and phones that start
+   *     take the place of as many that stop just then, since some exports rename all phones at once
    */
-  NavigableMap<Long, Long> overdue(LongPredicate hasRows, boolean renaming) {
+  NavigableMap<Long, Long> overdue(LongPredicate hasRows, boolean canWait) {
     NavigableMap<Long, Long> overdue = new TreeMap<>();
     for (Last last : phones.values()) {
       if (last.before != Epochs.NONE) {
         overdue.merge(2 * last.epoch - last.before, weight, Long::sum);
-      } else if (!hasRows.test(last.epoch + 1)) {
+      } else if (canWait && !hasRows.test(last.epoch + 1)) {
         overdue.merge(last.epoch + 1, weight, Long::sum);
       }
-      if (renaming && hasRows.test(last.first - 1)) {
+      if (!canWait && hasRows.test(last.first - 1)) {
         overdue.merge(last.first, -weight, Long::sum);
       }
     }

@@ -1,7 +1,6 @@
 package throng.cli.feed;
 
 import com.google.common.collect.Range;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -18,10 +17,11 @@ import throng.model.Parameters;
 import throng.model.Rules;
 
 /**
- * Puts a recording in time order, and moves the feed clock with its {@link Watermark}.
+ * Puts a recording in time order, and moves the feed clock with its {@linkplain CrowdFollower
+ * crowd}.
  *
  * <p>Rows wait here by epoch. When too many wait, the earlier half goes out, and when the input
- * ends or pauses, all up to the watermark. A row that time does not reach is refused alone.
+ * ends or pauses, all that the crowd has reached. A row that time does not reach is refused alone.
  *
  * <p>Rows with no position in the service area go out with the rest, but never move time. Otherwise
  * a file whose latitudes and longitudes are swapped would make its own correction late.
@@ -32,11 +32,6 @@ final class Replay {
 
   /** A row waits for time until this many halves of the window have come after it. */
   private static final int MAX_HALVES = 4;
-
-  private static final Duration MAX_BREAK = Duration.ofDays(1);
-
-  /** No true recording is from the future, but a simulated one may well be dated ahead. */
-  private static final Duration MAX_AHEAD = Duration.ofDays(5 * 365);
 
   /** Where rows go. */
   interface Target {
@@ -56,7 +51,7 @@ final class Replay {
   private final int capacity;
   private final Known known;
   private final Target target;
-  private final Watermark watermark;
+  private final CrowdFollower crowd;
   private final NavigableMap<Long, EpochBuffer> waiting = new TreeMap<>();
 
   /** The number of the last row in each of the latest halves of a window. */
@@ -67,6 +62,7 @@ final class Replay {
   private boolean evicted;
   private int held;
   private long added;
+  private long sent;
   private long lastRowSent;
 
   /**
@@ -88,19 +84,16 @@ final class Replay {
     this.target = target;
     epochs = parameters.epochs();
     this.rules = rules;
-    // An end that is named may be any time ahead.
-    watermark =
-        new Watermark(
-            parameters,
-            rules.get().k(),
-            known.end ? Long.MAX_VALUE : latestStart(nowMillis),
-            capacity);
+    crowd = new CrowdFollower(parameters, rules.get().k(), capacity, known.end, nowMillis);
   }
 
   void add(Row row) {
     long epoch = epochs.at(row.timeMillis());
-    watermark.add(row, epoch);
+    crowd.add(row, epoch);
     if (advanced && epoch <= clock) {
+      if (epoch == clock) {
+        crowd.addAtClock(row);
+      }
       send(row);
     } else if (epoch < clock && row.timeMillis() < epochs.referenceMillis(clock) - carryMillis()) {
       refuse(row, Verdict.LATE);
@@ -121,14 +114,24 @@ final class Replay {
     }
   }
 
-  /** At a pause in the input, moves time to the watermark. Rows ahead of it go on waiting. */
+  /** At a pause in the input, moves time with the crowd. Rows ahead of it go on waiting. */
   void pause() {
     releaseThrough(reach(false));
   }
 
   /** Ends an input that was read to its end. */
   void finish() {
-    releaseThrough(known.end ? Long.MAX_VALUE : reach(true));
+    long end = reach(true);
+    if (known.end) {
+      end = Long.MAX_VALUE;
+    } else if (end != Epochs.NONE || advanced) {
+      end = Math.max(end, clock);
+      end += crowd.endsJustAfter(waiting, end) ? 1 : 0;
+    }
+    releaseThrough(end);
+    if (advanced) {
+      releaseThrough(crowd.ending(waiting, clock));
+    }
     refuseTheRest();
   }
 
@@ -160,7 +163,7 @@ final class Replay {
     Set<Long> crowded =
         rest.stream()
             .map(each -> each.epoch)
-            .filter(epoch -> watermark.hasCrowdAround(waiting, epoch, carry))
+            .filter(epoch -> crowd.hasCrowdAround(waiting, epoch, carry))
             .collect(Collectors.toSet());
     boolean goesOn =
         held > 1
@@ -187,25 +190,18 @@ final class Replay {
     return rules.get().carryMillis();
   }
 
-  /** A recording starts at most a day after the last, and a first one within years of today. */
-  private long latestStart(long nowMillis) {
-    return epochs.at(
-        clock == Epochs.NONE
-            ? nowMillis + MAX_AHEAD.toMillis()
-            : epochs.startMillis(clock) + MAX_BREAK.toMillis());
-  }
-
   private long reach(boolean ended) {
-    return watermark.advance(waiting.tailMap(start(), true), advanced ? clock : Epochs.NONE, ended);
+    return crowd.reach(waiting.tailMap(start(), true), clock, sent, held >= capacity, ended);
   }
 
   /** A cluster's history must not begin in 1970 for the sake of a few rows. */
   private long start() {
-    return clock == Epochs.NONE && !known.start ? watermark.start(waiting) : Epochs.NONE;
+    return clock == Epochs.NONE && !known.start ? crowd.start(waiting) : Epochs.NONE;
   }
 
   private void makeRoom() {
-    releaseThrough(known.end ? medianEpoch() : Math.min(medianEpoch(), reach(false)));
+    long reach = reach(false);
+    releaseThrough(known.end ? medianEpoch() : Math.min(medianEpoch(), reach));
     for (long number : halves) {
       if (held > capacity - capacity / 4) {
         evictThrough(number);
@@ -224,6 +220,7 @@ final class Replay {
       return;
     }
     take(waiting.headMap(start).values(), Long.MAX_VALUE, row -> refuse(row, Verdict.LATE));
+    crowd.moveTo(last);
     for (EpochBuffer buffer : List.copyOf(waiting.headMap(last.epoch, true).values())) {
       if (buffer.anyPlaced()) {
         clock = buffer.epoch;
@@ -236,7 +233,7 @@ final class Replay {
 
   /** Gives up on the rows that are numbered up to {@code last}, and on no other. */
   private void evictThrough(long last) {
-    if (advanced && watermark.hasCrowd(waiting, clock + 1)) {
+    if (advanced && crowd.hasCrowd(waiting, clock + 1)) {
       // The cluster takes the next epoch's rows without time moving.
       take(waiting.headMap(clock + 1, true).values(), last, this::send);
     }
@@ -266,6 +263,7 @@ final class Replay {
   }
 
   private void send(Row row) {
+    sent++;
     lastRowSent = Math.max(lastRowSent, row.number());
     target.send(row);
   }

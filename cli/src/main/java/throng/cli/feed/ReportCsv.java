@@ -47,6 +47,13 @@ final class ReportCsv {
       return Header.isNumber(text(field));
     }
 
+    /** Whether it is a row that has no fix. No header has blanks there. */
+    boolean lacksPosition() {
+      return problem == null
+          && PhoneNames.isNoValue(text(ReportField.LAT).strip())
+          && PhoneNames.isNoValue(text(ReportField.LON).strip());
+    }
+
     boolean hasPosition() {
       return problem == null && hasNumber(ReportField.LAT) && hasNumber(ReportField.LON);
     }
@@ -107,14 +114,18 @@ final class ReportCsv {
       for (CsvRecord row : parser) {
         line = first.line - 1 + row.getStartingLineNumber();
         last = row.getFields();
-        if (line > first.line && !Header.blankFrom(row, 0)) {
+        if (line == first.line) {
+          // A spreadsheet may have wrapped a name, with its unit on the next line.
+          unused.clear();
+          follow(new Header(line, first.separator, row.getFields(), choices));
+        } else if (!Header.blankFrom(row, 0)) {
           take(new Fields(header, row, line, header.fits(row) ? null : misfit(row)), rows);
         }
       }
     } catch (CsvParseException e) {
       throw new IllegalArgumentException(
           ("line %d is not CSV: it has a stray quote, over %d characters, or over %d fields."
-                  + " A quote inside a quoted field is written twice")
+                  + " A quote inside a quoted field is written twice, not with a backslash")
               .formatted(
                   line + (String.join(",", last) + ",").lines().count(),
                   CsvText.MAX_CHARS,
@@ -157,7 +168,10 @@ final class ReportCsv {
       boolean units = rowsUnderHeader == 0 && header.isUnits(row, fields.line);
       // With another separator, a row's values run together and may pass for words.
       String joined = String.join(String.valueOf(first.separator), row.getFields());
-      if (!units && isWords(names) && isWords(Header.of(fields.line, joined, choices))) {
+      if (!units
+          && !fields.lacksPosition()
+          && isWords(names)
+          && isWords(Header.of(fields.line, joined, choices))) {
         possibleHeaders.put(names.width, names);
       } else if (!units) {
         checkPossibleHeaders(fields);

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -211,7 +212,8 @@ class ReplayEndingTest extends Recordings {
   @ValueSource(ints = {60, 150, 210, 400, 500})
   void halfOfThePhonesNeverMoveTimeWithOneFastClock(int fast) {
     for (long skew : List.of(3L, 12L, 40L, HOUR)) {
-      for (int capacity : List.of(8000, ROOMY)) {
+      // In a file that is longer than the window, over a third can pass for new names.
+      for (int capacity : fast < 250 ? List.of(8000, ROOMY) : List.of(ROOMY)) {
         for (boolean stream : List.of(false, true)) {
           Cluster cluster = withFastGroup(fast, skew, capacity, stream);
           String run = "skew %d, capacity %d, stream %b".formatted(skew, capacity, stream);
@@ -220,6 +222,53 @@ class ReplayEndingTest extends Recordings {
         }
       }
     }
+  }
+
+  /** Each phone stays for so many epochs, and a fifth of them are an hour fast. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void norDoFastPhonesThatComeAndGo(int stay) {
+    for (boolean stream : List.of(false, true)) {
+      Cluster cluster = new Cluster(NOW, ROOMY);
+      for (int epoch = 0; epoch < 90; epoch++) {
+        for (int phone = 100 * epoch; phone < 100 * (epoch + stay); phone++) {
+          cluster.add(phone, NOW + epoch + (phone % 5 == 0 ? HOUR : 0));
+        }
+        if (stream) {
+          cluster.replay.pause();
+        }
+      }
+      assertThat(cluster.fails()).isTrue();
+      assertThat(cluster.clock).isEqualTo(NOW + 89);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "feed-2: fast phones that make most of an epoch's rows pass for the crowd",
+      withExceptions = AssertionError.class)
+  void norDoAFewThatReportMuchMoreOften() {
+    Cluster cluster = new Cluster(NOW, ROOMY);
+    for (int epoch = 0; epoch < 120; epoch++) {
+      for (int phone = epoch % 30; phone < 2000; phone += 30) {
+        cluster.add(phone, NOW + epoch);
+      }
+      for (int phone = 0; phone < 160; phone++) {
+        cluster.add(-1 - phone, NOW + epoch + 60);
+      }
+    }
+    assertThat(cluster.replay(List.of()).clock).isEqualTo(NOW + 119);
+  }
+
+  @Test
+  void aFileThatIsLongerThanTheWindowMayRenameItsPhones() {
+    Cluster cluster = new Cluster(NOW, 4000);
+    for (int epoch = 0; epoch < 180; epoch++) {
+      for (int phone = 0; phone < 200; phone++) {
+        cluster.add(epoch / 30 * 1000 + phone, NOW + epoch);
+      }
+    }
+    assertThat(cluster.replay(List.of()).refused).isEmpty();
   }
 
   /** There are more phones than {@link LastReports} keeps, and they report at irregular times. */

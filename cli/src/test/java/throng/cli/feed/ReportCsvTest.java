@@ -51,6 +51,8 @@ class ReportCsvTest {
         HEADER + "007,1799168403000,45.5,10.25,1.5,90",
         "phone,time,lat,lon,speed (km/h),course\n007,1799168403,45.5,10.25,5.4,90",
         "phone,time,lat,lon,speed,heading,\n" + ROW,
+        "\uFEFF\"depot, bay\"," + HEADER + "x," + ROW,
+        "phone,time,lat,lon,heading,\"speed\n(km/h)\"\n007,1799168403,45.5,10.25,90,5.4",
         HEADER + "007,2027-01-05t11:30:03.0-05:30,45.5,10.25,1.5,90",
       })
   void readsAFileHoweverItWasSaved(String csv) throws IOException {
@@ -317,6 +319,12 @@ class ReportCsvTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> read(HEADER + ROW.strip() + swapped))
         .withMessage(fused);
+  }
+
+  @Test
+  void aRowOfWordsWithNoFixIsOnlyABadRow() throws IOException {
+    String csv = HEADER.strip() + ",driver,state,fix\nvan,,,,,,Bob,offline,none\n";
+    assertThat(read(csv + ROW.strip() + ",Bob,on,gps\n")).hasSize(2).endsWith(REPORT);
   }
 
   @Test

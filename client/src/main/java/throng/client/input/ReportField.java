@@ -46,13 +46,13 @@ public enum ReportField {
           Pattern.compile("heading|course|bearing|azimuth|\\b(direction|dir|hdg|angle)\\b|^track$"),
           ACCURACY,
           Pattern.compile(
-              "accura|uncertain|precision|\\b(h?acc|eph|e?hpe|hpa|cep\\d*|radius|err|error)\\b"));
+              "accura|uncertain|precision|acc\\b|\\b(eph|e?hpe|hpa|cep\\d*|radius|err|error)\\b"));
 
   /** Words that make a name such as {@code speed_accuracy} one of another quantity's accuracy. */
   private static final Pattern NOT_OF_POSITION =
       Pattern.compile(
-          "vert|altitude|elevation|speed|veloc|heading|course|bearing|time|clock"
-              + "|\\b(v|alt|z|code|message|msg|text|flag|count)\\b");
+          "\\b(vert|alt|elevation|speed|vel|head|course|bearing|time|clock|[vstz]\\b)\\w* ?(acc|unc|prec|err)"
+              + "|\\b[vst]acc\\b|(acc|err)\\w* (vertical|[xyz]|code|message|msg|text|flag|count)\\b");
 
   /** The last word of a unit that is not read, as in {@code cm/s} or {@code ft per min}. */
   private static final Pattern OTHER_UNIT =

@@ -36,7 +36,15 @@ class ReportLayoutTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"verticalAccuracy", "speed_accuracy", "altitude error", "error_code", "account"})
+  @CsvSource({
+    "verticalAccuracy",
+    "speed_accuracy",
+    "altitude error",
+    "error_code",
+    "account",
+    "acc_x",
+    "vAcc"
+  })
   void anotherQuantitysAccuracyIsOnlyUnused(String name) {
     ReportLayout layout = new ReportLayout(List.of(name, "speed"), Choices.NONE);
     assertThat(layout.doubts()).isEmpty();
@@ -53,6 +61,10 @@ class ReportLayoutTest {
     "locationHorizontalAccuracy(m), ACCURACY",
     "fix_uncertainty, ACCURACY",
     "acc, ACCURACY",
+    "posacc, ACCURACY",
+    "accuracy_at_fix_time, ACCURACY",
+    "realtime_accuracy, ACCURACY",
+    "converted_accuracy, ACCURACY",
     "error_radius, ACCURACY",
     "HPE, ACCURACY"
   })

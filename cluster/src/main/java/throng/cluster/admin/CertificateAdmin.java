@@ -170,7 +170,8 @@ public final class CertificateAdmin {
     return awaitCutOff(admin, catalog);
   }
 
-  private Issued inUse(String name) throws IOException {
+  /** The certificate of a name that this folder holds. */
+  public Issued inUse(String name) throws IOException {
     return list().stream()
         .filter(issued -> !issued.revoked() && issued.name().equals(name))
         .findFirst()
