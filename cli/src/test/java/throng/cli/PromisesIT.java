@@ -123,7 +123,7 @@ class PromisesIT {
             Parameters.DEFAULT_MAX_CELL,
             Schedule.onceEach(SEED, EnumSet.of(FaultKind.DEAD_FEED)));
 
-    assertThat(figures).containsKeys("short_counts_checked", "coverages_checked_under_1");
+    assertThat(figures).containsKeys("short_counts_checked", "coverages_demanded");
   }
 
   /** With no unruly feed the whole service area can be complete, and must get a coverage. */
@@ -139,7 +139,7 @@ class PromisesIT {
             Schedule.onceEach(SEED, EnumSet.range(FaultKind.CLOSED_FEED, FaultKind.SWITCH_OFF)));
 
     assertThat(figures)
-        .containsKeys("complete_checked_true", "short_counts_checked", "coverages_checked_under_1");
+        .containsKeys("complete_checked_true", "short_counts_checked", "coverages_demanded");
   }
 
   @Test
@@ -153,7 +153,7 @@ class PromisesIT {
             Schedule.onceEach(SEED, EnumSet.of(FaultKind.OVERLOAD)));
 
     assertThat(figures.get("coverages_checked_under_1")).isPositive();
-    assertThat(figures).containsKey("verdict_overloaded");
+    assertThat(figures).containsKeys("verdict_overloaded", "coverages_demanded");
   }
 
   private Map<String, Long> run(

@@ -153,9 +153,9 @@ public final class CompletenessCheck {
       if (truth.count() >= ScanCoverage.FEWEST_PHONES) {
         if (truth.leastLoss() > MOST_KEPT_OUT) {
           findings.count("short_counts_checked", 1);
-          if (said.isComplete()) {
+          if (!said.isShort()) {
             flaw(
-                "complete is true of a short count",
+                "a short count passes for a whole one",
                 epoch,
                 "%.4f out".formatted(truth.leastLoss()));
           }
@@ -227,13 +227,18 @@ public final class CompletenessCheck {
 
     private void checkCoverage(long epoch, ScanCoverage said, AreaPhones truth) {
       boolean even = truth.even() || area.ground == Ground.CLEAN_WHOLE;
+      boolean needsNumber =
+          (truth.inside() || area.ground == Ground.CLEAN_WHOLE)
+              && wasComplete
+              && truth.leastLoss() > MOST_KEPT_OUT
+              && area.ground != Ground.UNKNOWN
+              && sources.values().stream().noneMatch(source -> source.mayHaveGrown(epoch));
+      if (needsNumber) {
+        findings.count("coverages_demanded", 1);
+      }
       if (Double.isNaN(said.stated())) {
         findings.count("coverages_unknown", 1);
-        if ((truth.inside() || area.ground == Ground.CLEAN_WHOLE)
-            && wasComplete
-            && truth.leastLoss() > MOST_KEPT_OUT
-            && area.ground != Ground.UNKNOWN
-            && sources.values().stream().noneMatch(source -> source.mayHaveGrown(epoch))) {
+        if (needsNumber) {
           flaw("coverage is null for an even loss", epoch, "%.4f out".formatted(truth.leastLoss()));
         }
         return;

@@ -99,11 +99,16 @@ class CompletenessCheckTest {
   }
 
   @Test
-  void noFaultExcusesATrueOfAShortCount() {
+  void noFaultExcusesAShortCountThatIsNotFalse() {
     loseToAFault(3);
 
     assertThat(findings(epoch -> epoch > 7 ? lost(0.03) : null)).isEmpty();
-    assertThat(findings(Map.of())).singleElement().asString().contains("true of a short count");
+    for (State state : List.of(State.COMPLETE, State.UNDECLARED)) {
+      assertThat(findings(epoch -> epoch > 7 ? Completeness.everywhere(state) : null))
+          .singleElement()
+          .asString()
+          .contains("a short count passes");
+    }
   }
 
   @Test
