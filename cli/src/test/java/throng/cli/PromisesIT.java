@@ -123,7 +123,7 @@ class PromisesIT {
             Parameters.DEFAULT_MAX_CELL,
             Schedule.onceEach(SEED, EnumSet.of(FaultKind.DEAD_FEED)));
 
-    assertThat(figures).containsKeys("short_counts_checked", "coverages_demanded");
+    assertThat(figures).containsKeys("short_counts_checked", "coverages_checked_under_1");
   }
 
   /** With no unruly feed the whole service area can be complete, and must get a coverage. */
