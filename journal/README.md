@@ -300,6 +300,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-34: a crowd that stepped out of a place and came back was surely new](bug-est-34-a-crowd-that-came-back-was-new.md)
 - [est-35: a place whose stays have yet to be proved reads as one with too few](bug-est-35-unproved-stays-read-as-too-few.md)
 - [est-39: the example alert printed a lost minute as withheld](bug-est-39-a-lost-minute-read-as-withheld.md)
+- [est-40: after a fault, a range holds those who can't be due yet](bug-est-40-in-range-before-they-are-due.md)
 
 ### Tests and the release
 

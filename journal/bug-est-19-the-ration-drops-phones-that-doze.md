@@ -46,4 +46,5 @@ A phone stays in each until it has a visit again, wherever it goes, so neither f
 ## Checked as a limit
 
 Where the refused phones are is a limit. That a blank adds nothing to `max` or the range is a bug, since the answer is then sure of what it does not know.
-In [the check](checking-the-limits.md), 300 staff and 60 refused phones read 298 (272 to 330). With 80 they read 298 (272 to 370). Adding a blank's top would hold them, at the price of wider ranges everywhere. It has no marked test yet.
+In [the check](checking-the-limits.md), 300 staff and 60 refused phones read 298 (272 to 330). With 80 they read 298 (272 to 370). Adding a blank's top would hold them, at the price of wider ranges everywhere. That was not built, since it would raise every `high` and `max` of every named place, though few have any refused phone.
+`PlaceVisitorsTest.aFewPhonesWithNoVisitLeftAreWithinTheBounds` is expected to fail.

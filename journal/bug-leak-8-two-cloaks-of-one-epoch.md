@@ -44,4 +44,5 @@ Its test, which was expected to fail, has gone: it emptied every disk, and then 
 ## Checked as a limit
 
 [The check](checking-the-limits.md) agrees that the two runs look the same. But a limit needs a refusal or an answer that says so, and here the promise breaks in silence.
-Asking for `reopen` after a cold start under the feed clock would be such a refusal, as asking for `--to` is in a replay. So it is listed as a bug. It has no marked test.
+Asking for `reopen` after a cold start under the feed clock would be such a refusal, as asking for `--to` is in a replay. So it is listed as a bug.
+`LostHistoryTest.puttingEveryDiskBackCloaksNoEpochTwice` is expected to fail. Its disks go back to just after the first epoch, so the cluster is not a new one.

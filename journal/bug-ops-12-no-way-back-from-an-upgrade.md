@@ -28,4 +28,4 @@ A test that was expected to fail has gone. Its history was one zero byte, so it 
 
 ## Checked as a limit
 
-[The check](checking-the-limits.md) agrees that the data can't show a move. But a limit's answer must say what it does not know, and these closed answers move with no sign and no refusal. So it is listed as a bug. It has no marked test.
+[The check](checking-the-limits.md) agrees that the data can't show a move. But a limit's answer must say what it does not know, and these closed answers move with no sign and no refusal. So it is listed as a bug. `EditedBoundsTest.norIfTheAreaWasMovedAndKeptItsSize` is expected to fail. Only a fact from outside the data, such as the operator's word, could make it pass.

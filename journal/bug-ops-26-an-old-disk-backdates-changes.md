@@ -112,4 +112,5 @@ Without a digest, a server that returns before `reopen` now brings its places on
 ## Checked as a limit
 
 [The check](checking-the-limits.md) lists what is left as a bug. The ledger's two runs are sound, but it takes the settings with no sign and no refusal, and closed answers change.
-The gateway's case was not in the list of limits, and has a fix that was not tried: reading the blocks before it answers. Neither has a marked test.
+The gateway's case was not in the list of limits, and has a fix that was not tried: reading the blocks before it answers.
+`LostCatalogTest.withNoStampTheyAreNotTakenEither` and the gateway's `RestoreTest.norIfTheNewestManifestNamesNoCatalog` are expected to fail.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Place;
 import throng.model.VaguePhones;
@@ -195,6 +196,21 @@ class PlaceVisitorsTest {
       assertHolds(station.ask(0, 40).get(field), 3000);
       assertHolds(station.ask(0, 40).get(field), 5000);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "est-19: a blank count of refused phones adds nothing to the range or to max",
+      withExceptions = AssertionError.class)
+  void aFewPhonesWithNoVisitLeftAreWithinTheBounds() {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
+    station.refused = 60;
+    station.publish(0, 40);
+
+    JsonNode mean = station.ask(20, 30).get("mean");
+
+    assertHolds(mean, 360);
+    assertThat(mean.get("max").asInt()).isGreaterThanOrEqualTo(360);
   }
 
   /** None of the crowd has a visit left, so it is in no count. */

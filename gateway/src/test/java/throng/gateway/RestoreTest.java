@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
@@ -255,7 +256,7 @@ class RestoreTest {
   }
 
   @ParameterizedTest(name = "the old disk is server {0}, manifests name their catalog: {1}")
-  @CsvSource({"0,true", "3,true", "0,false", "1,false", "2,false", "3,false"})
+  @CsvSource({"0,true", "1,true", "2,true", "3,true", "0,false", "1,false", "2,false", "3,false"})
   void aStartingGatewayTakesNoChangeOfClosedEpochsFromOneOldDisk(int server, boolean stamps) {
     publisher.stamps = stamps;
     publisher.publish(FIRST, FORK);
@@ -298,13 +299,8 @@ class RestoreTest {
     publisher.publish(FIRST, FORK);
     cluster.world.runFor(10_000);
     String before = cluster.get("/v1/places").text();
-    for (SimMachine<StorageService> server : cluster.servers) {
-      Files.delete(server.context().data().resolve("catalog"));
-    }
-    cluster.servers.forEach(SimMachine::restart);
 
-    cluster.gateways.get(0).restart();
-    cluster.world.runFor(10_000);
+    restartWithNoCatalog();
 
     assertThat(cluster.get("/v1/places").status()).isEqualTo(503);
 
@@ -314,17 +310,31 @@ class RestoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "ops-26: with no catalog and epochs of 0.4.0, a gateway goes by its first one",
+      withExceptions = AssertionError.class)
+  void norIfTheNewestManifestNamesNoCatalog() throws IOException {
+    publisher.stamps = false;
+    publisher.change(backdated().places(), backdated().keys());
+    publisher.publish(FIRST, FORK);
+    cluster.world.runFor(10_000);
+    String before = cluster.get("/v1/places").text();
+
+    restartWithNoCatalog();
+
+    GatewayCluster.Reply reply = cluster.get("/v1/places");
+    if (reply.status() != 503) {
+      assertThat(reply.text()).isEqualTo(before);
+    }
+  }
+
+  @Test
   void norToAKeyThatTheLostCatalogHadRevoked() throws IOException {
     Catalog first = cluster.world.catalog();
     publisher.change(first.places(), List.of(first.keys().get(0).asRevoked()));
     publisher.publish(FIRST, FORK);
-    for (SimMachine<StorageService> server : cluster.servers) {
-      Files.delete(server.context().data().resolve("catalog"));
-    }
-    cluster.servers.forEach(SimMachine::restart);
 
-    cluster.gateways.get(0).restart();
-    cluster.world.runFor(10_000);
+    restartWithNoCatalog();
 
     assertThat(cluster.count(series(FORK)).status()).isEqualTo(503);
   }
@@ -344,6 +354,16 @@ class RestoreTest {
 
     assertThat(behind.service().status().catalog()).isEqualTo(first.version());
     assertThat(behind.service().status().newest()).isEqualTo(FORK - 1);
+  }
+
+  private void restartWithNoCatalog() throws IOException {
+    for (SimMachine<StorageService> server : cluster.servers) {
+      Files.delete(server.context().data().resolve("catalog"));
+    }
+    cluster.servers.forEach(SimMachine::restart);
+
+    cluster.gateways.get(0).restart();
+    cluster.world.runFor(10_000);
   }
 
   private Catalog backdated() {

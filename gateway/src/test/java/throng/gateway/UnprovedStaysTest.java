@@ -13,9 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Parameters;
+import throng.model.RuleChange;
 import throng.model.legacy.EpochCoverage;
 import throng.model.legacy.EpochCoverage.District;
 
@@ -53,7 +55,7 @@ class UnprovedStaysTest {
     station.publish(end, end + 60);
 
     for (int epoch = end; epoch < end + MIN_STAY; epoch++) {
-      assertHolds(mean(station, epoch), 3000);
+      assertReachesUpTo(mean(station, epoch), 3000);
     }
     assertNear(mean(station, end - 61), 500, 0.1);
     assertSure(mean(station, end + MIN_STAY + 7), 3000);
@@ -66,9 +68,35 @@ class UnprovedStaysTest {
     station.publish(110, 170);
 
     for (int epoch = 100 + MIN_STAY; epoch < 110 + MIN_STAY; epoch++) {
-      assertHolds(mean(station, epoch), 3000);
+      assertReachesUpTo(mean(station, epoch), 3000);
     }
     assertSure(mean(station, 110 + MIN_STAY + 7), 3000);
+  }
+
+  @Test
+  void thoseWhoCameInAShortGapAreNotInTheValueBeforeTheyAreDue() {
+    StationCrowds station = faultUntil(110);
+    station.publish(0, 100);
+    station.publish(110, 170);
+
+    for (int epoch = 110; epoch < 100 + MIN_STAY; epoch++) {
+      assertNear(mean(station, epoch), 500, 0.1);
+      assertThat(mean(station, epoch).at("/estimate/high").asInt()).isLessThan(3720);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "est-40: after a fault, the range holds those who can't be due yet",
+      withExceptions = AssertionError.class)
+  void norAreTheyInTheRange() {
+    StationCrowds station = faultUntil(110);
+    station.publish(0, 100);
+    station.publish(110, 170);
+
+    for (int epoch = 110; epoch < 100 + MIN_STAY; epoch++) {
+      assertSure(mean(station, epoch), 500);
+    }
   }
 
   @Test
@@ -148,7 +176,7 @@ class UnprovedStaysTest {
   }
 
   /** The proxies lose their memory in epoch 100, and a crowd is gone before it is proved again. */
-  private static StationCrowds restartedAround(int comes) {
+  private static StationCrowds restartedAround(int comes, int leaves) {
     StationCrowds station =
         new StationCrowds(1, MIN_STAY * 10_000L)
             .stay("staff", 500, 0, 100)
@@ -156,7 +184,7 @@ class UnprovedStaysTest {
     if (comes + MIN_STAY < 100) {
       station.stay("crowd", 2500, comes + MIN_STAY, 100);
     }
-    station.waits(2500, 100, 108).publish(0, 100);
+    station.waits(2500, 100, leaves).publish(0, 100);
     station.since = 100;
     station.publish(100, 200);
     return station;
@@ -164,16 +192,52 @@ class UnprovedStaysTest {
 
   @Test
   void aWindowThatStartsAfterARestartCannotRuleOutACrowdThatLeft() {
-    StationCrowds station = restartedAround(0);
+    StationCrowds station = restartedAround(0, 108);
 
-    assertHolds(station.ask(106, 200).get("peak"), 3000);
-    assertHolds(station.ask(106, 200).get("people"), 3000);
+    assertReachesUpTo(station.ask(106, 200).get("peak"), 3000);
+    assertReachesUpTo(station.ask(106, 200).get("people"), 3000);
+    assertReachesUpTo(station.ask(106, 200).get("mean"), 500 + 2500 * 2 / 94);
     assertNear(station.ask(0, 200).get("peak"), 3000, 0.03);
   }
 
   @Test
+  void aCrowdThatLeavesAsTheProxiesRestartIsOnlyInWindowsThatStartBefore() {
+    StationCrowds station = restartedAround(0, 100);
+
+    JsonNode after = station.ask(106, 200);
+
+    assertReachesUpTo(after.get("mean"), 500);
+    assertHolds(after.get("peak"), 500);
+    assertThat(after.at("/peak/estimate/high").asInt()).isLessThan(700);
+    // The 500 who have yet to prove their stay may be others than the 500 who prove it later.
+    assertHolds(after.get("people"), 500);
+    assertSure(after.get("people"), 500 + 500);
+    assertNear(station.ask(0, 200).get("peak"), 3000, 0.03);
+    assertHolds(station.ask(0, 200).get("people"), 3000);
+  }
+
+  /** The crowd comes in epoch 80, is due in 110, and leaves in 120. */
+  @Test
+  void aCrowdThatIsDueAndLeavesWhileTheProxiesAreDownIsInAGap() {
+    StationCrowds station =
+        new StationCrowds(1, MIN_STAY * 10_000L)
+            .stay("staff", 500, 0, 100)
+            .stay("staff", 500, 130 + MIN_STAY, ALWAYS);
+    station.waits(2500, 80, 100).publish(0, 100);
+    station.since = 130;
+    station.publish(130, 200);
+
+    JsonNode answer = station.ask(60, 200);
+
+    assertThat(answer.get("gaps")).hasSize(1);
+    assertThat(answer.at("/gaps/0/from").asText()).isEqualTo(time(START + 100));
+    assertThat(answer.at("/gaps/0/to").asText()).isEqualTo(time(START + 130));
+    assertHolds(answer.get("peak"), 500);
+  }
+
+  @Test
   void aCrowdMayComeBeforeARestartAndLeaveSoonAfter() {
-    JsonNode answer = restartedAround(80).ask(60, 200);
+    JsonNode answer = restartedAround(80, 108).ask(60, 200);
 
     assertHolds(answer.get("peak"), 3000);
     assertHolds(answer.get("people"), 3000);
@@ -208,10 +272,11 @@ class UnprovedStaysTest {
     StationCrowds outage = outage(170, 200, faultUntil(200));
 
     for (String field : List.of("people", "peak")) {
-      assertHolds(gap.ask(120, 220).get(field), 3000);
+      assertReachesUpTo(gap.ask(120, 220).get(field), 3000);
       assertNear(gap.ask(120, 260).get(field), 3000, 0.05);
       assertHolds(outage.ask(150, 220).get(field), 3000);
     }
+    assertReachesUpTo(gap.ask(120, 220).get("mean"), (500 + 3000) / 2);
   }
 
   @Test
@@ -227,10 +292,33 @@ class UnprovedStaysTest {
     assertHolds(early, 3000);
   }
 
+  /** The retention is ten minutes, and so is the window. */
+  @Test
+  void allThatIsKeptCanBeAskedAbout() {
+    Parameters usual = Parameters.defaults(GatewayCluster.BOUNDS, ClockSource.FEED);
+    Parameters brief =
+        usual.after(new RuleChange(0, usual.bounds(), usual.k(), usual.carryMillis(), 600_000));
+    StationCrowds station = outage(330, HOUR, faultUntil(HOUR, new GatewayCluster(1, brief)));
+    JsonNode before = reply(station, HOUR, HOUR + 60, ",'step':'1m'").json();
+
+    expire(station, HOUR, HOUR + 60);
+
+    assertThat(reply(station, HOUR, HOUR + 60, ",'step':'60s'").json()).isEqualTo(before);
+    assertReachesUpTo(before.at("/series/0"), 3000);
+    assertSure(before.at("/series/9"), 3000);
+  }
+
   private static void expire(StationCrowds station, int before, int next) {
     station.cluster.publisher.expiredBefore = START + before;
     station.publish(next, next + 1);
     station.cluster.world.runFor(60_000);
+  }
+
+  /** That a range holds the truth, ends little above it, and starts with most of the staff. */
+  private static void assertReachesUpTo(JsonNode numbers, int truth) {
+    assertHolds(numbers, truth);
+    assertSure(numbers, truth);
+    assertThat(numbers.at("/estimate/low").asInt()).isGreaterThan(300);
   }
 
   private static void assertSure(JsonNode numbers, int truth) {

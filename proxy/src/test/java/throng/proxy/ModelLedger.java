@@ -102,7 +102,11 @@ public final class ModelLedger {
 
   /** Loses what the members that are cut off lack, as when the others come back with old disks. */
   public void forgetAllThatTheCutOffLack() {
-    int kept = cutOff.stream().mapToInt(name -> members.get(name).applied).max().orElseThrow();
+    keepFirst(cutOff.stream().mapToInt(name -> members.get(name).applied).max().orElseThrow());
+  }
+
+  /** Goes back to when it had so many entries. */
+  public void keepFirst(int kept) {
     log.subList(kept, log.size()).clear();
     snapshots.values().removeIf(snapshot -> snapshot.applied > kept);
   }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Grid;
 import throng.model.Rules;
@@ -15,6 +16,9 @@ import throng.testkit.SimMachine;
 /** A server starts on the epochs of release 0.3.0, which recorded no parameters. */
 class EditedBoundsTest {
   private static final Rules UNEDITED = StorageCluster.PARAMETERS.versionOneRules();
+  private static final Bounds WAS = UNEDITED.bounds();
+  private static final Bounds MOVED =
+      new Bounds(WAS.west() - 0.125, WAS.south(), WAS.east() - 0.125, WAS.north());
 
   private final StorageCluster cluster = new StorageCluster(1, 4);
   private final SimMachine<StorageService> server = cluster.server(0);
@@ -38,13 +42,21 @@ class EditedBoundsTest {
     assertThatThrownBy(server::restart).hasMessageContaining("other bounds");
   }
 
-  /** Nothing that the release stored can show a move, so that is a limit. */
+  @Test
+  @ExpectedToFail(
+      value = "ops-12: 0.3.0 recorded no bounds, so a server starts on moved ones with no sign",
+      withExceptions = AssertionError.class)
+  void norIfTheAreaWasMovedAndKeptItsSize() {
+    publishIn(MOVED);
+
+    assertThatThrownBy(server::restart).hasMessageContaining("bounds");
+  }
+
+  /** Nothing that the release stored can show a move. */
   @Test
   void anAreaThatWasMovedAndKeptItsSizeHasTheSameTiles() {
-    Bounds was = UNEDITED.bounds();
-    Bounds moved = new Bounds(was.west() - 0.125, was.south(), was.east() - 0.125, was.north());
     Grid here = StorageCluster.PARAMETERS.grid(UNEDITED);
-    Grid there = StorageCluster.PARAMETERS.grid(in(moved));
+    Grid there = StorageCluster.PARAMETERS.grid(in(MOVED));
 
     assertThat(IntStream.range(0, there.tiles()).mapToObj(there::tileBox))
         .containsExactlyElementsOf(

@@ -1,6 +1,7 @@
 package throng.proxy.decisions;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static throng.proxy.ProxyCluster.SQUARE;
 import static throng.proxy.decisions.ReconcilingTest.EPOCH;
 import static throng.proxy.decisions.ReconcilingTest.assertCounts;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -137,6 +139,21 @@ class LostCatalogTest {
     startProxiesWith(redrawn);
 
     assertEverywhere(stamps ? catalog(3, SQUARE) : redrawn);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ops-26: with no stamp and no blocks, old settings on every node are believed",
+      withExceptions = AssertionError.class)
+  void withNoStampTheyAreNotTakenEither() {
+    assumeFalse(stamps);
+    count(List.of());
+    showNoCatalog(ProxyCluster.STORAGE);
+    cluster.archive.losePlaceBlocks();
+
+    startProxiesWith(redrawn);
+
+    assertAllWait();
   }
 
   private void count(List<Catalog> changes) {

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
+import throng.client.Verdict;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -22,7 +23,9 @@ import throng.protocol.Notice;
 import throng.protocol.PublishProtocol;
 import throng.protocol.PublishProtocol.Tip;
 import throng.proxy.ProxyCluster;
+import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.ProxyService;
+import throng.testkit.SimDisk;
 import throng.testkit.SimMachine;
 
 /** What leaves for storage, and what is counted, once the ledger or storage has lost its tail. */
@@ -144,6 +147,35 @@ class LostHistoryTest {
     cluster.world.runFor(15_000);
 
     assertThat(cluster.storage).allMatch(server -> told.contains(server.name()));
+  }
+
+  /** Storage's stand-in keeps all that it has received, and fails at an epoch's second cloak. */
+  @Test
+  @ExpectedToFail(
+      value = "leak-8: under the feed clock, an epoch is cloaked again once every disk is put back",
+      withExceptions = AssertionError.class)
+  void puttingEveryDiskBackCloaksNoEpochTwice() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(cluster, EPOCH * 10_000);
+    cluster.world.runFor(5000);
+    int entries = cluster.ledger.size();
+    List<SimDisk> disks = cluster.proxies.stream().map(at -> at.disk().snapshot()).toList();
+    cluster.storage.forEach(at -> cluster.archive.claim(at.name(), cluster.archive.tip(at.name())));
+    assertCounts(cluster, (EPOCH + 10) * 10_000);
+
+    cluster.proxies.forEach(SimMachine::crash);
+    cluster.world.runFor(5000);
+    cluster.ledger.keepFirst(entries);
+    for (int i = 0; i < disks.size(); i++) {
+      cluster.proxies.get(i).disk().restore(disks.get(i));
+      cluster.proxies.get(i).start();
+    }
+    cluster.awaitReady();
+    Feed again = cluster.feed("again");
+    List<Sent> sent = cluster.sendCrowd(again, 12, (EPOCH + 10) * 10_000);
+    cluster.finish(again);
+
+    assertThat(sent).noneMatch(each -> each.verdict == Verdict.COUNTED);
   }
 
   @Test
