@@ -63,7 +63,7 @@ small ones side by side, in a race with the copy. Its inventory says so, and the
 
 **Test.** `ColdStartTest` starves one proxy after another for up to 2 s, and kills, restarts or pauses one at a random moment. 0.4.0 lost phones in 17 of 300 runs, up to 16% of an epoch. Now none of them does.
 
-On real processes the loss needed saturated cores: 0.4.0 passed 13 short runs of seeds 7101 and 7106 on two or three cores of their own. With two clusters on three cores, its ledgers show 4 and 21 tables lost, one run for each seed, in the seventh epoch after the first with reports.
+On real processes the loss needed saturated cores: 0.4.0 passed 13 short runs of seeds 7101 and 7106 on two or three cores of their own. With two clusters on three cores, its ledgers show 4 and 21 tables lost, one run for each seed, before the first round, at about the time that a run pauses each node in turn to copy its disk.
 The new code lost none there, though seed 7101 broke the promises of time and service on both. Alone on three cores, both seeds pass `chaos --cold-start --duration 70s`.
 
 **Cost.** A decision waits for the standby's parcels, while the epoch is being cloaked. If a holder is dead, its shards still have one holder until their tables are copied, and `status --check` fails until then.

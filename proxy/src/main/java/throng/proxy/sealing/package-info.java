@@ -1,8 +1,8 @@
 /**
- * Turns a closed epoch into a <em>release</em>: its cloaked blocks and their manifest. On the
- * ledger's leader, {@link Sealer} has each shard tallied in {@code holding}, and {@link
- * ReleaseBuilder} deals the partitions out. On any proxy, {@link Cloaker} fetches their tallies and
- * cloaks them. The leader proposes the release to {@code decisions}. Start at {@link Sealer}.
+ * Turns closed epochs into releases. {@link Sealer} says when, on the ledger's leader or a
+ * stand-in. {@code Sealing} freezes the holders and chooses the epoch, and {@code TallyRace} has it
+ * tallied, and cloaked by each {@link Cloaker}, while {@code Standbys} gives each table its second
+ * holder. {@code Proposer} takes the release to the ledger. See {@code journal/racing.md}.
  */
 @NullMarked
 package throng.proxy.sealing;
