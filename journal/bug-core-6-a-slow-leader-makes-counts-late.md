@@ -58,7 +58,7 @@ All of the above is 0.4.0, whose detectors [have since been replaced](racing.md)
 3. Its parcels were waited for 700 ms, and then the epoch was decided without a look at whether they were the tallier's.
 4. If the tallier then restarted, the next sealer found no table in any inventory, and scanned from nothing, even while a standby was making it.
 
-**Fix.** Nobody is left out for its pings. No epoch is decided before a second proxy has the tallied parcels, unless every one that could has failed. A standby that lacks the old tables fetches them for as long as their holder lives,
+**Fix.** Nobody is left out for its pings. No epoch is decided before a second proxy has the tallied parcels, unless two attempts have failed. A standby that lacks the old tables fetches them for as long as their holder lives,
 small ones side by side, in a race with the copy. Its inventory says so, and the sealer waits for it.
 
 **Test.** `ColdStartTest` starves one proxy after another for up to 2 s, and kills, restarts or pauses one at a random moment. 0.4.0 lost phones in 17 of 300 runs, up to 16% of an epoch. Now none of them does.
@@ -70,8 +70,8 @@ The new code lost none there, though seed 7101 broke the promises of time and se
 
 ## What is left
 
-On five cores with seven busy loops and 4 million phones, each proxy gets about a quarter of a core, and a count takes 12.8 to 13.8 s with no fault. The leader's death at the freeze made that 16.1 to 16.7 s in four of four kills, from 20 to 28 s. Nothing is lost.
-No work is thrown away any more. One kill, in seconds after the close:
+On five cores with seven busy loops and 4 million phones, each proxy gets about a quarter of a core, and a count takes 12.8 to 14.3 s with no fault. The leader's death at the freeze made that 15.2, 14.4 and 14.5 s in the last run, from 20 to 28 s. Nothing is lost.
+No work is thrown away any more. This is one kill of an earlier run, which gave 16.1 to 16.7 s in four, in seconds after the close:
 
 | Step | Ends at | It takes, with no fault |
 |---|---|---|
@@ -83,4 +83,4 @@ No work is thrown away any more. One kill, in seconds after the close:
 | Storage has it | 6.0 | 0.5 |
 
 The election, the new leader's first commit and its first publishing all run on cold code, and the compilers take a third of each process's share meanwhile. The next things to try are to have followers rehearse signing and publishing,
-and to give the compilers a lower priority. Since those runs, a new leader keeps a stand-in's offer until it may decide, and starts no attempt of its own beside it.
+and to give the compilers a lower priority. Since that run, a new leader keeps a stand-in's offer until it may decide, and starts no attempt of its own beside it.

@@ -56,6 +56,7 @@ Each of these rules has a test in `StandInTest`, which failed when the rule was 
 | Hedges and stand-ins, with the old hand-over rule | 22.4, 15.3, 13.3 | 12 |
 | The lag as a mean of 3 s | 20.5, 16.5, 13.6 | 2 or more |
 | A shared cloak, and a leader that is only busy stays | 16.6, 16.7, 16.1 | none |
+| A new leader keeps a stand-in's offer; also the new rules for sources and overload | 15.2, 14.4, 14.5 | none |
 
 We expected the stand-ins to be most of it. They were not, since the time went elsewhere. A stand-in's cloak took 2 to 4.3 s where the old leader's had taken a fraction of that, as it had never run there, and up to six attempts cloaked at once.
 Shared out, a cloak is 15 ms of CPU on each proxy. And one hand-over under such load left the ledger without a leader for 2.5 s. What is left is in [core-6](bug-core-6-a-slow-leader-makes-counts-late.md#what-is-left).
@@ -96,7 +97,10 @@ That is far less than we had hoped. What changed is what they decide: the choice
 ## What did not work
 
 - **Counting a timeout as lateness.** In a tenfold overload one tally passed the call's 20 s, so the next attempt hedged at once, and the extra scans cut the share to a third. Only a refusal counts now.
-- **A bound on all scans of a proxy that is behind.** It would have refused tallies whose tables were ready. It holds only for a scan that would wait for its table.
+- **Deciding when no standby could fetch the parcels.** That was meant for standbys that are down. The `record` tester, a model, killed the tallier just after it had handed out its tallies, and in 4 of 600 seeded faults that alone lost tables.
+  Now the attempt fails. Only the third may leave a tallier as the one holder, and only if it answers that it still has the parcels (`TwoHoldersTest`).
+- **Bounding only the scans that wait for their tables.** The same tester showed that a slow proxy copies its tables, and so took on ever more: 2,825 s of scans after 20 minutes, each with its rows. Now it owes under a minute.
+  One bound on all scans would refuse tallies in any overload, so only an overdue tally holds a tally back.
 - **Rebuilding tables one at a time.** 2 of 300 cold starts still lost some. Small tables are now fetched side by side.
 - **Sharing the cloak out** made a thin link between two followers hold the epoch up, where only the leader's links had mattered. A late fetch now also goes through a third proxy (`SharedCloakTest`).
 - Without `Slowness`, a thin proxy was less congested, and a feed went on sending through it. The feed had noticed a late batch only if its own answer ended the silence. Any answer does now.

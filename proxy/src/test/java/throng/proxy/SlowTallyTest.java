@@ -46,6 +46,24 @@ class SlowTallyTest {
     assertAllCountedInTime();
   }
 
+  /** Each scan that waits keeps its epoch's rows and tables. */
+  @Test
+  void itTakesOnNoMoreScansThanItCanEnd() {
+    start("abc", false);
+    long[] busyUntil = {0};
+    slow.workOn(
+        new SimCore(
+            world,
+            result -> {
+              busyUntil[0] = Math.max(busyUntil[0], world.nowMillis()) + 100 * phones(result);
+              return 100 * phones(result);
+            }));
+    run(40);
+
+    assertThat(busyUntil[0] - world.nowMillis()).as("five epochs' scans").isLessThan(340_000);
+    assertAllCountedInTime();
+  }
+
   @Test
   void itIsNamedUntilItIsInTimeAgain() {
     startOnCores("abc", false);

@@ -2,6 +2,7 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -76,6 +77,32 @@ class TwoHoldersTest {
     world.machine(leader).crash();
 
     assertThat(losses(1, cluster, feed)).isEmpty();
+  }
+
+  /** Its tallies have reached the cloaker, so nothing else shows that it is gone. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void norWhenATallierDiesAsItsStandbyFetchesItsParcels(int seed) {
+    ProxyCluster cluster = ProxyCluster.inRacks(seed, "abc", Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = load(cluster);
+    world.delay("feed", 150);
+    world.runFor(START + STRUCK * 10_000L + 9000 - world.nowMillis());
+    List<SimMachine<?>> struck = new ArrayList<>();
+    world.tap(
+        call ->
+            call.request(ProxyProtocol.MIRROR)
+                .filter(mirror -> !List.of(call.to(), mirror.tallier()).contains(call.from()))
+                .filter(mirror -> struck.isEmpty())
+                .map(mirror -> world.machine(mirror.tallier()))
+                .ifPresent(
+                    tallier -> {
+                      struck.add(tallier);
+                      world.schedule(15, seed % 2 == 0 ? tallier::crash : tallier::restart);
+                    }));
+
+    assertThat(losses(seed, cluster, feed)).isEmpty();
+    assertThat(struck).hasSize(1);
   }
 
   private static Optional<String> runWithLeader(int seed, String racks, boolean cut) {

@@ -1,8 +1,7 @@
 package throng.proxy.holding;
 
-import com.google.common.collect.BoundType;
-import com.google.common.collect.SortedMultiset;
-import com.google.common.collect.TreeMultiset;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,21 +25,23 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 /** Runs scans off the loop, each once the tables that it starts from are there. */
 final class ScanRunner {
   /**
-   * Nobody waits for a standby's scans, and each keeps its epoch's rows. So a proxy that is this
-   * far behind with them starts no more, and copies its tables instead.
+   * Nobody waits for a standby's scans or a tally that has lost, and each keeps its epoch's rows.
+   * So a proxy that is this far behind with them starts no more, and copies its tables instead.
    */
   private static final long FAR_BEHIND_MILLIS = 30_000;
 
   private final Loop loop;
 
-  /** When each scan that has yet to end was asked for. */
-  private final SortedMultiset<Long> underWay = TreeMultiset.create();
+  /** The scans that have yet to end. */
+  private final Multiset<Asked> underWay = HashMultiset.create();
 
   private final ScanQueue queue;
   private final Epochs epochs;
   private final GeographyCache geography;
   private final EpochScanner scanner;
   private PastShares past = PastShares.NONE;
+
+  private record Asked(long at, boolean tally) {}
 
   /** One shard's scan. */
   record Job(int shard, @Nullable TableRef base, long digest, List<HeldParcel> parcels) {
@@ -76,21 +77,21 @@ final class ScanRunner {
     past = past.with(decision.epoch(), decision.admitted(), epochs);
   }
 
-  /** Whether a scan would have to wait for its table behind others that are long overdue. */
-  boolean isFarBehind(Job job) {
-    return job.base != null
-        && !job.base.table.isDone()
-        && !underWay
-            .headMultiset(loop.runningMillis() - FAR_BEHIND_MILLIS, BoundType.OPEN)
-            .isEmpty();
+  /**
+   * Whether to start no tally, or no standby's scan. An epoch waits for its tallies, so only other
+   * tallies hold one back: a standby's scans are behind in any overload.
+   */
+  boolean isFarBehind(boolean tally) {
+    long overdue = loop.runningMillis() - FAR_BEHIND_MILLIS;
+    return underWay.stream().anyMatch(scan -> scan.at < overdue && (scan.tally || !tally));
   }
 
   /** The caller keeps the jobs' parcels until this completes; their tables are retained here. */
   CompletableFuture<EpochScanner.Output> run(Terms terms, List<Job> jobs, boolean tally) {
     List<TableRef> bases = jobs.stream().flatMap(job -> Stream.ofNullable(job.base)).toList();
     bases.forEach(TableRef::retain);
-    long askedAt = loop.runningMillis();
-    underWay.add(askedAt);
+    Asked asked = new Asked(loop.runningMillis(), tally);
+    underWay.add(asked);
     return CompletableFuture.allOf(
             bases.stream().map(ref -> ref.table).toArray(CompletableFuture[]::new))
         .thenCompose(made -> geography.get(terms.rules(), terms.catalog()))
@@ -111,7 +112,7 @@ final class ScanRunner {
             })
         .whenComplete(
             (output, failure) -> {
-              underWay.remove(askedAt);
+              underWay.remove(asked);
               bases.forEach(TableRef::release);
             });
   }

@@ -124,7 +124,7 @@ final class Tallier {
     for (int shard : shards) {
       if (!scans.containsKey(decision.shards().get(shard).table())) {
         reproduce(shard, decision.shards().get(shard))
-            .filter(job -> !runner.isFarBehind(job))
+            .filter(job -> !runner.isFarBehind(false))
             .ifPresent(jobs::add);
       }
     }
@@ -180,7 +180,7 @@ final class Tallier {
     long name = jobs.stream().mapToLong(job -> job.tableName(terms)).sum();
     CompletableFuture<EpochScanner.Output> done = tasks.get(name);
     if (done == null || done.isCompletedExceptionally()) {
-      if (jobs.stream().anyMatch(runner::isFarBehind)) {
+      if (runner.isFarBehind(true)) {
         throw unavailable("this proxy's scans are far behind");
       }
       done = start(terms, jobs, true);

@@ -34,6 +34,7 @@ final class Standbys {
   private final RollCall roll;
   private final TallyPlan plan;
   private final long epoch;
+  private final boolean lastResort;
 
   /** The shards' holders are named here as they become known. */
   private final List<Decision.Shard> shards;
@@ -51,13 +52,15 @@ final class Standbys {
       RollCall roll,
       TallyPlan plan,
       long epoch,
-      List<Decision.Shard> tallied) {
+      List<Decision.Shard> tallied,
+      boolean lastResort) {
     this.self = self;
     this.peers = peers;
     this.stragglers = stragglers;
     this.roll = roll;
     this.plan = plan;
     this.epoch = epoch;
+    this.lastResort = lastResort;
     shards = new ArrayList<>(tallied);
     Map<Route, SortedMap<Integer, Long>> wanted = new LinkedHashMap<>();
     for (int shard = 0; shard < shards.size(); shard++) {
@@ -107,7 +110,7 @@ final class Standbys {
         .orElseGet(() -> new Route(tallier, List.of()));
   }
 
-  /** Ends when one has the parcels, or all have failed. */
+  /** Ends when one has the parcels. */
   private CompletableFuture<?> race(Route route, SortedMap<Integer, Long> digests) {
     Mirror mirror = new Mirror(epoch, self, route.tallier, digests);
     String first = route.standbys.get(0);
@@ -128,11 +131,22 @@ final class Standbys {
         firstHasThem.exceptionallyCompose(
             failure -> {
               hedge.complete(null);
-              return lastHasThem.exceptionally(again -> last);
+              return lastHasThem.exceptionallyCompose(
+                  again -> doWithout(mirror, again).thenApply(sound -> last));
             });
     return preferred
         .applyToEither(lastHasThem.exceptionallyCompose(failure -> preferred), winner -> winner)
         .thenAccept(winner -> digests.keySet().forEach(shard -> name(shard, winner)));
+  }
+
+  /**
+   * If none could fetch the parcels, the tallier may have died with them, and the next attempt does
+   * without it. Only as a last resort is it left as the one holder, and only if it still has them.
+   */
+  private CompletableFuture<?> doWithout(Mirror mirror, Throwable failure) {
+    return lastResort
+        ? peers.work(mirror.tallier(), ProxyProtocol.MIRROR, mirror)
+        : failedFuture(failure);
   }
 
   /** One that is late with its inventory has yet to freeze the epoch, and to show its tables. */

@@ -53,7 +53,7 @@ final class TallyRace {
   private final PeerClient peers;
   private final RollCall roll;
   private final EpochChoice choice;
-  private final boolean cloaksAlone;
+  private final boolean lastResort;
   private final Predicate<Set<String>> mayDoWithout;
   private final Map<Task, CompletableFuture<Tallied>> calls = new HashMap<>();
   private final Set<String> hedged = new HashSet<>();
@@ -63,19 +63,20 @@ final class TallyRace {
   /**
    * Prepares a race.
    *
-   * @param cloaksAlone whether to use no other cloakers, which may not reach every tallier
+   * @param lastResort whether attempts keep failing, so that it must do without other cloakers, and
+   *     without standbys that fail
    * @param mayDoWithout whether a tally is good enough that lacks some proxies' parcels
    */
   TallyRace(
       Means means,
       RollCall roll,
       EpochChoice choice,
-      boolean cloaksAlone,
+      boolean lastResort,
       Predicate<Set<String>> mayDoWithout) {
     this.means = means;
     this.roll = roll;
     this.choice = choice;
-    this.cloaksAlone = cloaksAlone;
+    this.lastResort = lastResort;
     this.mayDoWithout = mayDoWithout;
     loop = means.loop;
     peers = means.peers;
@@ -174,7 +175,14 @@ final class TallyRace {
     double reach = unreached.stream().mapToDouble(choice.survey::reach).min().orElseThrow();
     Standbys standbys =
         new Standbys(
-            means.self, peers, means.stragglers, roll, plan, draft.epoch(), tallied.shards());
+            means.self,
+            peers,
+            means.stragglers,
+            roll,
+            plan,
+            draft.epoch(),
+            tallied.shards(),
+            lastResort);
     CompletableFuture<Optional<Release>> release =
         means
             .releases
@@ -216,7 +224,7 @@ final class TallyRace {
    */
   private List<String> cloakers(TalliedEpoch tallied, Set<String> late) {
     List<String> talliers = List.copyOf(tallied.tallies().keySet());
-    if (cloaksAlone || tallied.phones() < SHARED_CLOAK_PHONES) {
+    if (lastResort || tallied.phones() < SHARED_CLOAK_PHONES) {
       return List.of(late.contains(means.self) ? talliers.get(0) : means.self);
     }
     Iterator<String> spare = Iterators.cycle(talliers);
