@@ -27,6 +27,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Named sources, and when one is complete](named-sources.md)
 - [What a feed declares, and how](declarations.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
+- [An independent test of named sources](checking-sources.md)
 - [What a proxy spends its time on](proxy-cost.md)
 - [Why 100 million phones lost half an epoch](large-epochs.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)
