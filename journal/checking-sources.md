@@ -47,7 +47,7 @@ Three [listed exceptions](../docs/promises.md#losses-that-nobody-can-see) were e
 
 | Case | What it read | Why |
 |---|---|---|
-| 2% of 20,000 phones switch off for 20 minutes, and come back | `false` and `null` for 16 epochs, and on and off for seven more minutes. With 4%, for 56 epochs. | One long absence counts as `carry-too-short`. No carry is long enough to cure it. |
+| 2% of 20,000 phones switch off for 20 minutes, and come back | `false` and `null` for 16 epochs, and on and off for seven more minutes. With 4%, for 55 epochs. | One long absence counts as `carry-too-short`. No carry is long enough to cure it. |
 | 1.5% of the rows, at random, have no fix | Never complete, with 8,000 of 8,000 counted | `refused` goes by rows, not phones. |
 | A JSON source posts five phones once a minute, 30 km from a healthy town | The town is `false` in 9 of 17 epochs, and CAMARA has no data. Between posts, `source list` shows no cause. | It is a new source each time, and serves everywhere. |
 | One of two unnamed runs closes, and the other takes its phones | `false` at 0.9999 to the end, over two minutes | Runs that began together are neighbours. |
