@@ -2,7 +2,16 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import throng.proxy.decisions.Decision;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.Shards;
+import throng.proxy.wire.ProxyProtocol;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +42,7 @@ class ScarceCoresTest {
 
   private ProxyCluster cluster;
   private int slowdown = 1;
+  private final Set<Long> begunWithoutATable = new TreeSet<>();
 
   @ParameterizedTest
   @CsvSource({"abc, 700, 2", "abcab, 700, 4", "abcab, 300, 2", "abc, 300, 4"})
@@ -104,6 +114,29 @@ class ScarceCoresTest {
     assertInTime(0, END);
   }
 
+  /** Copies between two of the proxies take longer than is waited for when there is no overload. */
+  @Test
+  void whileAllAreSlowNoParcelGetsAThirdHolder() {
+    start("abc");
+    SetMultimap<Long, String> holders = HashMultimap.create();
+    cluster.world.tap(
+        call ->
+            call.request(FeedProtocol.SUBMIT)
+                .or(() -> call.request(ProxyProtocol.HOLD))
+                .filter(batch -> within(batch.epoch(), RISE + 2, FALL - 1))
+                .ifPresent(
+                    batch ->
+                        batch.parcels().forEach(
+                            parcel ->
+                                holders.put(
+                                    (batch.epoch() * Shards.COUNT + parcel.shard()) * 1000 + parcel.sequence(),
+                                    call.to()))));
+    at(RISE + 1, () -> cluster.world.delay("proxy-0", "proxy-1", 105));
+    run(epoch -> epoch >= RISE && epoch < FALL ? 2 * BEST : USUAL);
+
+    assertThat(holders.asMap().values()).isNotEmpty().extracting(Collection::size).containsOnly(2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void nothingIsShedForAnEpochOrTwoOfColdCode(int epochs) {
@@ -119,6 +152,11 @@ class ScarceCoresTest {
     cluster = ProxyCluster.limitedByCores(1, racks);
     SimCore core = new SimCore(cluster.world, result -> slowdown * cost(result));
     cluster.proxies.forEach(proxy -> proxy.workOn(core));
+    cluster.world.tap(
+        call ->
+            call.request(ProxyProtocol.TALLY)
+                .filter(task -> task.duties().stream().anyMatch(duty -> duty.base() == Decision.NONE))
+                .ifPresent(task -> begunWithoutATable.add(task.terms().epoch())));
   }
 
   private static long cost(Object result) {
@@ -147,6 +185,7 @@ class ScarceCoresTest {
 
   private void assertEveryEpochIsSealedFromItsTables() {
     StorageAudit.check(cluster);
+    assertThat(begunWithoutATable).containsExactly(START / 10_000);
     assertThat(cluster.totals().keySet()).isSubsetOf(Verdict.COUNTED, Verdict.OVERLOADED);
     assertThat(manifests(0, END)).hasSize(END).noneMatch(Manifest::gap);
   }
