@@ -18,9 +18,7 @@ final class EpochLoad {
   /** What it was expected to be offered, shortly before it began. */
   double forecast;
 
-  /** When its first tally began, in elapsed time. */
-  long begunAt = Long.MAX_VALUE / 2;
-
+  private long begunAt = Long.MAX_VALUE / 2;
   private int tallies;
   private long busySince;
   private long busyMillis;
@@ -42,7 +40,7 @@ final class EpochLoad {
    * Its tallies so far. The waits between them, as for a new leader, are left out. After the load
    * has fallen they still carry the phones of the epochs {@code before}, given newest first.
    */
-  Pace.Tally tally(long nowMillis, Iterable<EpochLoad> before) {
+  Pace.Tally tally(long nowMillis, long lastDecidedAt, Iterable<EpochLoad> before) {
     double reports = offered * share;
     double most = offered;
     int kept = share;
@@ -54,6 +52,7 @@ final class EpochLoad {
     return new Pace.Tally(
         (long) (reports / Shedding.ALL),
         busyMillis + (tallies > 0 ? nowMillis - busySince : 0),
-        share < Shedding.ALL);
+        share < Shedding.ALL,
+ begunAt - lastDecidedAt);
   }
 }

@@ -123,7 +123,7 @@ public final class LoadShedder {
     return pace.reports(
         loads.isEmpty()
             ? Pace.Tally.NONE
-            : loads.firstEntry().getValue().tally(elapsedMillis.getAsLong(), recent));
+            : loads.firstEntry().getValue().tally(elapsedMillis.getAsLong(), decidedAt, recent));
   }
 
   /** How many reports of an epoch this proxy takes before it sheds. */
@@ -206,7 +206,7 @@ public final class LoadShedder {
     while (!loads.isEmpty() && loads.firstKey() <= decided) {
       EpochLoad load = loads.pollFirstEntry().getValue();
       long now = elapsedMillis.getAsLong();
-      pace.add(load.tally(now, recent), load.begunAt - decidedAt);
+      pace.add(load.tally(now, decidedAt, recent));
       decidedAt = now;
       recent.addFirst(load);
       if (recent.size() > RECENT_EPOCHS) {

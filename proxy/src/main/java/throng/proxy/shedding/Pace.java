@@ -33,9 +33,13 @@ final class Pace {
   /** The most that has been tallied in time since the last overrun. */
   private long proved;
 
-  /** An epoch's reports on this proxy, and for how long it was busy tallying them. */
-  record Tally(long reports, long millis, boolean shed) {
-    static final Tally NONE = new Tally(0, 0, false);
+  /**
+   * An epoch's reports on this proxy, and for how long it was busy tallying them.
+   *
+   * @param restMillis how long after the decision before it began
+   */
+  record Tally(long reports, long millis, boolean shed, long restMillis) {
+    static final Tally NONE = new Tally(0, 0, false, 0);
   }
 
   /** A tally of {@code fewReports} is not slow because of its size, so the pace is never less. */
@@ -46,22 +50,19 @@ final class Pace {
     last.add(Tally.NONE);
   }
 
-  /**
-   * Takes a decided epoch's tally, and how long after the decision before it began. In a backlog it
-   * shares the cores with that epoch's second scans, so unless it overran it can only be good news.
-   */
-  void add(Tally tally, long restMillis) {
+  /** Takes a decided epoch's tally. In a backlog, only good news and an overrun are believed. */
+  void add(Tally tally) {
     if (tally.millis == 0) {
       return;
     }
-    if (restMillis >= overrunMillis
-        || overran(tally)
-        || reportsInTime(tally) > reports(Tally.NONE)) {
+    if (overran(alone(tally))) {
+      last.add(alone(tally));
+      proved = 0;
+    } else if (!inBacklog(tally)
+        || (!overran(tally) && reportsInTime(tally) > reports(Tally.NONE))) {
       last.add(tally);
     }
-    if (overran(tally)) {
-      proved = 0;
-    } else if (tally.millis <= inTimeMillis) {
+    if (tally.millis <= inTimeMillis) {
       proved = Math.max(proved, tally.reports);
     }
   }
@@ -72,8 +73,8 @@ final class Pace {
    */
   long reports(Tally inHand) {
     List<Tally> tallies = new ArrayList<>(last);
-    if (overran(inHand)) {
-      tallies.add(inHand);
+    if (overran(alone(inHand))) {
+      tallies.add(alone(inHand));
     }
     List<Tally> believed = new ArrayList<>();
     long trusted = 0;
@@ -105,6 +106,17 @@ final class Pace {
   private long reportsInTime(Tally tally) {
     double room = (double) inTimeMillis / Math.max(1, tally.millis);
     return (long) (tally.reports * Math.min(room, Math.sqrt(2 * room)));
+  }
+
+  /** In a backlog a tally shares the cores with the second scans of the epoch before. */
+  private Tally alone(Tally tally) {
+    return inBacklog(tally)
+        ? new Tally(tally.reports, tally.millis / 2, tally.shed, Long.MAX_VALUE)
+        : tally;
+  }
+
+  private boolean inBacklog(Tally tally) {
+    return tally.restMillis < overrunMillis;
   }
 
   private boolean easy(Tally tally) {

@@ -34,31 +34,38 @@ class PaceTest {
   @Test
   void aTallyInABacklogCanOnlyRaiseIt() {
     whole(40_000, 8000);
-    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true), 0));
+    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true, 0)));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(10_000);
-    pace.add(new Tally(10_000, 1000, true), 0);
+    pace.add(new Tally(10_000, 1000, true, 0));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(20_000);
   }
 
   @Test
   void oneThatIsQuickForBeingShedOnlyRaisesIt() {
     whole(40_000, 40_000);
-    pace.add(new Tally(2000, 250, true), RESTED);
+    pace.add(new Tally(2000, 250, true, RESTED));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(8000);
   }
 
   @Test
   void anOverrunCountsWhileItLastsAndFallsBackOnWhatWasDoneBefore() {
     whole(4000, 250);
-    assertThat(pace.reports(new Tally(100_000, 4999, false))).isEqualTo(Pace.UNLIMITED);
-    assertThat(pace.reports(new Tally(100_000, 5000, false))).isEqualTo(40_000);
-    assertThat(pace.reports(new Tally(100_000, 50_000, false))).isEqualTo(16_000);
+    assertThat(pace.reports(new Tally(100_000, 4999, false, RESTED))).isEqualTo(Pace.UNLIMITED);
+    assertThat(pace.reports(new Tally(100_000, 5000, false, RESTED))).isEqualTo(40_000);
+    assertThat(pace.reports(new Tally(100_000, 50_000, false, RESTED))).isEqualTo(16_000);
   }
 
   @Test
   void butNotOnATallyThatItProvesWrong() {
     whole(10_000, 250);
-    assertThat(pace.reports(new Tally(10_000, 10_000, false))).isEqualTo(2000);
+    assertThat(pace.reports(new Tally(10_000, 10_000, false, RESTED))).isEqualTo(2000);
+  }
+
+  @Test
+  void inABacklogItTakesTwiceAsLongToOverrun() {
+    whole(10_000, 250);
+    assertThat(pace.reports(new Tally(10_000, 9000, false, 0))).isEqualTo(Pace.UNLIMITED);
+    assertThat(pace.reports(new Tally(10_000, 10_000, false, 0))).isEqualTo(4000);
   }
 
   @Test
@@ -68,6 +75,6 @@ class PaceTest {
   }
 
   private void whole(long reports, long millis) {
-    pace.add(new Tally(reports, millis, false), RESTED);
+    pace.add(new Tally(reports, millis, false, RESTED));
   }
 }
