@@ -50,19 +50,20 @@ final class Pace {
     last.add(Tally.NONE);
   }
 
-  /** Takes a decided epoch's tally. In a backlog, only good news and an overrun are believed. */
+  /** Takes a decided epoch's tally. One in a backlog counts only for what it shows either way. */
   void add(Tally tally) {
     if (tally.millis == 0) {
       return;
     }
-    if (overran(alone(tally))) {
-      last.add(alone(tally));
-      proved = 0;
-    } else if (!inBacklog(tally)
-        || (!overran(tally) && reportsInTime(tally) > reports(Tally.NONE))) {
+    Tally alone = alone(tally);
+    if (!inBacklog(tally) || alone.millis > inTimeMillis) {
+      last.add(alone);
+    } else if (reportsInTime(tally) > reports(Tally.NONE)) {
       last.add(tally);
     }
-    if (tally.millis <= inTimeMillis) {
+    if (overran(alone)) {
+      proved = 0;
+    } else if (tally.millis <= inTimeMillis) {
       proved = Math.max(proved, tally.reports);
     }
   }

@@ -32,12 +32,14 @@ class PaceTest {
   }
 
   @Test
-  void aTallyInABacklogCanOnlyRaiseIt() {
+  void aTallyInABacklogLowersItOnlyIfHalfItsTimeIsTooLong() {
     whole(40_000, 8000);
     IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true, 0)));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(10_000);
     pace.add(new Tally(10_000, 1000, true, 0));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(20_000);
+    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(20_000, 8000, true, 0)));
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(10_000);
   }
 
   @Test
