@@ -8,10 +8,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import throng.proxy.decisions.Decision;
-import throng.client.wire.FeedProtocol;
-import throng.client.wire.Shards;
-import throng.proxy.wire.ProxyProtocol;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,10 +17,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.wire.FeedProtocol;
+import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 import throng.model.Manifest;
 import throng.proxy.ProxyCluster.Sent;
+import throng.proxy.decisions.Decision;
 import throng.proxy.phones.EpochScanner;
+import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimCore;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -126,11 +126,14 @@ class ScarceCoresTest {
                 .filter(batch -> within(batch.epoch(), RISE + 2, FALL - 1))
                 .ifPresent(
                     batch ->
-                        batch.parcels().forEach(
-                            parcel ->
-                                holders.put(
-                                    (batch.epoch() * Shards.COUNT + parcel.shard()) * 1000 + parcel.sequence(),
-                                    call.to()))));
+                        batch
+                            .parcels()
+                            .forEach(
+                                parcel ->
+                                    holders.put(
+                                        (batch.epoch() * Shards.COUNT + parcel.shard()) * 1000
+                                            + parcel.sequence(),
+                                        call.to()))));
     at(RISE + 1, () -> cluster.world.delay("proxy-0", "proxy-1", 105));
     run(epoch -> epoch >= RISE && epoch < FALL ? 2 * BEST : USUAL);
 
@@ -155,7 +158,8 @@ class ScarceCoresTest {
     cluster.world.tap(
         call ->
             call.request(ProxyProtocol.TALLY)
-                .filter(task -> task.duties().stream().anyMatch(duty -> duty.base() == Decision.NONE))
+                .filter(
+                    task -> task.duties().stream().anyMatch(duty -> duty.base() == Decision.NONE))
                 .ifPresent(task -> begunWithoutATable.add(task.terms().epoch())));
   }
 

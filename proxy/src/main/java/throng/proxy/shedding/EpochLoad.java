@@ -53,6 +53,6 @@ final class EpochLoad {
         (long) (reports / Shedding.ALL),
         busyMillis + (tallies > 0 ? nowMillis - busySince : 0),
         share < Shedding.ALL,
- begunAt - lastDecidedAt);
+        begunAt - lastDecidedAt);
   }
 }
