@@ -42,3 +42,22 @@ These came from reading, before any code of the rule ran.
 | A killed proxy's rows are sent again, and all count. | `false` within the budget | The lost rows must be over 1% of a carry's. |
 
 ## What the runs found
+
+Each run had five cores of a machine whose load was 50 to 95.
+
+| Run | Finding | Whose fault |
+|---|---|---|
+| `closed-feed`, `dead-producer` | A loss was spread by its source's frozen shares, though some of those phones now came through the other source. A town with nobody out read 0.95. | The proxies'. A loss now lies where its phones ran out, and the worst error of an even one is 0.014. |
+| `dead-producer`, then `deploy` | `false` for five epochs too many. The new run had only late phones, so its newest time jumped as the old one closed, and that break took over the phones that the last one had lost. | The proxies' |
+| `overload` | `null` everywhere, since a source that was never complete served wherever its late rows showed. | The proxies' |
+| The first run | No epoch was held to `true`. The simulator's timers fire in the order of its phones, so each named part sent in bursts, and every epoch may have had a break. | The load's. Its phones are now shuffled, and a run says when it had no complete count to check. |
+| `closed-feed` | A `null` was called wrong for an area whose own phones were lost evenly, but which reached into a district that had lost none. | The checker's. A number is demanded where the area's districts lost alike. |
+| Seed 8103 | A log was said to hold a phone. Without the unruly feeds, some phones have no hash, and 0 was searched for. | The checker's |
+| A review by another model | A short count passed if `complete` was `null`. | The checker's |
+
+## What is left
+
+- The checker never says that a source surely breaks `refused`, `delayed`, `carry-too-short` or `min-phones`. No load of `chaos` breaks only one of those. A fault that makes phones report seldom would leave the rest of its run undecided, since that rule remembers ten minutes.
+- The unruly feeds' refused and poor reports leave most small areas undecided, since all of them are taken to be in each area. A run with `--no-unruly-feeds` held 432 of 944 areas and epochs to `true`, and 260 to `false`.
+- The surge of an overload comes through the unruly feed, so the whole service area's `coverage` is not checked under shedding.
+- `--full-size` and `--dir` have not been run with these checks.
