@@ -39,6 +39,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Reading real feeds](reading-real-feeds.md)
 - [Reports that come late](late-reports.md)
 - [Shedding an overload](shedding.md)
+- [Going on sealing when the cores run out](overload.md)
 - [Race the work, and don't judge the node](racing.md)
 - [Losing a site](sites.md)
 

@@ -1,6 +1,6 @@
 # core-16: Four failures that were not shown again
 
-**Found by** earlier benchmarks and fault runs. The testers, who are models, did not show them on version 2's last commit. **The third is partly fixed, and the others are open.**
+**Found by** earlier benchmarks and fault runs. The testers, who are models, did not show them on version 2's last commit. **The first two are open, the third is a limit, and the fourth is fixed as far as there is data to rehearse on.**
 
 | What | Seen | What is known |
 |---|---|---|
@@ -9,15 +9,33 @@
 | "All is well" with a damaged copy | Damage in a file that nothing reads | The scrubber reads 250 kB/s, so 8 GB take nine hours. See below. |
 | A cold gateway 4 to 6 s behind | Started before the cluster had data, then 1,000 counts a second | It had nothing to [rehearse](cold-gateway.md) on. It was not tried again. |
 
-Only the third has a marked test. The others come of the time that real work takes, and in the seeded tests it takes none.
+The first two have no marked test. They come of the time that real work takes.
+
+## No settled leader
+
+Five proxies on one core beside 20 busy loops showed it again: each had a thirtieth of a core, and there was no leader for most of 90 s. Raft's threads took half of that share and the idle loop most of the rest, so no shedding could help.
+Beside 6 busy loops, with [the new shedding](overload.md) and no hand-over of a busy leader, the leader stayed and every epoch was sealed. The first case was not run again with those.
+
+Election timeouts that back off are the usual cure, and were not built. Ratis fixes them when a server starts, and the start gate's safety rests on an election being over within 800 ms, so each start would have to wait out the longest.
+
+## The cold gateway
+
+A gateway that finds no data now waits for some, and rehearses a minute after it, while it stays ready. With 4 million phones, 1,000 counts took an unrehearsed gateway 9.8 CPU-seconds, with a p99 of 83 ms.
+Its twin in the same cluster, six minutes after the first data, took 4.5, with 24 ms. That is one run, on a busy machine. A load that begins with the very first epoch still meets a cold gateway.
+
+The first version rehearsed at full speed, took half of a core that it shared with the proxies, and brought counts to 15.0 s. With 20 ms between questions it still took a quarter. It now rests 15 times as long as each question took.
+`WarmUpTest.aGatewayThatStartedBeforeTheDataWarmsUpAfterItAndStaysReady` holds it.
 
 ## Damage that nothing reads
 
 **Fix.** Damage that comes through the file system, such as a stray write or a copy that was cut short, changes the file's time. A server looks at its finished files' times as it starts and every 30 s,
 and the scrubber reads those that have changed before any other (`WriteTimes`). At a start, that is a file which is newer than its folder.
 
-**What is left.** `status` still passes until that read, which after a refill or a restore waits behind all the new files. And a disk that changes bytes by itself changes no time, so that waits for its turn. `DamageTest.aServerWithAFlippedBitIsNotWell` is expected to fail.
+**What is left.** `status` still passes until that read, which after a refill or a restore waits behind all the new files. And a disk that changes bytes by itself changes no time, so that waits for its turn.
 No fix of that is possible short of reading every file for each `status`, since a bit may flip just after any read. The block still has two sound copies, so the next fault within the budget loses nothing.
+
+So it is [a limit](../docs/limits.md), and `status --scrub` lets an operator pay for that reading when it matters. Each call reads for a second, so a command that is interrupted leaves no work behind.
+`DamageTest.aBitThatTheDiskFlippedIsFoundByAScrub` replaces the test that wanted `status` to know without any read.
 
 **Options that lost.** Reading everything after each start, and being unwell until then, would hold up each step of a rolling restart for as long as its disk takes to read, and find nothing that flips later.
 

@@ -47,7 +47,7 @@ epoch. Keeping them warm for an epoch first would delay recovery, so the epoch's
 ## What capacity is
 
 Memory, or what can be tallied in 2 s. The delay until publication would have been the obvious signal, but a lost leader or a slow disk raises it too, and shedding cures
-neither. Only three slow tallies in a row count, so a pause or a cold start sheds nothing. That rule has a unit test, and has not met a real overload of the cores.
+neither. Only three slow tallies in a row count, so a pause or a cold start sheds nothing. That rule has a unit test, and has not met a real overload of the cores. [When it did, it failed](overload.md).
 
 Nothing measures the network. A feed that backs up may only have a slow link of its own, and must not make the whole cluster shed. For that the operator sets a limit.
 

@@ -1,0 +1,83 @@
+# Going on sealing when the cores run out
+
+## The problem
+
+[Shedding](shedding.md) had been tested against a limit that the operator set, never against the cores. With 100 million phones on a contended host, the cluster had no leader or no epoch for over a minute.
+
+To show that on a small scale, three proxies, four storage servers and a gateway were pinned to one core, and three feeds drove them from other cores. Each phone reported once an epoch.
+Release 0.4.0 went from 4 to 12 million phones. It shed nothing for 40 s, its verdicts took 41 to 55 s, and the lead changed hands 14 times a minute. It then took its limit to be 3 million, and was still 23 s late five epochs after the load had fallen.
+
+All runs are single, on a machine whose load average was 45 to 90, so a core's speed varied. All but that first one used the quick compiler only, as `up` does on few cores. The best rate that was kept up in time was 6.1 million.
+
+## The causes
+
+| Cause | Cure |
+|---|---|
+| The limit came from three decided epochs, and the overload delayed those very decisions. | A tally of half an epoch counts at once, while it is still running. |
+| Nothing limited the first epoch. One of 20 million cost 15 CPU-seconds of scans, and six epochs to work off. | Quick tallies set a generous limit. |
+| A row that was shed after it had been sent cost 12 bytes of verdict: 100 MB in the first epoch, kept for 90 s and sent on the loop. By the code, a feed that gives up after 300 ms asks again, and each such question goes on to every proxy. | A bitmap for each parcel. |
+| Copies were hedged after 200 ms and standbys after 300. With everybody late, parcels were scattered, and then pulled together again. | While the cores are the limit, every hedge waits 3 s. |
+| A silent peer failed a running tally, and a busy leader handed over. | Those rules went when late work came to be raced. |
+
+Memory was no cause. Collections took about 5 s of each proxy's run, and 1.4 s once the verdicts were small.
+
+## What each step gained
+
+The load leaps from 2 to 20 million for seven or eight epochs. Each row adds to the one before.
+
+| Step | Counted in each epoch, in millions | Slowest verdict |
+|---|---|---|
+| Overruns count at once; late tallies are raced | 19.8, 3.1, 4.3, 1.3, 1.1, 1.3, 1.3 | 63 s |
+| Quick tallies set a limit | 7.1, 3.1, 2.5, 1.9, 2.6, 2.3, 3.4 | 56 s |
+| A busy leader stays | 11.9, 4.0, 3.6, 1.8, 2.3, 2.8, 1.9 | 56 s |
+| Bitmaps, and no hedges | 7.1, 7.5, 7.4, 7.3, 7.2, 5.2, 5.0 | 22 s |
+| A tally in a backlog has twice the time to overrun | 9.1, 8.6, 8.6, 8.3, 9.0, 8.8, 8.4 | 25 s, and over 18 s for six epochs |
+| And it counts by half its time | 8.2, 7.6, 5.2, 5.4, 6.1, 6.1, 6.1, 5.5 | 24 s, and in time from the third |
+
+Bitmaps and the hedges were not run apart. Before them the loops took up to 57% of the core and the collector 12%; after them, 27% and 3%. The fifth step was for a twofold load, where two epochs had been cut to 2.9 million.
+It left a backlog that nothing corrected, hence the sixth. [The benchmarks](../docs/benchmarks.md#an-overload) have the last design under other loads.
+
+Five proxies with 2 million phones shared their core with six busy loops for 90 s. They sealed every epoch, up to 54 s late, kept their leader and all tables, and took 0.6 to 1.1 million. Shedding ended within two epochs of the loops.
+That needed the least limit to fall from a million reports a proxy to 100,000. With [20 loops](bug-core-16-four-failures-not-shown-again.md#no-settled-leader), idle proxies need more than their share.
+
+## Whose pace counts
+
+One slow proxy used to lower every share, though the others could tally for it.
+
+| Option | |
+|---|---|
+| The sealer times the winning tallies | The first plan. But a new leader or a stand-in has no history, and would let the next leap in whole. |
+| Put that time into the decision | Every proxy would have it, but only once the epoch is decided, which is the delay to be cured. |
+| Time from the close to the decision | An election or a slow disk raises it, and shedding cures neither. |
+| **Each proxy tells its own pace, and follows it only as far as a proxy in another site is no faster** | It needs no sealer, and one number in the heartbeat. A proxy that tallies for a slow one is busy for longer, so the race's cost is in its pace. |
+
+## Each rule by itself
+
+`ScarceCoresTest` runs the real proxies in virtual time, with scans that take time by their phones on one shared core. It can count 1,000 phones in time. Each row leaves one rule out.
+
+| Without | What happens |
+|---|---|
+| The other site's pace | One site that is twelve times slower has half of 500 phones shed. With it, none are. |
+| Counting the tally in hand | A tenfold leap is 68 s late, and not 38 s. |
+| The limit from quick tallies | A fourfold leap is 19 s late and a tenfold one 38 s. With it both are within 15 s. |
+| Counting the phones that are still carried | After the load has fallen, tallies seem slow for their reports, and shedding starts again: 2 to 11% of two epochs. |
+| Telling a backlog apart | After a tenfold leap, three epochs take 49% of the best rate. |
+| Waiting 3 s to hedge | Parcels get a third holder. |
+
+## Wrong guesses
+
+- **That intake starved the loop.** Taking in 20 million cost the loops a third of the core. What starved them was the verdicts of rows that would never count.
+- **That the limit should rise by the root of the spare time**, since more reports also slow a tally. From 70% of the best rate, that let in only 77 to 81%. It now rises in proportion up to twice, and by the root beyond.
+- **That a quick tally should limit nothing.** It has more overhead and fewer threads, so it does understate the pace. But a leap that is shed for one epoch costs less than one that is late for six.
+  So it allows half as much again as it shows, or as was ever tallied in time, and under a million reports a proxy it still limits nothing.
+
+## Not tried
+
+- A lower priority for scans. Beside other busy programs they would starve, and the cluster would shed for nothing.
+- Cutting the epoch in hand, and scanning it again. That throws away the work that is scarcest.
+- Projecting an epoch's rate forward once it has overflowed. The proxies still take in about twice what a first epoch admits, but a feed that sends in bursts would be shed to nothing.
+
+## What is left
+
+A leap from a small load or a cold start comes in whole. While it is worked off, single epochs take as little as half of the best rate, though the mean over each overload was 80 to 103%.
+The first epoch after the fall is still shed by the old forecast. None of this has been run at 100 million phones.
