@@ -216,6 +216,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-37: a proxy that crashed during an upgrade stopped the others](bug-ops-37-an-upgrades-first-proxy-stops-the-others.md)
 - [ops-38: a backup kept an abandoned catalog](bug-ops-38-a-backup-keeps-an-abandoned-catalog.md)
 - [ops-39: a place on wider ground stopped revocations after a restore](bug-ops-39-a-restored-place-stops-revocations.md)
+- [ops-40: a source that had entered the catalog stopped a restore](bug-ops-40-a-source-that-entered-stops-a-restore.md)
 
 ### Coverage
 

@@ -76,7 +76,9 @@ final class CatalogChoice {
     }
     all.sort(Comparator.comparingLong(Catalog::version));
     for (int i = 1; i < all.size(); i++) {
-      if (!all.get(i).mayFollow(all.get(i - 1), parameters)) {
+      // Two of one version may differ, and a later one still have all that either has.
+      Catalog earlier = all.get(i - 1);
+      if (all.stream().skip(i).noneMatch(later -> later.mayFollow(earlier, parameters))) {
         throw new IOException(
             "nodes, keys or places were changed after the cluster had lost its catalog, and a"
                 + " restore would undo those changes or the backup's. Stop every node, empty each"
