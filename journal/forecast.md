@@ -10,7 +10,7 @@ Figures are errors as a share of that of the same as now, 15 / 60 minutes ahead 
 ## How the constants were chosen
 
 The method and its first constants came from a study in Python, on all the series. So none is wholly unseen. Every later choice was made on the arenas, Dodgers, half of Hangzhou's stations, and the simulator's seeds 1 and 2.
-The gym, Münster, the other stations and Cologne were then run once, and met their targets. One change followed, after Cologne had joined the tuning set: the gate on a single day's change, below.
+The simulator's seed 201 was run once, and showed two faults in the rules for a leaving crowd; the manual's rows are of seed 202. The gym, Münster, the other stations and Cologne were then run once, and met their targets. One change followed, after Cologne had joined the tuning set: the gate on a single day's change, below.
 
 ## What each part gains
 
@@ -74,8 +74,8 @@ Straight lines miss where a crowd goes, and a count misses that it has begun to.
 The range holds ten times those, up to the square's people, leaving, or coming to any area within 1,260 m. The value does not move, since nothing says where they will go.
 
 - At first the walkers who are held back were left out. The demo then saw about 220 walkers, and its `low` was 2,275 to 2,513 for a true 2,679: too close to rely on. With them it is 482 to 1,095.
-- Vectors that empty an area used to count as a crowd on its way out. At a named station, passers-by did that. They now count only where such squares hold a quarter of the area's people. Around the emptying stadium that costs 0.48 to 0.56 at 15 minutes.
-- Cells at the stadium's gates grow as the crowd passes, and were forecast to go on: 501 (206 to 13,683) for a true 51. Vectors could not tell passing from gathering, since half the walkers keep none. The squares' totals can: before a match they gain more people than walkers.
+- Vectors that empty an area count as a crowd on its way out. At a named place passers-by do that too, so there they count only if such squares hold a quarter of its people. The same test for drawn areas raised the error around the emptying stadium from 0.48 / 0.48 to 0.56 / 0.63, and was dropped.
+- Cells at the stadium's gates grow as the crowd passes, and were forecast to go on: 501 (206 to 13,683) for a true 51. Vectors could not tell passing from gathering, since half the walkers keep none. The squares' totals can: before a match they gain people, and not just walkers. The line is a quarter of the new walkers; at a half, it took a filling stadium for an emptying one (0.47 / 0.63, against 0.36 / 0.53).
 
 ## Heat maps
 

@@ -25,6 +25,10 @@ class LeavingCrowdTest {
   private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
   private final Grid grid = cluster.publisher.grid();
   private final long stadium = grid.regionAt(2, 72, 72);
+  private final long gates = grid.regionAt(2, 72, 68);
+
+  /** Those who walk south outside the gates, by epoch. */
+  private IntUnaryOperator outside = epoch -> 0;
 
   /** They head west and east, and will then turn into a street. Their station is to the north. */
   @Test
@@ -51,12 +55,14 @@ class LeavingCrowdTest {
     assertThat(later.at("/estimate/high").asInt()).as("no more come").isLessThan(FANS + 2000);
   }
 
-  /** The square's own count rises, but all who are new in it are on their way through. */
+  /** The square outside the gates fills, but only with those whom the stadium loses. */
   @Test
   void aCrowdThatIsPassingDoesNotGoOnGathering() {
-    publish(epoch -> 100 + 40 * Math.max(0, epoch + 50), epoch -> 40 * Math.max(0, epoch + 50));
+    IntUnaryOperator out = epoch -> 40 * Math.max(0, epoch + 50);
+    outside = out;
+    publish(epoch -> FANS - out.applyAsInt(epoch), out);
 
-    JsonNode later = nextQuarter(stadium).at("/series/14");
+    JsonNode later = nextQuarter(gates).at("/series/14");
 
     assertThat(later.at("/estimate/value").asInt()).isLessThan(2200);
     assertHolds(later, 5000);
@@ -113,6 +119,10 @@ class LeavingCrowdTest {
       if (eachWay > 0) {
         weights.put(CloakedObjects.key(stadium, motions.classify(140, 9000)), eachWay);
         weights.put(CloakedObjects.key(stadium, motions.classify(140, 27_000)), eachWay);
+      }
+      if (outside.applyAsInt(epoch) > 0) {
+        weights.put(
+            CloakedObjects.key(gates, motions.classify(140, 18_000)), outside.applyAsInt(epoch));
       }
       CloakedObjects.Builder objects = new CloakedObjects.Builder();
       weights.forEach(objects::add);

@@ -26,6 +26,7 @@ import throng.index.forecast.Forecast;
 import throng.index.forecast.LeavingCrowds;
 import throng.index.forecast.Today;
 import throng.index.forecast.Vectors;
+import throng.index.forecast.Vectors.Counted;
 import throng.index.places.Arrivals;
 import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
@@ -69,7 +70,7 @@ record Forecaster(
       }
     }
     Today today = today(now, recent);
-    List<EpochEstimate> later = later(now, forecast(now, today, false)::estimate);
+    List<EpochEstimate> later = later(now, forecast(now, today, Counted.BY_CELLS)::estimate);
     double atFirst = atFirst(now, later);
     double most =
         later.stream().mapToDouble(each -> each.present().value()).reduce(atFirst, Math::max);
@@ -103,7 +104,7 @@ record Forecaster(
     }
     boolean waits = hours.place().minStayMillis() > 0;
     Today today = today(now, recent);
-    Forecast forecast = forecast(now, today, waits);
+    Forecast forecast = forecast(now, today, waits ? Counted.ONCE_STAYED : Counted.BY_OUTLINE);
     double waiting = waits ? waiting(now.present()) : 0;
     // Whoever is in a region that meets the place may be inside, so a blank is not sure to last.
     boolean mayFill = waits && predicted.at(newest.epoch()).total(newest.epoch()).max() > 0;
@@ -136,7 +137,7 @@ record Forecaster(
         epoch -> reached * recent.getOrDefault(epoch, past.today().applyAsDouble(epoch)));
   }
 
-  private Forecast forecast(EpochEstimate now, Today today, boolean mayPass) {
+  private Forecast forecast(EpochEstimate now, Today today, Counted counted) {
     double admitted = now.grounds().admitted();
     return new Forecast(
         today,
@@ -146,7 +147,7 @@ record Forecaster(
             newest.epoch(),
             now.present().value(),
             epoch -> predicted.at(epoch).count(epoch) / admitted,
-            mayPass),
+            counted),
         LeavingCrowds.around(plan.area().frame().grid(), plan.area().shape(), past.crowds()),
         phones(now));
   }

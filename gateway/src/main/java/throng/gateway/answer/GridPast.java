@@ -70,7 +70,7 @@ public record GridPast(
                 newest,
                 now.present().value(),
                 epoch -> sums.at(epoch).count(column, row) / admitted,
-                false),
+                Vectors.Counted.BY_CELLS),
             LeavingCrowds.around(
                 sums.source().frame().grid(), sums.at(newest).cell(column, row), crowds),
             Double.POSITIVE_INFINITY);

@@ -84,11 +84,11 @@ public final class LeavingCrowds {
 
   /**
    * Whether people who sat beside the area have got up. Where walkers come to stay, as before a
-   * match, the squares gain more people than walkers.
+   * match, the squares gain people, and not just walkers.
    */
   boolean arePassing() {
     return near.stream().anyMatch(each -> each.metres < METRES_A_SLOT / 2)
-        && near.stream().mapToDouble(each -> each.crowd.setOut - each.crowd.grown).sum() > 0;
+        && near.stream().mapToDouble(each -> each.crowd.setOut / 4 - each.crowd.grown).sum() > 0;
   }
 
   /** Widens a forecast of so many slots ahead. */

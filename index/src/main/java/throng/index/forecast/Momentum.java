@@ -75,8 +75,10 @@ final class Momentum {
     double farFlow = vectors.changeAfter(Vectors.FAR);
     // Beside a crowd that is leaving, a rise is its passing, and no gathering.
     double trend = leaving.arePassing() ? Math.min(0, today.trend()) : today.trend();
-    double exodus =
-        trend > 0 || !leaving.areMuchOf(vectors) ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
+    // The regions around a named place also hold the traffic that goes past it.
+    boolean speakForIt =
+        vectors.counted() == Vectors.Counted.BY_CELLS || leaving.areMuchOf(vectors);
+    double exodus = trend > 0 || !speakForIt ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
     double evidence = Math.sqrt(square(trend) + EXODUS_EVIDENCE * square(exodus));
     // In roots, as the two limits are.
     evidence /= 2 * Math.sqrt(Math.max(1, now));

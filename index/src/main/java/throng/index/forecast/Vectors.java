@@ -10,10 +10,17 @@ import throng.model.Epochs;
  * @param now the people present in the newest epoch
  * @param count the count of the moved objects, shed phones included. It is asked about the newest
  *     epoch, those one and {@link #FAR} slots later, and the epoch that is forecast.
- * @param mayPass whether those who come count only if they stay, which vectors can't show
  */
 public record Vectors(
-    Epochs epochs, long newest, double now, LongToDoubleFunction count, boolean mayPass) {
+    Epochs epochs, long newest, double now, LongToDoubleFunction count, Counted counted) {
+  /** How the people present are counted. */
+  public enum Counted {
+    BY_CELLS,
+    BY_OUTLINE,
+    /** At a place with a {@code min_stay}. Vectors show who will come, but not who will stay. */
+    ONCE_STAYED
+  }
+
   /** Past so many slots, neither vectors nor a trend have any more to say. */
   public static final int FAR = 3;
 
@@ -41,7 +48,7 @@ public record Vectors(
     double unforeseen = Math.max(0, arriving(epoch) - Math.max(0, expected.value() - now));
     return expected
         .holding(Math.max(expected.high(), most < 1 ? 0 : now + MOST_ARRIVING * most))
-        .at(expected.value() + (mayPass ? 0 : unforeseen));
+        .at(expected.value() + (counted == Counted.ONCE_STAYED ? 0 : unforeseen));
   }
 
   /** Wide regions put only a part of a small area's crowd inside it. That part speaks for all. */

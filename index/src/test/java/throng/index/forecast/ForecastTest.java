@@ -62,6 +62,13 @@ class ForecastTest {
   }
 
   @Test
+  void aCrowdOnItsWayOutIsBelievedBeforeTheCountFalls() {
+    Forecast forecast = forecast(evenly(5000, 5000), at -> at < 90 ? 5000 : 2000);
+
+    assertThat(forecast.estimate(NEWEST + 90).value()).isBetween(2500.0, 3000.0);
+  }
+
+  @Test
   void aCrowdThatHasStoppedGrowingStays() {
     assertThat(later(90, at -> at < -200 ? Double.NaN : 20_000 + 50 * Math.min(0, at + 6)).value())
         .isCloseTo(20_000, withinPercentage(1));
@@ -206,7 +213,12 @@ class ForecastTest {
     return new Forecast(
         new Today(EPOCHS, NEWEST, Approximation.normal(now, 20), stored),
         Experience.learn(EPOCHS, EPOCHS.start(NEWEST), days, stored, 115),
-        new Vectors(EPOCHS, NEWEST, now, epoch -> straight.applyAsDouble(epoch - NEWEST), false),
+        new Vectors(
+            EPOCHS,
+            NEWEST,
+            now,
+            epoch -> straight.applyAsDouble(epoch - NEWEST),
+            Vectors.Counted.BY_CELLS),
         LeavingCrowds.NONE,
         1e6);
   }

@@ -29,7 +29,7 @@ final class PlaceForecasts {
     return new Forecast(
         new Today(EPOCHS, newest, now, earlier),
         Experience.learn(EPOCHS, Experience.hourOf(EPOCHS, newest), precedents, earlier, FEWEST),
-        new Vectors(EPOCHS, newest, now.value(), epoch -> 0, false),
+        new Vectors(EPOCHS, newest, now.value(), epoch -> 0, Vectors.Counted.BY_OUTLINE),
         LeavingCrowds.NONE,
         Double.POSITIVE_INFINITY);
   }
