@@ -5,7 +5,7 @@
 [Shedding](shedding.md) had been tested against a limit that the operator set, never against the cores. With 100 million phones on a contended host, the cluster had no leader or no epoch for over a minute.
 
 To show that on a small scale, three proxies, four storage servers and a gateway were pinned to one core, and three feeds drove them from other cores. Each phone reported once an epoch.
-Release 0.4.0 went from 4 to 12 million phones. It shed nothing for 40 s, its verdicts took 41 to 55 s, and the lead changed hands 14 times a minute. It then took its limit to be 3 million, and was still 23 s late five epochs after the load had fallen.
+Release 0.4.0 went from 4 to 12 million phones. It shed nothing for 40 s, its verdicts took 41 to 55 s, and the lead changed hands 11 times in a minute. It then took its limit to be 3 million, and was still 23 s late five epochs after the load had fallen.
 
 All runs are single, on a machine whose load average was 45 to 90, so a core's speed varied. All but that first one used the quick compiler only, as `up` does on few cores. The best rate that was kept up in time was 6.1 million.
 
@@ -53,14 +53,14 @@ One slow proxy used to lower every share, though the others could tally for it.
 
 ## Each rule by itself
 
-`ScarceCoresTest` runs the real proxies in virtual time, with scans that take time by their phones on one shared core. It can count 1,000 phones in time. Each row leaves one rule out.
+`ScarceCoresTest` runs the real proxies in virtual time, with scans that take time by their phones on one shared core. It can count 1,000 phones in time. Each row leaves one rule out, as measured when that rule was added.
 
 | Without | What happens |
 |---|---|
 | The other site's pace | One site that is twelve times slower has half of 500 phones shed. With it, none are. |
 | Counting the tally in hand | A tenfold leap is 68 s late, and not 38 s. |
 | The limit from quick tallies | A fourfold leap is 19 s late and a tenfold one 38 s. With it both are within 15 s. |
-| Counting the phones that are still carried | After the load has fallen, tallies seem slow for their reports, and shedding starts again: 2 to 11% of two epochs. |
+| Counting the phones that are still carried | After the load has fallen, tallies seem slow for their reports, and shedding starts again: 3 to 11% of two epochs. |
 | Telling a backlog apart | After a tenfold leap, three epochs take 49% of the best rate. |
 | Waiting 3 s to hedge | Parcels get a third holder. |
 
