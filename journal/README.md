@@ -141,6 +141,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-43: A leap of one proxy's elapsed time closed the future](bug-core-43-one-proxys-elapsed-time-leaps.md)
 - [core-44: a replay judged its last rows by the carry that it began with](bug-core-44-a-replay-read-the-carry-once.md)
 - [core-45: one follower that is short of CPU makes counts late, and the cluster shed](bug-core-45-a-follower-with-slow-tallies.md)
+- [core-46: a JSON request to a proxy on a thin link can miss its epoch](bug-core-46-json-through-a-thin-proxy.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 

@@ -94,6 +94,8 @@ That is far less than we had hoped. What changed is what they decide: the choice
 
 **The cost** is in the third row. 0.4.0 gave 14.0 s at worst in a like sweep, since its leader went after half a second. It now waits a second to be sure.
 
+Six faults were run again on the final code, with five proxies. Nothing was lost, but some JSON reports took 15.1 s ([core-46](bug-core-46-json-through-a-thin-proxy.md)).
+
 ## What did not work
 
 - **Counting a timeout as lateness.** In a tenfold overload one tally passed the call's 20 s, so the next attempt hedged at once, and the extra scans cut the share to a third. Only a refusal counts now.
