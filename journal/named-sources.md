@@ -47,13 +47,15 @@ A run now says how many of its rows are sent again, and those are taken off what
 While a source is settling, each lost row now counts as a phone that ran out.
 
 **`feed` saw two losses that it did not declare**, as a model found by using it: rows with latitude and longitude swapped, which were merely `outside`, and rows of wrong clocks, which `--from` and `--to` made unwanted. Half of a recording read `true`.
+A replay also declared rows of another day before its first epoch or after its last. They now count in the epoch of their neighbours in the file.
 
 **Refused rows are judged over the last carry, not by epoch.** Any epoch over 1% would hold a source back for a carry, which is an hour if the carry is. The window is in the proxies' memory, since it says where single rows were.
 They are counted by tile as well as by square: 400 refused in one tile of a square of 100,000 would read as 0.4%.
 
 **New phones are a failure of their own epoch only.** They are the evidence that the table is filling, so when they stop it is full.
 
-**The sample's window is ten minutes, and also the last one**, where the plan had an hour. A source that had been well for an hour would take half an hour to show that a tenth of its phones had gone seldom.
+**The sample has three windows: a minute, ten, and the hour** that was planned. A source that had been well for an hour would take half an hour to show that a tenth of its phones had gone seldom.
+At first a whole absence counted in the window in which it ended. So 2% of the phones, back after 20 minutes, read as 12% out, and a healthy source was incomplete for 16 epochs. A window now counts no more phones as out than came back in it.
 Absences that end in a fault, or just after it, are left out. Otherwise every outage would read as `carry-too-short`.
 
 **A lag within `max-delay` hides the phones that have just switched on**: about 7% of a town, by arithmetic, at a lag of 24 s and a turnover of 3% an epoch. The scan counts the epochs that such phones missed, and over 2% is `delayed`.
@@ -117,6 +119,7 @@ Not covered: a source with a handful of phones shows by `complete` whether it is
 - `proxy.sources` has about 2,900 lines, and 3,500 were deleted from the proxy. The plan was for 800 new ones. Most of the difference is holes, unnamed runs and placing a loss.
 - An unnamed run that closes beside a newer one comes back as a missing part if the source loses 1% of its phones in the next carry. With a long carry, an evening's decline will do that. Named parts have no such rule.
 - A real hole, with a carry of an hour, keeps its source incomplete for the hour. It could be bounded by the rows that the hole held.
+- A source with over 1% of rows that have no fix is never complete, even if no phone is ever out for it. Such rows name their phones, so they could be judged by phone.
 - The least admitted share comes from the ledger's last 128 decisions, which is too few for a carry over 21 minutes.
 - [cover-26](bug-cover-26-a-small-town-of-seldom-phones.md) is open.
 

@@ -12,6 +12,7 @@ import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.ClockSource;
+import throng.model.Coverage;
 import throng.model.Manifest;
 import throng.model.SourceRule;
 import throng.testkit.SimMachine;
@@ -71,6 +72,40 @@ class FaultSimulationTest {
           cluster.finish(feeds);
 
           checkUnharmed(cluster, 14_000);
+        });
+  }
+
+  /** The same faults, once the sources are complete. Phones switch off, so any hole would show. */
+  @Test
+  void neitherFaultMakesAnEpochIncomplete() {
+    forSeeds(
+        300,
+        seed -> {
+          boolean sites = seed % 3 == 0;
+          ProxyCluster cluster =
+              sites
+                  ? ProxyCluster.inRacks(seed, seed % 2 == 0 ? "aabbc" : "abcab", Long.MAX_VALUE)
+                  : ProxyCluster.withDefaults(
+                      seed, seed % 2 == 0 ? 3 : 5, 10_000, ClockSource.WALL);
+          World world = cluster.world;
+          Feed feed = cluster.feed("a");
+          Runnable fault =
+              sites ? () -> atAStep(world, () -> failSite(cluster)) : () -> failOneAtAStep(cluster);
+          world.schedule(45_000 + world.random().nextInt(10_000), fault);
+          for (int step = 0; step < 200; step++) {
+            int first = step / 20 * 12;
+            for (int phone = first; phone < first + 400; phone++) {
+              if (phone % 20 == step % 20) {
+                cluster.send(
+                    feed, new Report("p" + phone, world.nowMillis(), 45.0005, 10.0005, 0, 0));
+              }
+            }
+            world.runFor(500);
+          }
+
+          assertThat(cluster.archive.manifests().stream().filter(each -> !each.gap()).skip(4))
+              .hasSizeGreaterThan(4)
+              .allMatch(each -> each.totals().overall().equals(Coverage.COMPLETE));
         });
   }
 

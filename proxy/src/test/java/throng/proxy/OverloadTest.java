@@ -32,30 +32,29 @@ class OverloadTest {
   void twiceThePeakLetsNineTenthsOfItThroughInTimeAndIsOverAnEpochLater(long seed) {
     ProxyCluster cluster = ProxyCluster.inRacks(seed, "     ", CAPACITY);
     Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
-    int[] phones = {
-      USUAL, USUAL, USUAL, USUAL, 2 * PEAK, 2 * PEAK, 2 * PEAK, 2 * PEAK, USUAL, USUAL, USUAL
-    };
+    int[] phones = {USUAL, USUAL, 2 * PEAK, 2 * PEAK, 2 * PEAK, 2 * PEAK, USUAL, USUAL, USUAL};
     run(cluster, feeds, phones, false);
 
     StorageAudit.check(cluster);
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED, Verdict.OVERLOADED);
     assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000, "P2");
-    for (int epoch : List.of(0, 1, 2, 3, 9, 10)) {
+    for (int epoch : List.of(0, 1, 7, 8)) {
       assertThat(verdicts(cluster, epoch, Verdict.COUNTED)).hasSize(USUAL);
     }
-    for (int epoch = 4; epoch < 8; epoch++) {
+    for (int epoch = 2; epoch < 6; epoch++) {
       Manifest manifest = manifest(cluster, epoch);
       int through = verdicts(cluster, epoch, Verdict.COUNTED).size();
       assertThat(through).isBetween(PEAK * 9 / 10, PEAK * 21 / 20);
-      assertThat(manifest.coverage()).isCloseTo(through / (2.0 * PEAK), within(0.02));
       int admitted = ProxyCluster.coverage(manifest).admitted();
+      assertThat((double) admitted / Shedding.ALL).isCloseTo(through / (2.0 * PEAK), within(0.02));
+      assertThat(manifest.totals().overall().complete()).isFalse();
       assertThat(verdicts(cluster, epoch, Verdict.OVERLOADED))
           .as("only the shed are refused")
           .noneMatch(
               each ->
                   Shedding.admits(ProxyCluster.phone(each.report.phone()), each.epoch, admitted));
     }
-    assertThat(verdicts(cluster, 7, Verdict.OVERLOADED))
+    assertThat(verdicts(cluster, 5, Verdict.OVERLOADED))
         .as("those that the feeds refused themselves")
         .filteredOn(each -> each.answeredAt == each.sentAt)
         .hasSizeGreaterThan(PEAK * 9 / 10);

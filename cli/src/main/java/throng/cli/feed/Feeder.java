@@ -341,7 +341,11 @@ final class Feeder {
     Sending(Feed feed) {
       this.feed = feed;
       losses = new Losses(feed.rules().k());
-      unsent = new UnsentRows(feed.parameters().clock() == ClockSource.FEED, feed::noteInvalid);
+      unsent =
+          new UnsentRows(
+              feed.parameters().clock() == ClockSource.FEED,
+              feed.parameters().epochMillis(),
+              feed::noteInvalid);
     }
 
     /** A verdict that comes on the sending thread is for the row that is being offered. */

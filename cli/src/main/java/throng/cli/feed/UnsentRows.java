@@ -1,8 +1,10 @@
 package throng.cli.feed;
 
+import com.google.common.collect.BoundType;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import java.time.Duration;
 import throng.model.Epochs;
 
 /**
@@ -15,12 +17,18 @@ final class UnsentRows {
 
   private final Runnable declare;
   private final SortedMultiset<Long> waiting = TreeMultiset.create();
+
+  /** By epoch, how often its rows stood in the file beside those of another day. */
+  private final SortedMultiset<Long> mixed = TreeMultiset.create();
+
+  private final long dayEpochs;
   private long lastRead = Epochs.NONE;
   private long reached;
   private long unwanted;
 
   /** {@code declare} is run once for each row; at once, unless this is for a {@code replay}. */
-  UnsentRows(boolean replay, Runnable declare) {
+  UnsentRows(boolean replay, long epochMillis, Runnable declare) {
+    dayEpochs = Duration.ofDays(1).toMillis() / epochMillis;
     this.declare = declare;
     reached = replay ? Epochs.NONE : Long.MAX_VALUE;
   }
@@ -29,6 +37,13 @@ final class UnsentRows {
   void read(long epoch) {
     for (; unwanted > 0; unwanted--) {
       add();
+    }
+    // Only one of the two clocks is right. The replay will reach that one's epoch, and no other.
+    if (reached != Long.MAX_VALUE
+        && lastRead != Epochs.NONE
+        && Math.abs(epoch - lastRead) > dayEpochs) {
+      mixed.add(lastRead);
+      mixed.add(epoch);
     }
     lastRead = epoch;
   }
@@ -52,6 +67,10 @@ final class UnsentRows {
 
   void reach(long epoch) {
     reached = Math.max(reached, epoch);
+    for (int rows = mixed.count(epoch) / 2; rows > 0; rows--) {
+      declare.run();
+    }
+    mixed.headMultiset(epoch, BoundType.CLOSED).clear();
     Multiset.Entry<Long> next;
     while ((next = waiting.firstEntry()) != null && next.getElement() <= reached) {
       for (int rows = next.getCount(); rows > 0; rows--) {

@@ -10,7 +10,7 @@ class UnsentRowsTest {
   /** Declared as they are read, they would all fall into the first epoch, and spare the rest. */
   @Test
   void aReplayDeclaresEachRowInItsOwnEpoch() {
-    UnsentRows rows = new UnsentRows(true, () -> declared++);
+    UnsentRows rows = new UnsentRows(true, 10_000, () -> declared++);
     for (long epoch : new long[] {7, 9, 9, 8}) {
       rows.read(epoch);
       rows.add();
@@ -25,7 +25,7 @@ class UnsentRowsTest {
 
   @Test
   void unwantedRowsAreDeclaredOnlyIfTheyAreFarOffAndAmongWantedOnes() {
-    UnsentRows rows = new UnsentRows(false, () -> declared++);
+    UnsentRows rows = new UnsentRows(false, 10_000, () -> declared++);
     rows.addUnwanted(3_600_000);
     rows.read(7);
     rows.addUnwanted(5000);
@@ -37,8 +37,21 @@ class UnsentRowsTest {
   }
 
   @Test
+  void rowsOfAnotherDayAreDeclaredInTheEpochOfTheirNeighbours() {
+    UnsentRows rows = new UnsentRows(true, 10_000, () -> declared++);
+    for (long epoch : new long[] {50_000, 50_001, 7, 50_001, 99_000, 50_001, 50_002}) {
+      rows.read(epoch);
+    }
+
+    rows.reach(50_000);
+    assertThat(declared).isZero();
+    rows.reach(50_001);
+    assertThat(declared).isEqualTo(2);
+  }
+
+  @Test
   void aLiveFeedDeclaresAtOnce() {
-    UnsentRows rows = new UnsentRows(false, () -> declared++);
+    UnsentRows rows = new UnsentRows(false, 10_000, () -> declared++);
     rows.read(7);
     rows.add();
 

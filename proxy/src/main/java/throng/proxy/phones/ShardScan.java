@@ -194,7 +194,9 @@ final class ShardScan {
   /** An absence is put down to the source that the phone left, whichever it comes back through. */
   private void noteReturn(long rank, Phone phone) {
     if (!phone.stood && phone.heardTime != Integer.MIN_VALUE && sampled(rank)) {
-      sources.of(phone.source).absentEpochs += (long) SAMPLE * window.epochsOut(phone.heardTime);
+      SourceCounts.Counts counts = sources.of(phone.source);
+      counts.returned += SAMPLE;
+      counts.absentEpochs += (long) SAMPLE * window.epochsOut(phone.heardTime);
     }
   }
 

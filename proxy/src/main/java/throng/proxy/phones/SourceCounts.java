@@ -26,6 +26,7 @@ final class SourceCounts {
     long lateEpochs;
     long ranOut;
     long moved;
+    long returned;
     long absentEpochs;
   }
 
@@ -56,6 +57,7 @@ final class SourceCounts {
                   counts.lateEpochs,
                   counts.ranOut,
                   counts.moved,
+                  counts.returned,
                   counts.absentEpochs,
                   TileCounts.of(counts.census),
                   TileCounts.of(counts.absent),

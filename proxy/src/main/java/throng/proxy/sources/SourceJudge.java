@@ -4,7 +4,6 @@ import com.google.common.math.LongMath;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.model.Completeness;
@@ -197,10 +196,9 @@ final class SourceJudge {
   private Absences judgeAbsences() {
     Absences all = before.absences().at(facts);
     if (!facts.gap() && !findings.faulty() && interruption == null && !before.troubled()) {
-      all = all.plus(facts, count.phones(), count.absentEpochs());
+      all = all.plus(facts, count.phones(), count.returned(), count.absentEpochs());
     }
-    // The long mean finds phones that are seldom heard, and the short one a sudden change.
-    Stream.of(all, all.newest())
+    all.windows()
         .filter(
             some ->
                 subject.over(

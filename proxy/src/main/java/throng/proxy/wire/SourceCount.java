@@ -16,7 +16,8 @@ import java.util.function.ToLongFunction;
  * @param lateEpochs the earlier epochs that newcomers would have counted in, had they been on time
  * @param ranOut the phones that the table before counted, and whose reports no longer stand
  * @param moved those that it has passed to other sources, less those that it has taken from them
- * @param absentEpochs for how many epochs the phones that have come back were out, by a sample
+ * @param returned the phones that have come back after running out, by a sample
+ * @param absentEpochs for how many epochs those were out, in all
  * @param census where the counted phones are, at least roughly, if the sealer asked for that
  * @param absent where phones were that have run out, just now or while the source had a fault
  * @param unplaced roughly where the counted phones are that have no position
@@ -31,6 +32,7 @@ public record SourceCount(
     long lateEpochs,
     long ranOut,
     long moved,
+    long returned,
     long absentEpochs,
     TileCounts census,
     TileCounts absent,
@@ -56,6 +58,7 @@ public record SourceCount(
         sum(some, SourceCount::lateEpochs),
         sum(some, SourceCount::ranOut),
         sum(some, SourceCount::moved),
+        sum(some, SourceCount::returned),
         sum(some, SourceCount::absentEpochs),
         TileCounts.sum(some.stream().map(SourceCount::census).toList()),
         TileCounts.sum(some.stream().map(SourceCount::absent).toList()),

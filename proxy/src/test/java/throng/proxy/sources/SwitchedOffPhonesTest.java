@@ -100,6 +100,17 @@ class SwitchedOffPhonesTest extends TwoTowns {
   }
 
   @Test
+  void evenIfAFewComeBackMuchLater() {
+    start(cluster.feed("east"));
+    east.phones = PHONES * 98 / 100;
+    run(1_200_000);
+    east.phones = PHONES;
+    run(120_000);
+
+    assertCompleteThroughout(east);
+  }
+
+  @Test
   void evenIfTheyHadNoPosition() {
     start(cluster.feed("east"));
     Town poor = town(Town.EAST + 1e-5, PHONES, east.feed);

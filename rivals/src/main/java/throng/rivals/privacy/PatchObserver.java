@@ -131,7 +131,7 @@ final class PatchObserver {
     TileCounts poor = TileCounts.of(Map.of(tile, OWN_PHONES + (view == View.MISSING ? more : 0)));
     SourceCount count =
         new SourceCount(
-            1, Map.of(), 0, 0, 0, 0, 0, 0, 0, 0, TileCounts.NONE, TileCounts.NONE, poor);
+            1, Map.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, TileCounts.NONE, TileCounts.NONE, poor);
     EpochFacts facts =
         new EpochFacts(
             epoch,
