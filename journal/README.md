@@ -247,6 +247,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-24: in an outage, a tile of about 100 phones shows through less noise than it should](bug-cover-24-a-tile-moves-in-and-out-of-its-square.md)
 - [cover-25: An overload that ebbed slowly made the proxies forget a dead feed's phones](bug-cover-25-an-overload-that-ebbs-slowly.md)
 - [cover-26: a small town whose phones seldom report reads complete](bug-cover-26-a-small-town-of-seldom-phones.md)
+- [cover-27: a few phones that are seldom sent make every area incomplete](bug-cover-27-a-tiny-seldom-source.md)
 
 ### Leaks and ways in
 

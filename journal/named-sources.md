@@ -48,6 +48,7 @@ While a source is settling, each lost row now counts as a phone that ran out.
 
 **`feed` saw two losses that it did not declare**, as a model found by using it: rows with latitude and longitude swapped, which were merely `outside`, and rows of wrong clocks, which `--from` and `--to` made unwanted. Half of a recording read `true`.
 A replay also declared rows of another day before its first epoch or after its last. They now count in the epoch of their neighbours in the file.
+The first form of both made a healthy file incomplete if it was shuffled, so they apply only where its rows are in time order.
 
 **Refused rows are judged over the last carry, not by epoch.** Any epoch over 1% would hold a source back for a carry, which is an hour if the carry is. The window is in the proxies' memory, since it says where single rows were.
 They are counted by tile as well as by square: 400 refused in one tile of a square of 100,000 would read as 0.4%.
@@ -121,7 +122,7 @@ Not covered: a source with a handful of phones shows by `complete` whether it is
 - A real hole, with a carry of an hour, keeps its source incomplete for the hour. It could be bounded by the rows that the hole held.
 - A source with over 1% of rows that have no fix is never complete, even if no phone is ever out for it. Such rows name their phones, so they could be judged by phone.
 - The least admitted share comes from the ledger's last 128 decisions, which is too few for a carry over 21 minutes.
-- [cover-26](bug-cover-26-a-small-town-of-seldom-phones.md) is open.
+- [cover-26](bug-cover-26-a-small-town-of-seldom-phones.md) and [cover-27](bug-cover-27-a-tiny-seldom-source.md) are open.
 
 ## The tests
 

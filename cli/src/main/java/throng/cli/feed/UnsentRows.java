@@ -15,19 +15,28 @@ final class UnsentRows {
   /** Rows come so far out of order that those around either end lie among each other. */
   private static final long DISORDER_MILLIS = 60_000;
 
+  private static final int ORDERED_ROWS = 100;
+
   private final Runnable declare;
   private final SortedMultiset<Long> waiting = TreeMultiset.create();
 
-  /** By epoch, how often its rows stood in the file beside those of another day. */
+  /** By epoch, how often the file came back to it from rows of another day. */
   private final SortedMultiset<Long> mixed = TreeMultiset.create();
 
   private final long dayEpochs;
+  private final long disorderEpochs;
+
+  /** The epoch from which the file last jumped to another day. */
+  private long left = Epochs.NONE;
+
+  private long inOrder;
   private long lastRead = Epochs.NONE;
   private long reached;
   private long unwanted;
 
   /** {@code declare} is run once for each row; at once, unless this is for a {@code replay}. */
   UnsentRows(boolean replay, long epochMillis, Runnable declare) {
+    disorderEpochs = DISORDER_MILLIS / epochMillis;
     dayEpochs = Duration.ofDays(1).toMillis() / epochMillis;
     this.declare = declare;
     reached = replay ? Epochs.NONE : Long.MAX_VALUE;
@@ -35,15 +44,21 @@ final class UnsentRows {
 
   /** Notes the epoch of each row that has one, and is wanted. */
   void read(long epoch) {
-    for (; unwanted > 0; unwanted--) {
+    long step = lastRead == Epochs.NONE ? 0 : Math.abs(epoch - lastRead);
+    inOrder = step <= disorderEpochs ? inOrder + 1 : 0;
+    // In a file that is in no order of time, a row's neighbours say nothing of it.
+    for (long rows = inOrder > ORDERED_ROWS ? unwanted : 0; rows > 0; rows--) {
       add();
     }
-    // Only one of the two clocks is right. The replay will reach that one's epoch, and no other.
-    if (reached != Long.MAX_VALUE
-        && lastRead != Epochs.NONE
-        && Math.abs(epoch - lastRead) > dayEpochs) {
-      mixed.add(lastRead);
-      mixed.add(epoch);
+    unwanted = 0;
+    if (step > dayEpochs) {
+      // Only one of two clocks is right. The replay will reach that one's epoch, and no other.
+      if (reached != Long.MAX_VALUE
+          && left != Epochs.NONE
+          && Math.abs(epoch - left) <= disorderEpochs) {
+        mixed.add(epoch);
+      }
+      left = lastRead;
     }
     lastRead = epoch;
   }
@@ -67,7 +82,7 @@ final class UnsentRows {
 
   void reach(long epoch) {
     reached = Math.max(reached, epoch);
-    for (int rows = mixed.count(epoch) / 2; rows > 0; rows--) {
+    for (int rows = mixed.count(epoch); rows > 0; rows--) {
       declare.run();
     }
     mixed.headMultiset(epoch, BoundType.CLOSED).clear();

@@ -2,6 +2,8 @@ package throng.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class UnsentRowsTest {
@@ -27,7 +29,7 @@ class UnsentRowsTest {
   void unwantedRowsAreDeclaredOnlyIfTheyAreFarOffAndAmongWantedOnes() {
     UnsentRows rows = new UnsentRows(false, 10_000, () -> declared++);
     rows.addUnwanted(3_600_000);
-    rows.read(7);
+    IntStream.range(0, 200).forEach(row -> rows.read(7));
     rows.addUnwanted(5000);
     rows.addUnwanted(3_600_000);
     rows.read(8);
@@ -47,6 +49,19 @@ class UnsentRowsTest {
     assertThat(declared).isZero();
     rows.reach(50_001);
     assertThat(declared).isEqualTo(2);
+  }
+
+  @Test
+  void aShuffledFileHasNothingToDeclare() {
+    UnsentRows rows = new UnsentRows(true, 10_000, () -> declared++);
+    Random random = new Random(1);
+    for (int row = 0; row < 1000; row++) {
+      rows.read(random.nextInt(20));
+      rows.addUnwanted(3_600_000);
+    }
+    rows.reach(20);
+
+    assertThat(declared).isZero();
   }
 
   @Test

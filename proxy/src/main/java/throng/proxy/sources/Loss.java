@@ -67,7 +67,15 @@ record Loss(double share, Layer own, Map<PatchId, Double> everybody, Layer found
     Loss even =
         new Loss(lost / Math.max(1, then.phones()), new Layer(own, null), everybody, Layer.NONE);
     boolean fresh = facts.millisSince(then.epoch()) <= FRESH_MILLIS;
-    return Optional.of(then.traced() ? even.locate(subject.absent(patches), patches, fresh) : even);
+    if (!then.traced()) {
+      return Optional.of(even);
+    }
+    Layer absent = subject.absent(patches);
+    // Phones that are neither counted nor absent have said that they left, rightly or not.
+    double unaccounted = lost - absent.of(Patches.WHOLE);
+    return unaccounted > patches.noise().floor() + TOLERANCE * (double) then.phones()
+        ? Optional.empty()
+        : Optional.of(even.locate(absent, patches, fresh));
   }
 
   boolean isEmpty() {

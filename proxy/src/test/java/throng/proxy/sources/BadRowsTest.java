@@ -262,6 +262,17 @@ class BadRowsTest extends TwoTowns {
   }
 
   @Test
+  void phonesThatSayTheyHaveLeftAnIncompleteSourceLeaveItsCoverageUnknown() {
+    start(cluster.feed("east"));
+    change(catalog -> catalog.withSource(catalog.source("east").orElseThrow().withMinPhones(790)));
+    east.spoil = each -> new Report(each.phone(), each.timeMillis(), each.lon(), each.lat(), 0, 0);
+    east.spoiledPercent = 50;
+    run(60_000);
+
+    assertThat(now(east).said()).isEqualTo(Coverage.incomplete(Double.NaN));
+  }
+
+  @Test
   void aSourceBelowItsMinPhonesIsNotComplete() {
     start(cluster.feed("east"));
     change(catalog -> catalog.withSource(catalog.source("east").orElseThrow().withMinPhones(790)));

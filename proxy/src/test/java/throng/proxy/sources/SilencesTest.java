@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.SourceRule;
@@ -256,6 +257,21 @@ class SilencesTest extends TwoTowns {
     run(50_000);
 
     assertWholeNow();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-27: a few phones that are seldom sent make every area incomplete",
+      withExceptions = AssertionError.class)
+  void aFewPhonesThatAreSentOnceAMinuteLeaveOtherTownsComplete() {
+    west = town(Town.WEST, PHONES, cluster.feed("west"));
+    settle();
+    east = town(Town.EAST, 3, cluster.mute("east"));
+    east.polled = true;
+    east.periodMillis = 60_000;
+    run(180_000);
+
+    assertCompleteThroughout(west);
   }
 
   @Test
