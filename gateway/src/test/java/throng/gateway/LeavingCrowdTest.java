@@ -30,6 +30,9 @@ class LeavingCrowdTest {
   /** Those who walk south outside the gates, by epoch. */
   private IntUnaryOperator outside = epoch -> 0;
 
+  /** Those who stand there. */
+  private int queue;
+
   /** They head west and east, and will then turn into a street. Their station is to the north. */
   @Test
   void theRangeOfAStationNearbyHoldsThoseWhoHaveSetOutAndThoseWhoWillFollow() {
@@ -66,6 +69,15 @@ class LeavingCrowdTest {
 
     assertThat(later.at("/estimate/value").asInt()).isLessThan(2200);
     assertHolds(later, 5000);
+  }
+
+  /** Their number has not changed for ten minutes, and they have no vector. */
+  @Test
+  void aQueueAtTheGatesMayGoWithTheCrowd() {
+    queue = 700;
+    publish(epoch -> FANS, epoch -> 40 * Math.max(0, epoch + 50));
+
+    assertHolds(nextQuarter(gates).at("/series/14"), 100);
   }
 
   @Test
@@ -119,6 +131,9 @@ class LeavingCrowdTest {
       if (eachWay > 0) {
         weights.put(CloakedObjects.key(stadium, motions.classify(140, 9000)), eachWay);
         weights.put(CloakedObjects.key(stadium, motions.classify(140, 27_000)), eachWay);
+      }
+      if (queue > 0) {
+        weights.put(CloakedObjects.key(gates, Motions.STILL), queue);
       }
       if (outside.applyAsInt(epoch) > 0) {
         weights.put(

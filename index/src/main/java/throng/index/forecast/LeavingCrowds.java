@@ -95,14 +95,20 @@ public final class LeavingCrowds {
   Approximation widen(Approximation expected, Vectors vectors, double slots) {
     double inside = 0;
     double arrived = 0;
+    double beside = 0;
     for (Near each : near) {
       double followers = FOLLOWERS * Math.min(1, slots / Vectors.FAR);
       double moving = Math.min(each.crowd.people, each.crowd.setOut * (1 + followers));
       inside += each.inside * moving;
+      beside += each.metres < METRES_A_SLOT / 2 ? moving : 0;
       // It takes a slot to pass from the first of them to the last.
       arrived += moving * Doubles.constrainToRange(slots - each.metres / METRES_A_SLOT, 0, 1);
     }
     double gone = Math.min(vectors.now(), vectors.ofAll(inside) * Math.min(1, slots));
+    // A few who stand beside a far larger crowd may all be a part of it.
+    if (3 * vectors.now() < beside) {
+      gone = Math.max(gone, vectors.now() * Math.min(1, slots / Vectors.FAR));
+    }
     // An area that holds a third of them is where they come from.
     double come = arrived - (areMuchOf(vectors) ? 3 * vectors.now() : gone);
     return Approximation.between(
