@@ -55,6 +55,16 @@ Each run had five cores of a machine whose load was 50 to 95.
 | Seed 8103 | A log was said to hold a phone. Without the unruly feeds, some phones have no hash, and 0 was searched for. | The checker's |
 | A review by another model | A short count passed if `complete` was `null`. | The checker's |
 
+Once the proxies' faults were fixed:
+
+| Run | Commit | Result |
+|---|---|---|
+| Seeds 8101, 8102, 8104, 8105 and 8107, of 45 to 50 s with faults beyond the budget; 8106, which drew none | `007928e` to `f0d29f1` | Pass. Seed 8103 had only the false alarm above, and was not run again. |
+| Seeds 8301 and 8302, of 35 s with faults beyond the budget, side by side on five cores with `--fresh-within 15s` | `6c1eda1` | Pass |
+| `PromisesIT`'s mixed faults beside a second cold cluster, on five cores | `2bec615`, and `6c1eda1` | Before tallies were raced, it lost phone tables within the budget. After, it passed, as did its neighbour: seed 8201 with `--cold-start --within-budget`. Each was run once. |
+| `record.py kill:leader lag:lib:30+50/45` | `f7be551` | Pass. The lagging town read 0.434 for 0.441. |
+| 11 of the 32 planted bugs: the nine about sources, and two of P1 | Various | Caught. The run of `P3-settle-too-soon` at first ended before the hold did, and now goes on. |
+
 ## What is left
 
 - The checker never says that a source surely breaks `refused`, `delayed`, `carry-too-short` or `min-phones`. No load of `chaos` breaks only one of those. A fault that makes phones report seldom would leave the rest of its run undecided, since that rule remembers ten minutes.
