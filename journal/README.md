@@ -41,6 +41,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Shedding an overload](shedding.md)
 - [Going on sealing when the cores run out](overload.md)
 - [Race the work, and don't judge the node](racing.md)
+- [Checking the race from outside](checking-the-race.md)
 - [Losing a site](sites.md)
 
 ## Storage and indexes
@@ -142,6 +143,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-44: a replay judged its last rows by the carry that it began with](bug-core-44-a-replay-read-the-carry-once.md)
 - [core-45: one follower that is short of CPU makes counts late, and the cluster shed](bug-core-45-a-follower-with-slow-tallies.md)
 - [core-46: a JSON request to a proxy on a thin link can miss its epoch](bug-core-46-json-through-a-thin-proxy.md)
+- [core-47: a starved leader keeps the lead, and counts are late](bug-core-47-a-starved-leader-commits-late.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -248,6 +250,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-25: An overload that ebbed slowly made the proxies forget a dead feed's phones](bug-cover-25-an-overload-that-ebbs-slowly.md)
 - [cover-26: a small town whose phones seldom report reads complete](bug-cover-26-a-small-town-of-seldom-phones.md)
 - [cover-27: a few phones that are seldom sent make every area incomplete](bug-cover-27-a-tiny-seldom-source.md)
+- [cover-28: `coverage` is wrong by area as a town's surge ends](bug-cover-28-coverage-around-a-towns-surge.md)
 
 ### Leaks and ways in
 
