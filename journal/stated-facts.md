@@ -60,7 +60,26 @@ The first try stated every phone with no visit left, and added them to every `hi
 | All with no visit left | 86% | 229% |
 | Those that were refused | 60% | 151% |
 
-Many phones pass a place again and again, and few of them are inside at once. So only those that come to rest inside are stated now. The widths with that have not been measured. Do that first: if they are still far over those of 0.4.0, the refused belong in `max` alone.
+Many phones pass a place again and again, and few of them are inside at once. So only those that come to rest inside are stated now. With that, the two widths are 23% and 31%, on other seeds.
+
+## The study of places on new seeds
+
+`./study PlaceStudy` ran once, at commit a515d520, on seeds from 401. Release 0.4.0's figures are of seeds from 301, and a seed moves the buildings. So only a change that shows in every cohort is likely to be the code's.
+These are at 4 million phones, for Halvern and Port Ansel. [The manual](../docs/place-accuracy.md) has every row.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Landmarks' visitors, 95th percentile of the error | 8.3%; 8.0% | 15.5%; 18.0% |
+| Their range's width | 25%; 28% | 31%; 33% |
+| Width for 500+ present at the landmarks | 11%; 12% | 13%; 12% |
+| Rows of the past whose range holds under 85%, of 19 | 1 | 3 |
+| Forecast at the stadium, 5 / 15 minutes, against "the same as now" | 0.17 / 0.29 in both | 0.35 / 0.44 in both |
+| Its range's width | 54% / 93%; 54% / 92% | 91% / 142%; 88% / 142% |
+| The same after a like day: error | 0.02 / 0.01 in both | 0.07 / 0.03; 0.08 / 0.03 |
+| The same after a like day: width | 67% / 124%; 66% / 124% | 38% / 69%; 37% / 66% |
+
+**The forecast at a named stadium is worse in all four cohorts,** and now misses its target at 15 minutes. One forecaster has replaced the places' own, but the cause was not looked for.
+The study has no vectors, then or now, so a gateway may do better. The worse tail of the visitors also shows in all four, and fits the cost of stating the returns, above.
 
 ## What it shows of one phone
 
