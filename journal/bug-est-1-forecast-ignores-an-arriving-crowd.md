@@ -37,6 +37,6 @@ The same fault showed at the stadium's station. Nine minutes after the whistle, 
 **Cause.** Both forecasts saw only vectors that cross the area's own outline. Five minutes after the whistle hardly any cross a circle of 500 m, and the holdback decides which. Fans then follow the streets, so straight lines miss their station.
 
 **Fix.** `LeavingCrowds` goes by the walkers in each square of 400 m, against those of five to ten minutes before, wherever they head. [The forecast](forecast.md#a-crowd-that-is-leaving) has the rule. `LeavingCrowdTest` covers it.
-The demo's `low` is now 482 and 1,095 in two runs, for a true 2,679. The station reads 55 (2 to 15,017).
+The demo's `low` is now 482 and 1,095 in two runs, for a true 2,679. The station reads 57 (0 to 15,007).
 
 **Cost.** Every area within a walk of such a crowd has a `high` of about the whole crowd. The demo's value is still the same as now.

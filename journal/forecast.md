@@ -33,7 +33,7 @@ These were measured on the Java classes, each against the same code without it:
 
 | Change | Without | With |
 |---|---|---|
-| Declared events, at Cologne | 0.95 / 0.78 | 0.42 / 0.27 |
+| Declared events, at Cologne | 0.95 / 0.78 | 0.42 / 0.27; 0.49 / 0.29 with the gate on a single day's change |
 | The same, at Dodgers, where the game is a small part of the traffic | 0.86 / 0.65 | 0.86 / 0.66 |
 | An event's every epoch (`Ripple`): the simulated station's peak on a second match day, for a true 2,167 | 1,552 | 2,149 |
 | Falling back on the trend when no analogue is alike, against always trusting them: Cologne, days 3 to 7 | 1.16 / 1.11 | 0.98 / 0.93 |
@@ -76,11 +76,17 @@ The range holds ten times those, up to the square's people, leaving, or coming t
 - At first the walkers who are held back were left out. The demo then saw about 220 walkers, and its `low` was 2,275 to 2,513 for a true 2,679: too close to rely on. With them it is 482 to 1,095.
 - Vectors that empty an area count as a crowd on its way out. At a named place passers-by do that too, so there they count only if such squares hold a quarter of its people. The same test for drawn areas raised the error around the emptying stadium from 0.48 / 0.48 to 0.56 / 0.63, and was dropped.
 - Cells at the stadium's gates grow as the crowd passes, and were forecast to go on: 501 (206 to 13,683) for a true 51. Vectors could not tell passing from gathering, since half the walkers keep none. The squares' totals can: before a match they gain people, and not just walkers. The line is a quarter of the new walkers; at a half, it took a filling stadium for an emptying one (0.47 / 0.63, against 0.36 / 0.53).
+- One such cell still read 751 (541 to 15,628), on a real cluster. So an area beside a crowd three times its size may now empty with it. All 16 cells' ranges then held what an earlier run had counted, but one value was 481 for 51.
 
 ## Heat maps
 
 One epoch of a city's map costs as much as a small area's twelve weeks. So a map reads ten more epochs, and gives them to the same classes: the trend, one of five hours ago, and two of each of three earlier days.
 Its cells then follow a question about them on a first day, to within 2% of the crowd in `LeavingCrowdTest`. With weeks of history they are the rougher.
+
+## Not measured
+
+A named place used to follow a fall that had lasted one minute. That rule went with the second forecaster, and the simulated places were not run again, nor was any city of 4 million.
+A replay of two real series through a real cluster was begun, and given up for time. It did show that 60-second epochs were never `complete`, so that they taught nothing; that is mended.
 
 ## The first forecast, up to release 0.4.0
 
