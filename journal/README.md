@@ -309,6 +309,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-35: a place whose stays have yet to be proved reads as one with too few](bug-est-35-unproved-stays-read-as-too-few.md)
 - [est-39: the example alert printed a lost minute as withheld](bug-est-39-a-lost-minute-read-as-withheld.md)
 - [est-40: after a fault, a range holds those who can't be due yet](bug-est-40-in-range-before-they-are-due.md)
+- [est-45: the forecast of a first match got worse at a named stadium](bug-est-45-a-named-stadiums-first-match.md)
 
 ### Tests and the release
 

@@ -83,9 +83,9 @@ The range holds ten times those, up to the square's people, leaving, or coming t
 One epoch of a city's map costs as much as a small area's twelve weeks. So a map reads ten more epochs, and gives them to the same classes: the trend, one of five hours ago, and two of each of three earlier days.
 Its cells then follow a question about them on a first day, to within 2% of the crowd in `LeavingCrowdTest`. With weeks of history they are the rougher.
 
-## Not measured
+## What is left
 
-A named place used to follow a fall that had lasted one minute. That rule went with the second forecaster, and the simulated places were not run again, nor was any city of 4 million.
+A named place used to follow a fall that had lasted one minute. That rule went with the second forecaster, and [a named stadium's first match got worse](bug-est-45-a-named-stadiums-first-match.md). The study of areas was not run again at 4 million phones.
 A replay of two real series through a real cluster was begun, and given up for time. It did show that 60-second epochs were never `complete`, so that they taught nothing; that is mended.
 
 ## The first forecast, up to release 0.4.0
