@@ -251,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-26: a small town whose phones seldom report reads complete](bug-cover-26-a-small-town-of-seldom-phones.md)
 - [cover-27: a few phones that are seldom sent make every area incomplete](bug-cover-27-a-tiny-seldom-source.md)
 - [cover-28: `coverage` is wrong by area as a town's surge ends](bug-cover-28-coverage-around-a-towns-surge.md)
+- [cover-29: `coverage` is off where a loss differs inside one tile](bug-cover-29-a-loss-that-slopes-inside-a-tile.md)
 
 ### Leaks and ways in
 
