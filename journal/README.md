@@ -22,6 +22,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
 - [Keeping each phone's last report](phone-tables.md)
 - [Strict CSV](strict-csv.md)
+- [What named sources, raced sealing and the new forecaster cost together](cost-of-stated-facts.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
 - [Named sources, and when one is complete](named-sources.md)
