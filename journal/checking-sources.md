@@ -81,3 +81,7 @@ Four of the lost shapes were put through `PatchCover` again, with exact sums and
 | A loss that rises from west to east across one crowd | 2,313 | **404** | 0.175 |
 
 The last breaks the promise of 19 in 20. Release 0.4.0's test allowed it under 1% that were off by 0.02.
+
+## Repeated on `1e79a74b`
+
+The replays with a town's times 400 days off, the shuffled file that is cut by `--from` and `--to`, and the phones that switch off and come back were run again. None read short and `true`, and the last two were complete after their first carry.

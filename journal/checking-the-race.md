@@ -63,3 +63,8 @@ With thin links too, 19 seeds were slow to recover. Each had such a link, whose 
 - A real cluster of over 200,000 phones, where the cloak is shared out, or one that sheds for want of cores.
 - What proxies send to storage on a real cluster. `chaos` sees that.
 - A stand-in while the ledger is lost, beyond reading. The ledger's CBOR entries and the manifests' catalog were only used, through restarts of one proxy and of all.
+
+## Repeated on `1e79a74b`
+
+On idle cores, with seed 4104, the same kinds of fault broke no promise: 334,930 reports and 7,955 answers, and 13.3 s at worst from sending to counting. That run had no leader on a sixteenth of a core, so core-47 stays open.
+`chaos --full-size` passed too, with seed 1361253337. It gave nothing to check for a short count.
