@@ -35,4 +35,10 @@ for (const { path, body } of JSON.parse(questions)) {
     }),
   );
 }
-console.log(JSON.stringify({ answers, places: await api.places() }));
+
+// The client writes an open object's members under its own names too, such as asOf beside as_of.
+function servedName(this: object, name: string, value: unknown) {
+  const served = name.replace(/[A-Z]/g, (capital) => `_${capital.toLowerCase()}`);
+  return served !== name && served in this ? undefined : value;
+}
+console.log(JSON.stringify({ answers, places: await api.places() }, servedName));

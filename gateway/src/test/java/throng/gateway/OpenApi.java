@@ -66,11 +66,22 @@ final class OpenApi {
     assertThat(SCHEMAS.computeIfAbsent(schema, OpenApi::compile).validate(value)).isEmpty();
   }
 
-  /** Makes a part of the document a schema that stands alone. */
+  /**
+   * Makes a part of the document a schema that stands alone. Clients must take fields that they
+   * don't know, but this release must serve none, so its objects are closed.
+   */
   private static Schema compile(JsonNode part) {
     ObjectNode schema = part.deepCopy();
-    schema.set("$defs", DOCUMENT.at("/components/schemas"));
+    schema.set("$defs", DOCUMENT.at("/components/schemas").deepCopy());
+    close(schema);
     return REGISTRY.getSchema(schema.toString().replace("#/components/schemas/", "#/$defs/"));
+  }
+
+  private static void close(JsonNode schema) {
+    if (schema.has("properties") && schema.path("additionalProperties").asBoolean()) {
+      ((ObjectNode) schema).put("additionalProperties", false);
+    }
+    schema.forEach(OpenApi::close);
   }
 
   private static JsonNode load() {

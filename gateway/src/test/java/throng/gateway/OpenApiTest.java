@@ -48,6 +48,10 @@ class OpenApiTest {
 
     assertThatThrownBy(() -> OpenApi.check(request, Response.json(200, places)))
         .hasMessageContaining("/features/0");
+    Map<String, Object> more =
+        Map.of("type", "FeatureCollection", "features", new int[0], "undocumented", 1);
+    assertThatThrownBy(() -> OpenApi.check(request, Response.json(200, more)))
+        .hasMessageContaining("undocumented");
     Request devices =
         GatewayCluster.request(GatewayCluster.KEY, "POST", "/region-device-count/v0.2/count", "");
     assertThatThrownBy(() -> OpenApi.check(devices, Response.json(200, Map.of("count", 1))))

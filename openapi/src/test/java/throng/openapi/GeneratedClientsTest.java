@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.openapitools.client.ApiClient;
 import org.openapitools.client.ApiException;
 import org.openapitools.client.JSON;
 import org.openapitools.client.api.DefaultApi;
+import org.openapitools.client.model.Answer;
 import org.openapitools.client.model.DensityQuestion;
 import org.openapitools.client.model.DensityQuestionV1;
 import org.openapitools.client.model.DeviceCountQuestion;
@@ -85,6 +87,22 @@ class GeneratedClientsTest {
     }
     assertOutline(Json.MAPPER.readTree(api.places().toJson()));
     assertThat(api.info().getK()).isEqualTo(Parameters.DEFAULT_K);
+  }
+
+  @Test
+  void theJavaClientTakesFieldsThatALaterReleaseAdds() throws IOException {
+    JsonNode question =
+        Json.MAPPER.valueToTree(Map.of("place", "Quay", "from", "-5m", "to", "+5m", "step", "1m"));
+    JsonNode answer = cluster.partner().post("/v1/count", question).join().json();
+    addToEveryObject(answer);
+    assertThat(Answer.fromJson(answer.toString()).getSeries()).hasSize(10);
+  }
+
+  private static void addToEveryObject(JsonNode json) {
+    json.forEach(GeneratedClientsTest::addToEveryObject);
+    if (json instanceof ObjectNode object) {
+      object.put("from_a_later_release", 1);
+    }
   }
 
   private static Object ask(DefaultApi api, String path, String body)
