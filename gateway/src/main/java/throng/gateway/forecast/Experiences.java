@@ -34,7 +34,7 @@ final class Experiences {
   /** So many are learned at a time, so that storage is left free for exact answers. */
   private static final int LANES = 4;
 
-  private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(500, 10_000);
+  static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(500, 10_000);
 
   /** All that an experience depends on. The last two can change within an hour. */
   private record Key(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import throng.index.forecast.Experience;
 import throng.index.forecast.LeavingCrowds.Crowd;
 import throng.index.forecast.Precedents;
 import throng.index.forecast.Today;
+import throng.index.forecast.UsualLevel;
 import throng.index.places.Arrivals;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Epochs;
@@ -70,9 +72,30 @@ public final class ForecastReader {
     }
     Subject subject = subject(plan, true);
     long hours = experiences.unread(subject, precedents(plan).get(0), plan.window().newest());
+    return cost(subject, hours);
+  }
+
+  static double cost(Subject subject, long hours) {
     return subject.place() == null
-        ? Cost.ofLessons(hours, partitions(plan.area()), plan.area().outlineCells())
+        ? Cost.ofLessons(hours, partitions(subject.area()), subject.area().outlineCells())
         : Cost.ofLessons(hours, 1, 0);
+  }
+
+  /**
+   * The {@link UsualLevel} of each point of a plan's series, or of its whole window if it has none.
+   * It is NaN where no earlier week has data.
+   */
+  public CompletableFuture<double[]> usual(QuestionPlan plan, ZoneId zone, QuestionWorker worker) {
+    return usualReader(plan, zone).read(worker);
+  }
+
+  /** What {@link #usual} is charged, for the hours that this gateway has yet to read. */
+  public double usualCost(QuestionPlan plan, ZoneId zone) {
+    return usualReader(plan, zone).cost();
+  }
+
+  private UsualReader usualReader(QuestionPlan plan, ZoneId zone) {
+    return new UsualReader(slots, readers.follower().history(), plan, new UsualLevel(epochs, zone));
   }
 
   /**

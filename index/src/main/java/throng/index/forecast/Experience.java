@@ -199,7 +199,7 @@ public final class Experience {
   }
 
   /** Straight between the first epochs of the slots around a time. */
-  private static double rootAt(LongToDoubleFunction bySlot, long unixMillis) {
+  static double rootAt(LongToDoubleFunction bySlot, long unixMillis) {
     long slot = Math.floorDiv(unixMillis, Epochs.SLOT_MILLIS);
     double share = (double) Math.floorMod(unixMillis, Epochs.SLOT_MILLIS) / Epochs.SLOT_MILLIS;
     double first = Math.sqrt(bySlot.applyAsDouble(slot));
