@@ -298,9 +298,13 @@ public final class Feed implements AutoCloseable {
     }
   }
 
+  public FeedParts parts() {
+    return new FeedParts(session);
+  }
+
   /** Whether {@link #send} would not wait. */
   public boolean hasRoom() {
-    return session.accumulator.hasRoom();
+    return !session.accumulator.full();
   }
 
   /** Sends a report without waiting. The caller obeys back-pressure by asking {@link #hasRoom}. */

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -44,6 +45,12 @@ final class FeedSession {
    */
   private static final long EARLY_MILLIS = 2000;
 
+  /** Each proxy answers a feed at least once a second. */
+  private static final long OUT_OF_TOUCH_MILLIS = 3000;
+
+  /** See {@link FeedParts#oldestUsefulMillis}. */
+  volatile OptionalLong oldestUseful = OptionalLong.empty();
+
   final ReportAccumulator accumulator;
   final ProxyMetadata proxies;
   private final LatenessReporter lateness;
@@ -83,7 +90,12 @@ final class FeedSession {
 
     @Override
     public List<Account> accounts(long until) {
-      return accumulator.accounts(proxies.published(), until);
+      return accumulator.readParts(parts -> parts.between(proxies.published(), until));
+    }
+
+    @Override
+    public Origin origin() {
+      return accumulator.readParts(HeldParts::origin);
     }
   }
 
@@ -97,8 +109,8 @@ final class FeedSession {
     proxies =
         new ProxyMetadata(
             settings, run.origin().source(), loop, network, this::flush, this::restarted);
-    PartAccounts accounts = new PartAccounts(run.part(), parameters, proxies.rules());
-    accumulator = new ReportAccumulator(loop, parameters, accounts, this::early, this::flush);
+    HeldParts parts = new HeldParts(run.origin(), run.part(), parameters, proxies.rules());
+    accumulator = new ReportAccumulator(loop, parameters, parts, this::early, this::flush);
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
@@ -212,11 +224,15 @@ final class FeedSession {
     }
     closedThrough = closed;
     first = closed == Epochs.NONE ? first : Math.max(first, closed + 1);
-    accumulator.follow(
+    OpenEpochs open =
         new OpenEpochs(
-            now, closed, first, closing, proxies.rules().carryMillis(), proxies.admitted()),
-        proxies.rules(),
-        proxies.source().maxDelayMillis());
+            now, closed, first, closing, proxies.rules().carryMillis(), proxies.admitted());
+    accumulator.follow(open, proxies.rules(), proxies.source().maxDelayMillis());
+    oldestUseful =
+        now == View.NO_TIME || proxies.silentMillis() >= OUT_OF_TOUCH_MILLIS
+            ? OptionalLong.empty()
+            : OptionalLong.of(
+                Math.min(epochs.startMillis(first), open.oldestMillis(epochs, first)));
     return now;
   }
 

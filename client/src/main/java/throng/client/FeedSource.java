@@ -16,12 +16,14 @@ import throng.model.SourceNames;
  * }</pre>
  *
  * @param name null for the name of the feed's certificate
- * @param index of this feed's part, from 0
+ * @param index of this feed's part, from 0; -1 if it is {@link #shared}
  * @param parts how many the source has; 0 if the feed does not say which it is
  */
 public record FeedSource(@Nullable String name, int index, int parts) {
   /** The source that is named after the feed's certificate. */
   public static final FeedSource DEFAULT = new FeedSource(null, 0, 0);
+
+  static final int NO_PART = -1;
 
   private static final Pattern PART = Pattern.compile("\\s*(\\d{1,9})\\s*/\\s*(\\d{1,9})\\s*");
   private static final String PART_RULE =
@@ -32,7 +34,10 @@ public record FeedSource(@Nullable String name, int index, int parts) {
       SourceNames.check(name);
     }
     Preconditions.checkArgument(
-        parts >= 0 && parts <= Origin.MAX_PARTS && index >= 0 && index < Math.max(1, parts),
+        parts >= 0
+            && parts <= Origin.MAX_PARTS
+            && index >= (parts == 0 ? NO_PART : 0)
+            && index < Math.max(1, parts),
         PART_RULE);
   }
 
@@ -51,6 +56,11 @@ public record FeedSource(@Nullable String name, int index, int parts) {
     Matcher part = PART.matcher(text);
     Preconditions.checkArgument(part.matches(), PART_RULE);
     return part(Integer.parseInt(part.group(1)), Integer.parseInt(part.group(2)));
+  }
+
+  /** This source, for a feed that holds no part until {@link FeedParts#hold} gives it some. */
+  public FeedSource shared() {
+    return new FeedSource(name, NO_PART, 0);
   }
 
   /** How a feed with a certificate names this on the wire. */

@@ -28,4 +28,9 @@ record OpenEpochs(
   int admitted(long epoch) {
     return admitted.getOrDefault(epoch, Shedding.ALL);
   }
+
+  /** The time of the oldest report that stands in an epoch. */
+  long oldestMillis(Epochs epochs, long epoch) {
+    return epochs.referenceMillis(epoch) - carryMillis;
+  }
 }

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
 import throng.client.wire.Account.Tile;
-import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Rows;
 import throng.model.Box;
 import throng.model.Epochs;
@@ -129,6 +128,12 @@ final class PartAccounts {
     maxDelayMillis = maxDelay;
   }
 
+  /** Forgets the rows' times, since another feed has read the part meanwhile. */
+  void restart() {
+    newestTime = NEVER;
+    timedRows = 0;
+  }
+
   /** Declares that the feed holds the part in an epoch, whether or not a row comes. */
   void hold(long epoch) {
     if (epoch != Epochs.NONE) {
@@ -173,9 +178,8 @@ final class PartAccounts {
   }
 
   /** The accounts of the epochs from one and before another. Earlier ones are forgotten. */
-  List<Account> between(long from, long until) {
-    while (!entries.isEmpty()
-        && (entries.firstKey() < from || entries.size() > Progress.MAX_EPOCHS)) {
+  List<Account> between(long from, long until, int maxEpochs) {
+    while (!entries.isEmpty() && (entries.firstKey() < from || entries.size() > maxEpochs)) {
       entries.pollFirstEntry();
       lastUntil = NEVER;
     }

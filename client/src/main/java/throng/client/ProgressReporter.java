@@ -35,6 +35,8 @@ final class ProgressReporter {
     List<Due> due(long until);
 
     List<Account> accounts(long until);
+
+    Origin origin();
   }
 
   ProgressReporter(
@@ -75,15 +77,17 @@ final class ProgressReporter {
     if (!changed && (request || loop.elapsedMillis() - toldAt < renew)) {
       return;
     }
+    // The number of parts only grows, so an origin that is read later covers these accounts.
+    List<Account> accounts = declarations.accounts(Long.MAX_VALUE);
     progress =
         new Progress(
             progress.feed(),
             progress.revision() + 1,
             epoch,
             done,
-            progress.origin(),
+            declarations.origin(),
             declarations.due(Long.MAX_VALUE),
-            declarations.accounts(Long.MAX_VALUE));
+            accounts);
     if (changed) {
       informed.clear();
       changedIn = progress.revision();

@@ -6,9 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
-import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
@@ -48,7 +49,7 @@ final class ReportAccumulator {
   private final boolean feedClock;
   private final LongPredicate early;
   private final Runnable flush;
-  private final PartAccounts accounts;
+  private final HeldParts parts;
 
   private final Map<Long, PendingParcel[]> filling = new HashMap<>();
   private final TreeMap<Long, Integer> unansweredParcels = new TreeMap<>();
@@ -83,14 +84,10 @@ final class ReportAccumulator {
 
   /** {@code early} says whether an epoch is too far off for its reports to wait for it. */
   ReportAccumulator(
-      Loop loop,
-      Parameters parameters,
-      PartAccounts accounts,
-      LongPredicate early,
-      Runnable flush) {
+      Loop loop, Parameters parameters, HeldParts parts, LongPredicate early, Runnable flush) {
     this.early = early;
     this.loop = loop;
-    this.accounts = accounts;
+    this.parts = parts;
     this.flush = flush;
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
@@ -99,11 +96,11 @@ final class ReportAccumulator {
   synchronized void follow(OpenEpochs now, Rules rules, long maxDelayMillis) {
     open = now;
     lastEpoch = Epochs.NONE;
-    accounts.follow(rules, maxDelayMillis);
+    parts.follow(rules, maxDelayMillis);
     if (!ended && !feedClock && now.nowMillis() != View.NO_TIME) {
       // Rows that come now may still go into the epoch that has just ended.
-      accounts.hold(now.first());
-      accounts.hold(epochs.at(now.nowMillis()));
+      parts.hold(now.first());
+      parts.hold(epochs.at(now.nowMillis()));
     }
   }
 
@@ -131,27 +128,30 @@ final class ReportAccumulator {
         future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, speed, heading);
     long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
     if (!inside || refusal == Verdict.OVERLOADED) {
-      accounts.leftOut(arrival(believed), believed);
+      parts.current().leftOut(arrival(believed), believed);
     } else if (refusal == null) {
-      accounts.sent(arrival(believed), believed);
+      parts.current().sent(arrival(believed), believed);
     } else {
-      accounts.refused(arrival(believed), believed, latitude, longitude);
+      parts.current().refused(arrival(believed), believed, latitude, longitude);
     }
     return refusal;
   }
 
   /** Enters a row that can't be sent. Its position is as in {@link Rows}. */
   synchronized void addUnusable(int latitude, int longitude) {
-    accounts.refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, latitude, longitude);
+    parts.current().refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, latitude, longitude);
   }
 
   synchronized void addSkipped(long rows) {
-    accounts.skipped(arrival(PartAccounts.NEVER), rows);
+    parts.current().skipped(arrival(PartAccounts.NEVER), rows);
   }
 
-  /** See {@link PartAccounts#between}. */
-  synchronized List<Account> accounts(long from, long until) {
-    return accounts.between(from, until);
+  synchronized void changeParts(Consumer<HeldParts> change) {
+    change.accept(parts);
+  }
+
+  synchronized <T> T readParts(Function<HeldParts, T> read) {
+    return read.apply(parts);
   }
 
   /** When a row of some time is received. A replay's rows go by their recorded times. */
@@ -284,7 +284,7 @@ final class ReportAccumulator {
   }
 
   private boolean carried(long timeMillis, long epoch) {
-    return timeMillis >= epochs.referenceMillis(epoch) - open.carryMillis();
+    return timeMillis >= open.oldestMillis(epochs, epoch);
   }
 
   /** Turns to an epoch, and says whether it takes a phone. */
@@ -334,7 +334,7 @@ final class ReportAccumulator {
   synchronized void advanceTo(long epoch) {
     if (epoch > position && !abandoned) {
       if (feedClock) {
-        accounts.hold(position);
+        parts.hold(position);
       }
       position = epoch;
       loop.execute(flush);
@@ -387,11 +387,7 @@ final class ReportAccumulator {
     return contents;
   }
 
-  synchronized boolean hasRoom() {
-    return !full();
-  }
-
-  private boolean full() {
+  synchronized boolean full() {
     if (unreceipted >= MAX_UNRECEIPTED_ROWS) {
       return true;
     }
@@ -413,7 +409,7 @@ final class ReportAccumulator {
   void awaitRoom() throws InterruptedException {
     if (filled) {
       synchronized (this) {
-        while (!hasRoom()) {
+        while (full()) {
           wait();
         }
         filled = false;

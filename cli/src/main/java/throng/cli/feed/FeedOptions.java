@@ -1,5 +1,6 @@
 package throng.cli.feed;
 
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
@@ -69,6 +71,13 @@ final class FeedOptions {
   FeedSource source() {
     FeedSource whole = source == null ? FeedSource.DEFAULT : FeedSource.named(source);
     return part == null ? whole : whole.part(part);
+  }
+
+  /** Sets up a feed before its first row. */
+  void apply(Feed feed) throws IOException {
+    if (maxError != null) {
+      feed.setMaxError(maxError);
+    }
   }
 
   void check() {

@@ -24,12 +24,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.cli.feed.ReportCsv.Fields;
-import throng.cli.feed.RowParser.Parsed;
 import throng.client.Feed;
 import throng.client.PositionUse;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.ReportField;
+import throng.client.input.RowParser;
+import throng.client.input.RowParser.Parsed;
 import throng.client.wire.Rows;
 import throng.cluster.ErrorMessages;
 import throng.cluster.admin.ProgressThrottle;
@@ -139,9 +140,7 @@ final class Feeder {
 
   private Losses send(Feed feed, @Nullable Future<?> writing)
       throws IOException, InterruptedException {
-    if (options.maxError != null) {
-      feed.setMaxError(options.maxError);
-    }
+    options.apply(feed);
     connected.complete(feed);
     Future<?> splitting = inBackground("split-rows", this::split);
     Sending target = new Sending(feed);

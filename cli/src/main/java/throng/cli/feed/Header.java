@@ -1,6 +1,5 @@
 package throng.cli.feed;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -10,8 +9,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import throng.client.PhoneNames;
+import throng.client.input.ColumnAdvice;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
@@ -27,7 +26,6 @@ final class Header {
   /** The parser takes no more in one line. */
   static final int MAX_FIELDS = 16_384;
 
-  private static final int MAX_LISTED_CHARS = 400;
   private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('"'));
   private static final CharMatcher NOT_TEXT = CharMatcher.anyOf("\0\uFFFD");
   private static final CharMatcher NUMERIC = CharMatcher.anyOf("0123456789+-−.,eE ").precomputed();
@@ -170,27 +168,12 @@ final class Header {
 
   /** Why no row can be read by it, and what to do. */
   Optional<String> problem() {
-    List<ReportField> missing = layout.missing();
-    if (!missing.isEmpty()) {
-      String found = names.stream().map(ReportLayout::quoted).collect(Collectors.joining(", "));
-      return Optional.of(
-          "the header lacks the columns %s, and has %s. Name each with --column, as in --column %s=NAME"
-              .formatted(missing, Ascii.truncate(found, MAX_LISTED_CHARS, "..."), missing.get(0)));
+    if (!layout.missing().isEmpty()) {
+      return Optional.of("the header lacks the columns " + ColumnAdvice.missing(layout, names));
     }
     return layout.doubts().stream()
-        .map(
-            doubt ->
-                Ascii.truncate(doubt.cause(), MAX_LISTED_CHARS, "...")
-                    + (doubt.choosable() ? advice(doubt.field()) : ""))
+        .map(ColumnAdvice::doubt)
         .reduce((first, second) -> first + "; " + second);
-  }
-
-  private static String advice(ReportField field) {
-    return " (name its column with --column %s=NAME%s%s)"
-        .formatted(
-            field,
-            field == ReportField.SPEED ? " and its unit with --speed-unit" : "",
-            field.required() ? "" : ", or read none with --column " + field + "=");
   }
 
   /** The columns that hold no value of a report. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import throng.client.Verdict;
+import throng.client.input.RowParser;
 
 /**
  * Tells whether a run lost good rows. A fault always does, and so does refusing a crowd for its

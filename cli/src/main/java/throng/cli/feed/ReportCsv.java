@@ -17,7 +17,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.client.PhoneNames;
 import throng.client.input.ReportField;
+import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
+import throng.client.input.RowParser;
 
 /**
  * Cuts a CSV into rows, and tells which header each stands under. There are several in files that
@@ -38,8 +40,15 @@ final class ReportCsv {
    *
    * @param problem why its fields can't be told apart, if so
    */
-  record Fields(Header header, CsvRecord record, long line, @Nullable String problem) {
-    String text(ReportField field) {
+  record Fields(Header header, CsvRecord record, long line, @Nullable String problem)
+      implements RowParser.Fields {
+    @Override
+    public ReportLayout layout() {
+      return header.layout;
+    }
+
+    @Override
+    public String text(ReportField field) {
       return header.text(record, field);
     }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.PhoneNames;
 import throng.client.Verdict;
+import throng.client.input.RowParser;
 
 class LossesTest {
   private static final int K = 20;

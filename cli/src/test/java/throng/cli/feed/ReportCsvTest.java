@@ -27,6 +27,7 @@ import picocli.CommandLine;
 import throng.client.Feed;
 import throng.client.PhoneNames;
 import throng.client.Report;
+import throng.client.input.RowParser;
 
 class ReportCsvTest {
   static final String HEADER = "phone,time,lat,lon,speed,heading\n";

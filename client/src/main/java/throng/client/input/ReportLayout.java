@@ -77,6 +77,15 @@ public final class ReportLayout {
     }
   }
 
+  /** Whether a name can change a layout, by holding a field or by casting doubt on one. */
+  public static boolean matters(String name, Choices choices) {
+    List<String> words = ReportField.words(name);
+    return choices.names.values().stream().anyMatch(name::equalsIgnoreCase)
+        || ReportField.isHemisphere(words)
+        || Arrays.stream(ReportField.values())
+            .anyMatch(f -> f.isNamed(words) || f.isUnitColumn(words) || f.isSuggestedBy(words));
+  }
+
   private void choose(ReportField field, String name, Choices choices) {
     if (name.isEmpty()) {
       return;

@@ -24,6 +24,10 @@ public record Origin(
         parts >= 0 && parts <= MAX_PARTS, "a source has at most %s parts", MAX_PARTS);
   }
 
+  public Origin withParts(int count) {
+    return new Origin(source, certificate, count, request, declared);
+  }
+
   /** The id of a run, which its parcels and calls carry. */
   public long feed(int run) {
     return (long) SourceNames.number(source) << Integer.SIZE | Integer.toUnsignedLong(run);

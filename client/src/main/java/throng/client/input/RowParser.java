@@ -1,4 +1,4 @@
-package throng.cli.feed;
+package throng.client.input;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.time.DateTimeException;
@@ -7,26 +7,46 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import throng.cli.feed.ReportCsv.Fields;
 import throng.client.Feed;
 import throng.client.PhoneNames;
 import throng.client.Report;
-import throng.client.input.ReportField;
-import throng.client.input.ReportLayout;
-import throng.client.input.ReportTimes;
 import throng.model.Times;
 
-/** Makes reports of a CSV's rows, on any thread. A bad row is told apart, and costs no other. */
-final class RowParser {
+/** Makes reports of a CSV's rows or a topic's records, on any thread. A bad row costs no other. */
+public final class RowParser {
+  /** The values of one row. */
+  public interface Fields {
+    /** Where the row is: its line in a file, or its offset in a partition. */
+    long line();
+
+    /** Why its values can't be told apart, if so. */
+    @Nullable String problem();
+
+    ReportLayout layout();
+
+    /** Empty if the row has no such value. */
+    String text(ReportField field);
+
+    /** A value that the row holds as a finite number, and not as text; otherwise NaN. */
+    default double number(ReportField field) {
+      return Double.NaN;
+    }
+
+    /** How a message names a value. */
+    default String shown(ReportField field) {
+      return field + " " + ReportLayout.quoted(text(field));
+    }
+  }
+
   /** What a row says. */
-  sealed interface Parsed {}
+  public sealed interface Parsed {}
 
-  record Valid(Report report, long phoneId) implements Parsed {}
+  public record Valid(Report report, long phoneId) implements Parsed {}
 
-  record Invalid(String phone, long line, String cause, Flaw flaw) implements Parsed {}
+  public record Invalid(String phone, long line, String cause, Flaw flaw) implements Parsed {}
 
   /** What is wrong with a row. Only one that lacks something is surely no good report. */
-  enum Flaw {
+  public enum Flaw {
     /** It names no phone, or has no time or position. */
     LACKING,
     /** It is written in a way that is not read. */
@@ -52,9 +72,7 @@ final class RowParser {
     BadRow(Flaw flaw, Fields row, ReportField field, String cause) {
       this(
           PhoneNames.isNoValue(row.text(field).strip()) ? Flaw.LACKING : flaw,
-          row.text(field).isBlank()
-              ? field + " is missing"
-              : field + " " + ReportLayout.quoted(row.text(field)) + " " + cause);
+          row.text(field).isBlank() ? field + " is missing" : row.shown(field) + " " + cause);
     }
   }
 
@@ -63,16 +81,16 @@ final class RowParser {
   private final ReportTimes times;
 
   /** Takes the zone of times that have no offset. */
-  RowParser(@Nullable ZoneId zone) {
+  public RowParser(@Nullable ZoneId zone) {
     times = new ReportTimes(zone);
   }
 
   /** Takes each phone's id from {@code phoneId}, which is as {@link Feed#phone}. */
-  List<Parsed> parse(List<Fields> rows, ToLongFunction<String> phoneId) {
+  public List<Parsed> parse(List<? extends Fields> rows, ToLongFunction<String> phoneId) {
     return rows.stream().map(row -> parse(row, phoneId)).toList();
   }
 
-  private Parsed parse(Fields row, ToLongFunction<String> phoneId) {
+  public Parsed parse(Fields row, ToLongFunction<String> phoneId) {
     String phone = row.text(ReportField.PHONE);
     try {
       if (row.problem() != null) {
@@ -102,7 +120,7 @@ final class RowParser {
   }
 
   /** Whether a text is a time, with or without an offset. */
-  static boolean isTime(String text) {
+  public static boolean isTime(String text) {
     try {
       ANY_ZONE.millis(text);
       return true;
@@ -134,6 +152,9 @@ final class RowParser {
 
   /** An optional value. Unlike a coordinate it may reach a thousand, and be written 2,200. */
   private static double measure(Fields row, ReportField field) throws BadRow {
+    if (!Double.isNaN(row.number(field))) {
+      return row.layout().convert(field, row.number(field));
+    }
     String text = row.text(field).strip();
     if (text.isEmpty()) {
       return Double.NaN;
@@ -144,11 +165,14 @@ final class RowParser {
         && row.text(ReportField.LAT).indexOf(mark == ',' ? '.' : ',') >= 0) {
       throw new BadRow(row, field, "may have a thousands separator; write it without one");
     }
-    return row.header().layout.convert(field, number(row, field));
+    return row.layout().convert(field, number(row, field));
   }
 
   /** NaN for no value. A comma is a decimal one. */
   private static double number(Fields row, ReportField field) throws BadRow {
+    if (!Double.isNaN(row.number(field))) {
+      return row.number(field);
+    }
     String text = row.text(field).strip().replace(',', '.').replace('−', '-');
     char last = text.isEmpty() ? ' ' : text.charAt(text.length() - 1);
     // The parser would also take NaN, Infinity, and suffixes as in 3d.

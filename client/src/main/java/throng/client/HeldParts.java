@@ -1,0 +1,100 @@
+package throng.client;
+
+import com.google.common.base.Preconditions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Account;
+import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Origin;
+import throng.model.Parameters;
+import throng.model.Rules;
+import throng.model.Source;
+
+/** The accounts of the parts that a feed holds, or held lately. Its caller holds a lock. */
+final class HeldParts {
+  private final Parameters parameters;
+  private final Map<Integer, PartAccounts> held = new TreeMap<>();
+
+  /** They are declared until their epochs are published. */
+  private final Map<Integer, PartAccounts> released = new TreeMap<>();
+
+  private Origin origin;
+  private @Nullable PartAccounts current;
+  private Rules rules;
+  private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
+
+  HeldParts(Origin origin, int part, Parameters parameters, Rules rules) {
+    this.origin = origin;
+    this.parameters = parameters;
+    this.rules = rules;
+    if (part != FeedSource.NO_PART) {
+      current = new PartAccounts(part, parameters, rules);
+      held.put(part, current);
+    }
+  }
+
+  /** See {@link FeedParts#hold}. */
+  void assign(Set<Integer> parts, int count) {
+    Preconditions.checkArgument(
+        parts.stream().allMatch(part -> part >= 0 && part < count), "the source has no such part");
+    origin = origin.withParts(Math.max(count, origin.parts()));
+    released.putAll(held);
+    Set<Integer> before = Set.copyOf(held.keySet());
+    held.clear();
+    for (int part : parts) {
+      PartAccounts accounts = released.remove(part);
+      if (accounts == null) {
+        accounts = new PartAccounts(part, parameters, rules);
+      } else if (!before.contains(part)) {
+        accounts.restart();
+      }
+      accounts.follow(rules, maxDelayMillis);
+      held.put(part, accounts);
+    }
+    current = null;
+  }
+
+  void turnTo(int part) {
+    Preconditions.checkArgument(held.containsKey(part), "the feed does not hold part %s", part);
+    current = held.get(part);
+  }
+
+  /** Those of the part that rows now belong to. */
+  PartAccounts current() {
+    if (current == null) {
+      throw new IllegalStateException("the feed has turned to no part");
+    }
+    return current;
+  }
+
+  Origin origin() {
+    return origin;
+  }
+
+  void follow(Rules now, long maxDelay) {
+    rules = now;
+    maxDelayMillis = maxDelay;
+    held.values().forEach(accounts -> accounts.follow(now, maxDelay));
+  }
+
+  void hold(long epoch) {
+    held.values().forEach(accounts -> accounts.hold(epoch));
+  }
+
+  /** As {@link PartAccounts#between}. Each part keeps as many epochs as one call can carry. */
+  List<Account> between(long from, long until) {
+    int most =
+        Math.min(
+            Progress.MAX_EPOCHS,
+            Progress.MAX_ACCOUNTS / Math.max(1, held.size() + released.size()));
+    released.values().removeIf(accounts -> accounts.between(from, Long.MAX_VALUE, most).isEmpty());
+    List<Account> all = new ArrayList<>();
+    held.values().forEach(accounts -> all.addAll(accounts.between(from, until, most)));
+    released.values().forEach(accounts -> all.addAll(accounts.between(from, until, most)));
+    return all;
+  }
+}
