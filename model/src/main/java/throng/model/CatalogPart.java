@@ -31,8 +31,12 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<String> TIME_ZONE =
       new CatalogPart<>("timeZone", new TypeReference<>() {}, "UTC");
 
+  /** All ground that was ever excluded, in the order in which it was added. */
+  public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
+      new CatalogPart<>("exclusions", new TypeReference<>() {}, List.of());
+
   private static final List<CatalogPart<?>> ALL =
-      List.of(CLUSTER_VERSION, SOURCES, SUPERSEDED, TIME_ZONE);
+      List.of(CLUSTER_VERSION, SOURCES, SUPERSEDED, TIME_ZONE, EXCLUSIONS);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {
