@@ -15,8 +15,10 @@ import throng.gateway.answer.DistinctVisitors;
 import throng.gateway.answer.ForecastInputs;
 import throng.gateway.forecast.ForecastReader;
 import throng.gateway.partner.Caller;
+import throng.gateway.partner.ScopeCheck;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
+import throng.gateway.question.KeyClock;
 import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
@@ -61,17 +63,18 @@ public final class CountExecutor {
    */
   public <T> CompletableFuture<T> count(
       Caller caller, QuestionPlan plan, Function<Answer, T> finish) {
+    KeyClock clock = caller.scope().clock();
     return caller.spend(
         Cost.ofCount(plan) + forecasts.cost(plan),
         Footprint.ofCount(plan),
-        worker -> answer(plan, worker, finish));
+        worker -> answer(plan, worker, answer -> finish.apply(answer.by(clock))));
   }
 
   /** Looks up a question's place and epochs, or refuses it. It reads no counts. */
   public CompletableFuture<QuestionPlan> plan(Caller caller, Question question) {
     return readers
         .resolver()
-        .window(question.when(), "from", "to")
+        .window(caller.key().scope(), question.when(), "from", "to")
         .thenCompose(
             window ->
                 readers
@@ -81,7 +84,16 @@ public final class CountExecutor {
                     .thenApply(
                         parts ->
                             QuestionPlan.of(frames.epochs(), parts, window, question.stepMillis())
-                                .withForecast(question, daysAgo)));
+                                .withForecast(question, daysAgo)))
+        .thenCompose(plan -> inScope(caller, plan));
+  }
+
+  /** Fails unless the caller's key may ask this. Every plan comes here before it is answered. */
+  public static CompletableFuture<QuestionPlan> inScope(Caller caller, QuestionPlan plan) {
+    ScopeCheck scope = caller.scope();
+    return caller.ground().hasArea() && plan.place() == null
+        ? caller.readOn(() -> scope.check(plan))
+        : completedFuture(plan).thenApply(scope::check);
   }
 
   /** The highest k of a window's epochs. */
@@ -150,7 +162,8 @@ public final class CountExecutor {
                       null));
       return drawn.area().isIn(in.own()) ? completedFuture(whole.get()) : caller.readOn(whole);
     }
-    return completedFuture(places.parts(((Where.Named) question.where()).name(), window, in));
+    return completedFuture(
+        places.parts(caller, ((Where.Named) question.where()).name(), window, in));
   }
 
   /** A heavy question is slow on any server, and asking a second would only double the work. */

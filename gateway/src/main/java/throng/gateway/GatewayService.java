@@ -47,7 +47,7 @@ public final class GatewayService implements Service {
     StorageReaders readers = StorageReaders.open(context);
     follower = readers.follower();
     past = readers.past();
-    partners = new Partners(context.loop(), follower);
+    partners = new Partners(context.loop(), follower, readers.resolver());
     audit = new AuditLog(context.loop(), context.data().resolve("audit"), AuditLog.MAX_FILE_BYTES);
     NamedPlaces places = new NamedPlaces(follower);
     ForecastReader forecasts = new ForecastReader(context.loop(), readers);
@@ -62,8 +62,8 @@ public final class GatewayService implements Service {
         "GET",
         "/v1/info",
         (caller, request) ->
-            completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller.key()))));
-    pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list()));
+            completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller))));
+    pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list(caller)));
     new Camara(context, credentials, pipeline, http, partners)
         .addRoutes(readers.frames(), readers.resolver(), countExecutor);
     Response openApi =

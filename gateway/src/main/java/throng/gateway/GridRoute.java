@@ -7,6 +7,7 @@ import throng.gateway.answer.GridPast;
 import throng.gateway.answer.GridSums;
 import throng.gateway.forecast.ForecastReader;
 import throng.gateway.partner.Caller;
+import throng.gateway.partner.ScopeCheck;
 import throng.gateway.question.Cost;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.QuestionWorker;
@@ -38,15 +39,16 @@ final class GridRoute implements RequestPipeline.Handler {
             body ->
                 readers
                     .resolver()
-                    .window(body.when(), "time", "time")
+                    .window(caller.key().scope(), body.when(), "time", "time")
                     .thenCompose(window -> ask(caller, body, window)));
   }
 
   private CompletableFuture<Response> ask(Caller caller, GridQuestion.Body body, Window window) {
+    ScopeCheck scope = caller.scope();
     return readers
         .frames()
         .of(window)
-        .thenCompose(in -> caller.readOn(() -> in.firstServing(body::in)))
+        .thenCompose(in -> caller.readOn(() -> scope.check(in.firstServing(body::in), window)))
         .thenCompose(
             question ->
                 caller.spend(cost(question, window), worker -> answer(question, window, worker)));

@@ -1,18 +1,23 @@
 package throng.gateway;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.google.common.base.Ascii;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.partner.Caller;
 import throng.gateway.question.Limits;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.read.StoredRange;
 import throng.index.area.Area;
+import throng.index.area.GeoJson;
 import throng.model.Bounds;
 import throng.model.Durations;
 import throng.model.Epochs;
+import throng.model.KeyScope;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.model.RuleChange;
@@ -47,7 +52,30 @@ record InfoAnswer(
     @Nullable Instant now,
     boolean current,
     List<String> notes,
-    StatedLimits limits) {
+    StatedLimits limits,
+    StatedScope scope) {
+
+  /** A field is left out where the key has no such limit. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record StatedScope(
+      @Nullable JsonNode area,
+      List<String> places,
+      @Nullable String history,
+      @Nullable String minStep,
+      @Nullable Instant expires,
+      List<String> origins) {
+    static StatedScope of(Caller caller) {
+      KeyScope scope = caller.key().scope();
+      return new StatedScope(
+          caller.ground().area().map(GeoJson::write).orElse(null),
+          scope.places(),
+          scope.historyMillis() == 0 ? null : Durations.text(scope.historyMillis()),
+          scope.minStepMillis() == 0 ? null : Durations.text(scope.minStepMillis()),
+          scope.expiresMillis() == 0 ? null : Instant.ofEpochMilli(scope.expiresMillis()),
+          scope.origins());
+    }
+  }
 
   @JsonNaming(SnakeCaseStrategy.class)
   record StatedLimits(
@@ -62,11 +90,11 @@ record InfoAnswer(
       double requestsPerSecond,
       double costPerSecond) {}
 
-  static InfoAnswer of(Parameters parameters, StorageReaders readers, PartnerKey key) {
-
+  static InfoAnswer of(Parameters parameters, StorageReaders readers, Caller caller) {
+    PartnerKey key = caller.key();
     Epochs epochs = parameters.epochs();
     StoredRange range = readers.follower().range();
-    long newest = readers.resolver().newest();
+    long newest = caller.scope().clock().newest(readers.resolver().newest());
     RuleChange inForce =
         readers.follower().catalog().changeAt(parameters, range.isEmpty() ? 0 : newest);
     Bounds bounds = inForce.bounds();
@@ -98,6 +126,7 @@ record InfoAnswer(
             Limits.MAX_GRID_CELLS,
             Limits.MAX_GRID_REGIONS,
             key.requestsPerSecond(),
-            key.costPerSecond()));
+            key.costPerSecond()),
+        StatedScope.of(caller));
   }
 }

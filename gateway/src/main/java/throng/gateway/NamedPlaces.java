@@ -5,15 +5,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Equivalence;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.AnswerJson;
+import throng.gateway.partner.Caller;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
@@ -27,6 +25,7 @@ import throng.model.Catalog;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Place;
+import throng.model.PlaceDirectory;
 import throng.model.Rules;
 import throng.net.MemoryBudget;
 import throng.net.http.Response;
@@ -43,6 +42,7 @@ final class NamedPlaces {
 
   /** Its different visitors are counted from one time until the other; null is for ever. */
   record Properties(
+      String id,
       String name,
       @JsonProperty("min_stay") String minStay,
       @JsonProperty("distinct_from") @Nullable Instant from,
@@ -65,9 +65,7 @@ final class NamedPlaces {
 
   private @Nullable Catalog listed;
 
-  /** By {@link Place#normalName}. */
-  private ListMultimap<String, Place> byName = ImmutableListMultimap.of();
-
+  private PlaceDirectory directory = new PlaceDirectory(List.of());
   private @Nullable Catalog indexed;
 
   NamedPlaces(ManifestFollower follower) {
@@ -81,13 +79,8 @@ final class NamedPlaces {
    * again only from a future slot, so that never changes. Predicted epochs belong to the newest
    * place.
    */
-  List<QuestionPlan.Part> parts(String name, Window window, EpochFrames.Choice in) {
-    List<Place> alike = byName().get(Place.normalName(name));
-    String spelled = Place.spelling(name, alike);
-    List<Place> named = alike.stream().filter(place -> place.name().equals(spelled)).toList();
-    if (named.isEmpty()) {
-      throw unknown(name);
-    }
+  List<QuestionPlan.Part> parts(Caller caller, String name, Window window, EpochFrames.Choice in) {
+    List<Place> named = find(caller, name);
     List<QuestionPlan.Part> parts = new ArrayList<>();
     long first = window.first();
     for (int i = 0; i < named.size(); i++) {
@@ -107,12 +100,33 @@ final class NamedPlaces {
     return parts;
   }
 
-  private ListMultimap<String, Place> byName() {
+  /** Each drawing of the place with an id or a name, in order. */
+  private List<Place> find(Caller caller, String idOrName) {
+    List<Place> all = directory().find(idOrName);
+    List<Place> own = all.stream().filter(caller.ground()::has).toList();
+    if (own.size() > 1) {
+      throw Problem.invalid("place", PlaceDirectory.whichOf(own));
+    }
+    if (all.isEmpty()) {
+      throw caller.key().scope().limitsGround()
+          ? caller.ground().refusal("place")
+          : unknown(idOrName);
+    }
+    // Another's place is refused later, once the audit log has its bounds.
+    return directory().drawings((own.isEmpty() ? all : own).get(0));
+  }
+
+  /** The newest drawing of each place that a caller may ask about, retired or not. */
+  List<Place> visible(Caller caller) {
+    return directory().newest().stream().filter(caller.ground()::has).toList();
+  }
+
+  private PlaceDirectory directory() {
     if (!Equivalence.identity().equivalent(indexed, follower.catalog())) {
       indexed = follower.catalog();
-      byName = Multimaps.index(indexed.places(), place -> Place.normalName(place.name()));
+      directory = new PlaceDirectory(indexed.places());
     }
-    return byName;
+    return directory;
   }
 
   private Area area(Place place, ReferenceFrame frame) {
@@ -121,18 +135,27 @@ final class NamedPlaces {
         .computeIfAbsent(new Drawing(place.shape(), frame.rules()), key -> Area.of(frame, place));
   }
 
-  Response list() {
+  Response list(Caller caller) {
+    List<Place> all = follower.catalog().places();
+    if (caller.key().scope().limitsGround()) {
+      return list(all.stream().filter(caller.ground()::has).toList());
+    }
     if (list == null || !Equivalence.identity().equivalent(listed, follower.catalog())) {
       listed = follower.catalog();
-      List<Feature> features = follower.catalog().places().stream().map(this::feature).toList();
-      list = AnswerJson.response(new FeatureCollection("FeatureCollection", features));
+      list = list(all);
     }
     return list;
+  }
+
+  private Response list(List<Place> places) {
+    List<Feature> features = places.stream().map(this::feature).toList();
+    return AnswerJson.response(new FeatureCollection("FeatureCollection", features));
   }
 
   private Feature feature(Place place) {
     Properties properties =
         new Properties(
+            place.publicId(),
             place.name(),
             Durations.text(place.minStayMillis()),
             place.fromSlot() == Place.ALWAYS ? null : start(place.fromSlot()),

@@ -7,6 +7,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -16,7 +17,9 @@ import org.slf4j.LoggerFactory;
 import throng.gateway.answer.Decimals;
 import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Caller;
+import throng.gateway.partner.Extent;
 import throng.gateway.partner.Partners;
+import throng.gateway.partner.RefusalLimit;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
@@ -62,6 +65,8 @@ public final class RequestPipeline {
   private final ManifestFollower follower;
   private final Partners partners;
   private final AuditLog audit;
+  private final RefusalLimit refusals = new RefusalLimit();
+  private final CrossOrigin crossOrigin;
   private final Counter requests;
   private final Counter cost;
   private final Histogram latency;
@@ -76,6 +81,7 @@ public final class RequestPipeline {
     this.routes = routes;
     this.partners = partners;
     this.audit = audit;
+    crossOrigin = new CrossOrigin(partners);
     loop = context.loop();
     requests =
         Counter.builder()
@@ -110,6 +116,7 @@ public final class RequestPipeline {
         request -> partners.authenticate(request.header("Authorization")),
         handler,
         (request, problem) -> details(problem));
+    routes.on("OPTIONS", path, request -> completedFuture(crossOrigin.preflight(request)));
   }
 
   /** Adds a route that has its own way of finding the key, and its own form of errors. */
@@ -119,7 +126,11 @@ public final class RequestPipeline {
       Function<Request, PartnerKey> authenticate,
       Handler handler,
       BiFunction<Request, Problem, Response> refuse) {
-    routes.admit(path, new KeyAdmission(authenticate, refuse));
+    routes.admit(
+        path,
+        new KeyAdmission(
+            authenticate,
+            (head, problem) -> new Visit(path, head, handler).record(refuse.apply(head, problem))));
     routes.on(
         method,
         path,
@@ -182,6 +193,7 @@ public final class RequestPipeline {
     private final String path;
     private final Request request;
     private final Handler handler;
+    private @Nullable PartnerKey known;
     private @Nullable Caller caller;
 
     Visit(String path, Request request, Handler handler) {
@@ -191,6 +203,8 @@ public final class RequestPipeline {
     }
 
     CompletableFuture<Response> serve(PartnerKey key) {
+      known = key;
+      Partners.requireOrigin(key, request.header("Origin"));
       return partners.admit(
           key,
           admitted -> {
@@ -208,24 +222,41 @@ public final class RequestPipeline {
           : admitted.read(request.body(), body -> Fields.read(body, List.of()));
     }
 
-    /** Only admitted requests are logged, so nobody can flush the log faster than their limit. */
     Response record(Response response) {
       long millis = loop.elapsedMillis() - startMillis;
       requests.labelValues(path, Integer.toString(response.status())).inc();
       latency.labelValues(path).observe(millis / 1000.0);
-      if (caller != null) {
+      Optional<PartnerKey> key =
+          Optional.ofNullable(known).or(() -> partners.shownIn(request.header("Authorization")));
+      Optional<String> name = key.map(PartnerKey::name);
+      if (caller == null) {
+        refusals
+            .take(name, loop.elapsedMillis())
+            .ifPresent(unlogged -> log(name, response.status(), millis, unlogged));
+      } else {
         cost.labelValues(caller.key().name()).inc(caller.cost());
-        audit.add(
-            new AuditLog.Entry(
-                Instant.ofEpochMilli(loop.wallMillis() - millis),
-                caller.key().name(),
-                path,
-                response.status(),
-                Decimals.of(caller.cost()),
-                millis,
-                AuditLog.Entry.excerpt(handler.audited(request))));
+        log(name, response.status(), millis, 0);
       }
-      return response;
+      return crossOrigin.share(request, key, response);
+    }
+
+    private void log(Optional<String> key, int status, long millis, long unlogged) {
+      Extent extent = caller == null ? new Extent() : caller.extent();
+      audit.add(
+          new AuditLog.Entry(
+              Instant.ofEpochMilli(loop.wallMillis() - millis),
+              request.address(),
+              key.orElse(null),
+              path,
+              status,
+              Decimals.of(caller == null ? 0 : caller.cost()),
+              millis,
+              extent.from(),
+              extent.to(),
+              extent.bounds(),
+              unlogged,
+              // A stranger may have put a key in the body.
+              key.isEmpty() ? "" : AuditLog.Entry.excerpt(handler.audited(request))));
     }
   }
 }

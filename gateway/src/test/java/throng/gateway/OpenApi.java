@@ -37,7 +37,8 @@ final class OpenApi {
             .path(request.path())
             .path(request.method().toLowerCase(Locale.ROOT))
             .path("responses");
-    if (responses.isMissingNode() && !request.path().startsWith("/v1/")) {
+    if (responses.isMissingNode()
+        && (!request.path().startsWith("/v1/") || request.method().equals("OPTIONS"))) {
       return response;
     }
     String what = request.path() + " " + response.status();

@@ -289,7 +289,9 @@ public record Catalog(
   }
 
   private int oldestFormat() {
-    if (!parts.equals(CatalogParts.NONE)) {
+    if (!parts.equals(CatalogParts.NONE)
+        || keys.stream().anyMatch(key -> key.statedScope() != null)
+        || places.stream().anyMatch(place -> place.code() != null)) {
       return FORMAT.current();
     }
     boolean stays = places.stream().anyMatch(place -> place.minStayMillis() != 0);

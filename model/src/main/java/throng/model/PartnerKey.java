@@ -1,7 +1,11 @@
 package throng.model;
 
+import com.fasterxml.jackson.annotation.JsonGetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What gateways know of a partner's API key. Each gateway applies the limits by itself.
@@ -11,12 +15,34 @@ import java.nio.charset.StandardCharsets;
  * @param costPerSecond the limit on work, in the gateway's units of cost
  */
 public record PartnerKey(
-    String name, String hash, double requestsPerSecond, double costPerSecond, boolean revoked) {
+    String name,
+    String hash,
+    double requestsPerSecond,
+    double costPerSecond,
+    boolean revoked,
+    KeyScope scope) {
+  public PartnerKey {
+    scope = Objects.requireNonNullElse(scope, KeyScope.UNLIMITED);
+  }
+
+  /** A key that may ask anything. */
+  public PartnerKey(
+      String name, String hash, double requestsPerSecond, double costPerSecond, boolean revoked) {
+    this(name, hash, requestsPerSecond, costPerSecond, revoked, KeyScope.UNLIMITED);
+  }
+
   public static String hashOf(String key) {
     return Hashing.sha256().hashString(key, StandardCharsets.UTF_8).toString();
   }
 
   public PartnerKey asRevoked() {
-    return new PartnerKey(name, hash, requestsPerSecond, costPerSecond, true);
+    return new PartnerKey(name, hash, requestsPerSecond, costPerSecond, true, scope);
+  }
+
+  /** JSON leaves out a scope with no limit, so that older catalogs keep their bytes. */
+  @JsonGetter("scope")
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable KeyScope statedScope() {
+    return scope.equals(KeyScope.UNLIMITED) ? null : scope;
   }
 }

@@ -3,6 +3,7 @@ package throng.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named place, whose different visitors the proxies count. Its shape never changes.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param fromSlot the first slot in which it is counted
  * @param untilSlot the first slot in which it no longer is
  * @param minStayMillis a phone is counted once it has stayed this long
+ * @param code the id that its file gave it, such as a GTFS {@code stop_id}
  */
 public record Place(
     int id,
@@ -19,7 +21,8 @@ public record Place(
     String shape,
     long fromSlot,
     long untilSlot,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long minStayMillis) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long minStayMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String code) {
   public static final int MAX_ID = 0xffff;
 
   /** The most places that may share a point at one time. */
@@ -42,6 +45,17 @@ public record Place(
   /** A place that counts every visit, however short. */
   public Place(int id, String name, String shape, long fromSlot, long untilSlot) {
     this(id, name, shape, fromSlot, untilSlot, 0);
+  }
+
+  /** A place that is known by its name alone. */
+  public Place(
+      int id, String name, String shape, long fromSlot, long untilSlot, long minStayMillis) {
+    this(id, name, shape, fromSlot, untilSlot, minStayMillis, null);
+  }
+
+  /** What partners know as its {@code id}. A place that is redrawn hands it on to the new one. */
+  public String publicId() {
+    return code == null ? name : code;
   }
 
   /**
@@ -68,7 +82,7 @@ public record Place(
 
   /** The same place, no longer counted from a slot on. */
   public Place retiredAt(long slot) {
-    return new Place(id, name, shape, fromSlot, slot, minStayMillis);
+    return new Place(id, name, shape, fromSlot, slot, minStayMillis, code);
   }
 
   /** How long it takes until all who are there have proved a {@code min_stay} that began afresh. */

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.question.KeyClock;
 
 /**
  * The answer to a count, field for field as partners get it. A number is null where there is no
@@ -45,14 +46,29 @@ public record Answer(
             || (forecast != null && forecast.earlierDays == null));
   }
 
+  /** As a key with this clock may see it: the peak's time is the start of its step. */
+  public Answer by(KeyClock clock) {
+    if (!clock.isCoarse() || peak.time == null) {
+      return this;
+    }
+    Instant step =
+        clock.epochs().start(clock.startOfStep(clock.epochs().at(peak.time.toEpochMilli())));
+    return with(
+        new Peak(step, peak.over, peak.count, peak.min, peak.max, peak.estimate), forecast, series);
+  }
+
   Answer with(Outlook outlook, @Nullable List<Point> points) {
+    return with(peak, outlook, points);
+  }
+
+  private Answer with(Peak highest, @Nullable Outlook outlook, @Nullable List<Point> points) {
     return new Answer(
         from,
         to,
         closed,
         asOf,
         people,
-        peak,
+        highest,
         mean,
         points,
         outlook,

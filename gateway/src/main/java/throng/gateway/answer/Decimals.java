@@ -23,7 +23,7 @@ public final class Decimals {
   }
 
   /** The nearest unit of the grid, which is about a centimetre. */
-  static BigDecimal degrees(double value) {
+  public static BigDecimal degrees(double value) {
     return trimmed(Math.round(value * 1e7), 7);
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.locationtech.jts.geom.Geometry;
 import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
 import throng.gateway.answer.AnswerJson;
@@ -16,10 +17,13 @@ import throng.gateway.camara.DensityAnswer.Status;
 import throng.gateway.camara.DensityAnswer.Value;
 import throng.gateway.camara.DensityQuestion.Cell;
 import throng.gateway.partner.Caller;
+import throng.gateway.partner.KeyGround;
+import throng.gateway.partner.ScopeCheck;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
+import throng.gateway.question.When;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
@@ -42,7 +46,10 @@ record DensityRoute(
   /** Cutting a polygon into cells. It is more than a light question, so it runs off the loop. */
   private static final double CUTTING_COST = 20;
 
-  /** One value of the answer. A cell outside the service area has no plan. */
+  /**
+   * One value of the answer. A cell outside the service area, or that juts out of the key's, has no
+   * plan.
+   */
   private record Part(String geohash, Optional<QuestionPlan> plan) {}
 
   private record Cut(Status status, List<Part> parts) {}
@@ -51,15 +58,17 @@ record DensityRoute(
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     return caller
         .read(request.body(), body -> DensityQuestion.read(body, version))
-        .thenCompose(question -> window(question).thenCompose(w -> ask(caller, question, w)));
+        .thenCompose(
+            question -> window(caller, question).thenCompose(w -> ask(caller, question, w)));
   }
 
   /** Where the calendar refuses a period, the specification has a code for why. */
-  private CompletableFuture<Window> window(DensityQuestion question) {
+  private CompletableFuture<Window> window(Caller caller, DensityQuestion question) {
     Period period = question.period();
     // All of its first hour must still be kept.
     return resolver
         .window(
+            caller.key().scope(),
             new Period(period.hours().get(0).start(), period.end()).when(),
             DensityQuestion.START,
             DensityQuestion.END)
@@ -78,13 +87,15 @@ record DensityRoute(
 
   private CompletableFuture<Response> ask(Caller caller, DensityQuestion question, Window window) {
     question.checkPeriod(frames.newest().epochs(), window.newest());
+    ScopeCheck scope = caller.scope();
     return frames
         .of(window)
         .thenCompose(
             in ->
                 caller.spend(
                     CUTTING_COST,
-                    worker -> worker.compute(() -> cut(question, in.own(), window.newest()))))
+                    worker ->
+                        worker.compute(() -> cut(scope, question, in.own(), window.newest()))))
         .thenCompose(
             cut ->
                 cut.parts.isEmpty()
@@ -94,25 +105,43 @@ record DensityRoute(
                         worker -> answer(question, cut.status, cut.parts, worker)));
   }
 
-  private static Cut cut(DensityQuestion question, ReferenceFrame frame, long newest) {
+  private static Cut cut(
+      ScopeCheck scope, DensityQuestion question, ReferenceFrame frame, long newest) {
+    Caller caller = scope.caller();
+    Period period = question.period();
+    List<Geometry> shapes = question.area().shapes();
+    caller.extent().add(Instant.ofEpochMilli(period.start()), Instant.ofEpochMilli(period.end()));
+    shapes.forEach(shape -> caller.extent().add(shape.getEnvelopeInternal()));
+    if (!shapes.stream().allMatch(shape -> caller.ground().covers(() -> shape))) {
+      throw caller.ground().refusal(CamaraShapes.AREA);
+    }
     Status status = question.status(frame);
     return new Cut(
-        status, status == Status.AREA_NOT_SUPPORTED ? List.of() : parts(question, frame, newest));
+        status,
+        status == Status.AREA_NOT_SUPPORTED ? List.of() : parts(scope, question, frame, newest));
   }
 
   /** By hour, and then by cell. All have the same newest epoch, however long they take. */
-  private static List<Part> parts(DensityQuestion question, ReferenceFrame frame, long newest) {
-    List<Cell> cells = question.cells(frame);
+  private static List<Part> parts(
+      ScopeCheck scope, DensityQuestion question, ReferenceFrame frame, long newest) {
+    KeyGround ground = scope.caller().ground();
+    List<Cell> cells =
+        question.cells(frame).stream()
+            .map(
+                cell ->
+                    new Cell(
+                        cell.geohash(),
+                        cell.served().filter(area -> ground.covers(area::geometry))))
+            .toList();
     List<Part> parts = new ArrayList<>();
     for (Period hour : question.period().hours()) {
+      When when = question.counted(hour, frame.epochs(), newest).when();
       Window window =
-          question
-              .counted(hour, frame.epochs(), newest)
-              .when()
-              .window(frame.epochs(), newest, DensityQuestion.START, DensityQuestion.END);
+          scope.clock().window(when, newest, DensityQuestion.START, DensityQuestion.END);
       for (Cell cell : cells) {
         Optional<QuestionPlan> plan =
-            cell.served().map(area -> QuestionPlan.of(frame.epochs(), area, null, window, 0));
+            cell.served()
+                .map(area -> scope.check(QuestionPlan.of(frame.epochs(), area, null, window, 0)));
         parts.add(new Part(cell.geohash(), plan));
       }
     }

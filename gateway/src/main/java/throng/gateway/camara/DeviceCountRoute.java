@@ -45,7 +45,11 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
         .thenCompose(
             question ->
                 resolver
-                    .window(question.when(), DeviceCountQuestion.START, DeviceCountQuestion.END)
+                    .window(
+                        caller.key().scope(),
+                        question.when(),
+                        DeviceCountQuestion.START,
+                        DeviceCountQuestion.END)
                     .thenCompose(window -> ask(caller, question, window))
                     .exceptionallyCompose(DeviceCountRoute::outOfReach))
         .thenApply(AnswerJson::response);
@@ -69,7 +73,8 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
   private CompletableFuture<Devices> count(Caller caller, Area area, Window window) {
     QuestionPlan plan = QuestionPlan.of(area.frame().epochs(), area, null, window, 0);
     int k = countExecutor.k(window);
-    return countExecutor.count(caller, plan, answer -> devices(answer, k));
+    return CountExecutor.inScope(caller, plan)
+        .thenCompose(allowed -> countExecutor.count(caller, allowed, answer -> devices(answer, k)));
   }
 
   /** A period that has expired has no data, and one past the horizon can't be asked about. */

@@ -104,6 +104,7 @@ final class TokenRoute implements RequestPipeline.Handler {
               .withHeader("WWW-Authenticate", "Basic realm=\"throng\"");
       case OVER_LIMIT, UNAVAILABLE ->
           RequestPipeline.withRetryAfter(denial(status, "temporarily_unavailable", cause), problem);
+      case FORBIDDEN -> denial(status, "unauthorized_client", cause);
       case INTERNAL -> denial(status, "server_error", cause);
       default -> denial(status, "invalid_request", cause);
     };

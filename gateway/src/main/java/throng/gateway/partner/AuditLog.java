@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -41,7 +42,7 @@ public final class AuditLog implements AutoCloseable {
   /** For the lines that wait to be written. One key can fill about half. */
   static final int MAX_PENDING_BYTES = 32 << 20;
 
-  private static final int BYTES_PER_ENTRY = 256;
+  private static final int BYTES_PER_ENTRY = 512;
   private static final int LINES_PER_WRITE = 500;
   private static final int PROBE_BYTES = 64 << 10;
   private static final long FLUSH_MILLIS = 1000;
@@ -50,16 +51,24 @@ public final class AuditLog implements AutoCloseable {
   /**
    * One request.
    *
+   * @param client the address that it came from
    * @param key the name of the partner's key, never the key
+   * @param from with {@code to} and {@code bounds}, what it asked about, if it was read so far
+   * @param unlogged how many refusals of this key before this one have no line
    * @param question the start of the request's body
    */
   public record Entry(
       Instant time,
-      String key,
+      String client,
+      @Nullable String key,
       String path,
       int status,
       BigDecimal cost,
       long millis,
+      @Nullable Instant from,
+      @Nullable Instant to,
+      @Nullable List<BigDecimal> bounds,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long unlogged,
       String question) {
     /** As much of a body as the log keeps. */
     public static String excerpt(byte[] body) {

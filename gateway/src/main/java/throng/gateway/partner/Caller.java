@@ -14,15 +14,32 @@ import throng.model.PartnerKey;
 public final class Caller {
   private final Partners partners;
   private final PartnerKey key;
+  private final KeyGround ground;
+  private final Extent extent = new Extent();
   private double cost;
 
-  Caller(Partners partners, PartnerKey key) {
+  Caller(Partners partners, PartnerKey key, KeyGround ground) {
+    this.ground = ground;
     this.partners = partners;
     this.key = key;
   }
 
   public PartnerKey key() {
     return key;
+  }
+
+  public KeyGround ground() {
+    return ground;
+  }
+
+  /** What it has asked about so far. */
+  public Extent extent() {
+    return extent;
+  }
+
+  /** What holds its questions to its key's scope, as of now. Call this on the loop. */
+  public ScopeCheck scope() {
+    return partners.scopeOf(this);
   }
 
   /** What it has been charged so far. */

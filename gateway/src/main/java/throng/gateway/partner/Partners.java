@@ -1,16 +1,21 @@
 package throng.gateway.partner;
 
 import com.google.common.base.Equivalence;
+import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Decimals;
+import throng.gateway.question.KeyClock;
 import throng.gateway.question.Problem;
 import throng.gateway.read.ManifestFollower;
+import throng.gateway.read.WindowResolver;
 import throng.model.Catalog;
 import throng.model.PartnerKey;
 import throng.net.loop.Loop;
@@ -26,19 +31,27 @@ public final class Partners {
     final TokenBucket requests = new TokenBucket();
     final TokenBucket cost = new TokenBucket();
     final TokenBucket newTokens = new TokenBucket();
+    final KeyGround ground;
     int inFlight;
+
+    Usage(PartnerKey key) {
+      ground = new KeyGround(key.scope());
+    }
   }
 
   private final Loop loop;
   private final ManifestFollower follower;
+  private final WindowResolver resolver;
   private final QuestionScheduler scheduler;
   private final Map<String, Usage> usage = new HashMap<>();
   private final Map<String, PartnerKey> byHash = new HashMap<>();
+  private final Set<String> origins = new HashSet<>();
   private @Nullable Catalog indexed;
   private int inFlight;
   private long admitted;
 
-  public Partners(Loop loop, ManifestFollower follower) {
+  public Partners(Loop loop, ManifestFollower follower, WindowResolver resolver) {
+    this.resolver = resolver;
     this.loop = loop;
     this.follower = follower;
     scheduler = new QuestionScheduler(loop);
@@ -73,9 +86,36 @@ public final class Partners {
     return keys().values().stream().filter(key -> key.name().equals(name)).findAny();
   }
 
+  /** For the audit log: the key in an {@code Authorization} header, even one that is refused. */
+  public Optional<PartnerKey> shownIn(@Nullable String authorization) {
+    return bearer(authorization).map(secret -> byHash.get(PartnerKey.hashOf(secret)));
+  }
+
+  /**
+   * Throws a {@link Problem} if a request comes from a web page that its key's scope leaves out.
+   */
+  public static void requireOrigin(PartnerKey key, @Nullable String origin) {
+    List<String> allowed = key.scope().origins();
+    if (origin != null && !allowed.isEmpty() && !allowed.contains(origin)) {
+      throw Problem.of(
+          Problem.Kind.FORBIDDEN, "Origin", "this API key may not be used from this web page");
+    }
+  }
+
+  public boolean isOriginOfAnyKey(String origin) {
+    return follower.majority().everHeard() && !keys().isEmpty() && origins.contains(origin);
+  }
+
   /** Counts a request against its key's limits until {@code work} ends, or throws a problem. */
   public <T> CompletableFuture<T> admit(
       PartnerKey key, Function<Caller, CompletableFuture<T>> work) {
+    // Either clock may be behind, and neither may lengthen a key's life.
+    if (key.scope().expiredAt(Math.max(loop.wallMillis(), resolver.clusterMillis()))) {
+      throw Problem.of(
+          Problem.Kind.FORBIDDEN,
+          "Authorization",
+          "this API key expired at " + Instant.ofEpochMilli(key.scope().expiresMillis()));
+    }
     Usage used = usageOf(key);
     requireBalance(used.requests, key.requestsPerSecond(), "requests");
     requireBalance(used.cost, key.costPerSecond(), "units of cost");
@@ -90,7 +130,7 @@ public final class Partners {
     used.inFlight++;
     inFlight++;
     admitted++;
-    return CompletableFuture.completedFuture(new Caller(this, key))
+    return CompletableFuture.completedFuture(new Caller(this, key, used.ground))
         .thenCompose(work)
         .whenComplete(
             (value, failure) -> {
@@ -123,6 +163,11 @@ public final class Partners {
     return scheduler.waiting();
   }
 
+  ScopeCheck scopeOf(Caller caller) {
+    KeyClock clock = new KeyClock(follower.frames().epochs(), caller.key().scope());
+    return new ScopeCheck(caller, clock, resolver.newest());
+  }
+
   QuestionScheduler scheduler() {
     return scheduler;
   }
@@ -145,7 +190,7 @@ public final class Partners {
   }
 
   private Usage usageOf(PartnerKey key) {
-    return usage.computeIfAbsent(key.hash(), hash -> new Usage());
+    return usage.computeIfAbsent(key.hash(), hash -> new Usage(key));
   }
 
   /** The catalog that a gateway starts with may have keys that have since been revoked. */
@@ -156,6 +201,8 @@ public final class Partners {
     if (!Equivalence.identity().equivalent(indexed, follower.catalog())) {
       indexed = follower.catalog();
       List<PartnerKey> keys = follower.catalog().keys();
+      origins.clear();
+      keys.forEach(key -> origins.addAll(key.scope().origins()));
       byHash.clear();
       keys.forEach(key -> byHash.put(key.hash(), key));
     }

@@ -3,6 +3,7 @@ package throng.gateway.question;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 import throng.index.area.Area;
@@ -19,7 +20,13 @@ import throng.model.Parameters;
  * @param regions whether the cloaked objects in the view are wanted too
  */
 public record GridQuestion(
-    ReferenceFrame frame, Raster raster, long cell, int minCell, boolean regions, Events events) {
+    ReferenceFrame frame,
+    Bounds bbox,
+    Raster raster,
+    long cell,
+    int minCell,
+    boolean regions,
+    Events events) {
   private static final List<String> FIELDS =
       List.of("bbox", "cell", "time", "regions", "events", "max_staleness");
 
@@ -68,7 +75,8 @@ public record GridQuestion(
         }
         raster = rasterOf(frame, view, ++chosen, DEFAULT_CELLS);
       }
-      return new GridQuestion(frame, raster, (long) minCell << chosen, minCell, regions, events);
+      return new GridQuestion(
+          frame, view, raster, (long) minCell << chosen, minCell, regions, events);
     }
   }
 
@@ -78,7 +86,14 @@ public record GridQuestion(
   }
 
   public GridQuestion withoutRegions() {
-    return new GridQuestion(frame, raster, cell, minCell, false, events);
+    return new GridQuestion(frame, bbox, raster, cell, minCell, false, events);
+  }
+
+  /** Without the cells that jut out of its {@code bbox}, if any are left. */
+  public Optional<GridQuestion> trimmed() {
+    return raster
+        .inside(bbox)
+        .map(inner -> new GridQuestion(frame, bbox, inner, cell, minCell, regions, events));
   }
 
   /** All its cells together. */

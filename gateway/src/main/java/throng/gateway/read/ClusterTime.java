@@ -46,6 +46,10 @@ final class ClusterTime {
         + (jumpedAt == UNKNOWN ? followed : Math.max(followed, Math.min(own, storage)));
   }
 
+  long storageMillis() {
+    return loop.elapsedMillis() + storage;
+  }
+
   void readOwnClock() {
     long before = own;
     own = loop.wallMillis() - loop.elapsedMillis();

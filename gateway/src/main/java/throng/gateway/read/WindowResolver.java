@@ -2,6 +2,7 @@ package throng.gateway.read;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import throng.gateway.question.KeyClock;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
 import throng.gateway.question.When;
@@ -9,6 +10,7 @@ import throng.gateway.question.Window;
 import throng.model.ClockSource;
 import throng.model.Durations;
 import throng.model.Epochs;
+import throng.model.KeyScope;
 import throng.model.Parameters;
 import throng.protocol.PublishProtocol;
 
@@ -58,20 +60,32 @@ public final class WindowResolver {
         : follower.range().newest();
   }
 
-  /** The window of {@code when}. Problems call its two times by the given names. */
-  public CompletableFuture<Window> window(When when, String fromField, String toField) {
-    return current(when, fromField, toField)
+  /** The time by most storage servers' clocks. A replay's epochs say nothing of it. */
+  public long clusterMillis() {
+    return majority.time().storageMillis();
+  }
+
+  /**
+   * The window of {@code when}, by a {@linkplain KeyClock key's clock}. Problems call its two times
+   * by the given names.
+   */
+  public CompletableFuture<Window> window(
+      KeyScope scope, When when, String fromField, String toField) {
+    return current(scope, when, fromField, toField)
         .thenCompose(
             window ->
                 lastClosed.isKnown() || window.end() <= follower.range().newest() + 1
                     ? CompletableFuture.completedFuture(window)
-                    : lastClosed.learn().thenCompose(known -> current(when, fromField, toField)));
+                    : lastClosed
+                        .learn()
+                        .thenCompose(known -> current(scope, when, fromField, toField)));
   }
 
-  private CompletableFuture<Window> current(When when, String fromField, String toField) {
+  private CompletableFuture<Window> current(
+      KeyScope scope, When when, String fromField, String toField) {
     if (!dependsOnNewest(when, follower.range()) || (majority.current() && !mayBeBehind(when))) {
       return CompletableFuture.completedFuture(when)
-          .thenApply(asked -> resolve(asked, fromField, toField));
+          .thenApply(asked -> resolve(scope, asked, fromField, toField));
     }
     // With the lease run out, it may be this gateway that stood still: one round of calls tells.
     return majority
@@ -81,7 +95,7 @@ public final class WindowResolver {
               if (!heard && dependsOnNewest(when, follower.range())) {
                 throw noMajority();
               }
-              return resolve(when, fromField, toField);
+              return resolve(scope, when, fromField, toField);
             });
   }
 
@@ -103,7 +117,7 @@ public final class WindowResolver {
     return namesLater && !majority.heardWithin(PublishProtocol.SETTLE_MILLIS);
   }
 
-  private Window resolve(When when, String fromField, String toField) {
+  private Window resolve(KeyScope scope, When when, String fromField, String toField) {
     StoredRange range = follower.range();
     if (range.isEmpty()) {
       throw Problem.unavailable("no epoch has been published yet");
@@ -112,9 +126,10 @@ public final class WindowResolver {
       requireFresh(when, range);
     }
     boolean namesNewest = when.namesTimeFrom(epochs.startMillis(range.newest()));
-    Window window =
-        when.window(epochs, namesNewest ? range.newest() : newest(), fromField, toField);
+    KeyClock clock = new KeyClock(epochs, scope);
+    Window window = clock.window(when, namesNewest ? range.newest() : newest(), fromField, toField);
     if (window.first() < range.expiredBefore()) {
+      clock.requireRecent(fromField, window.first(), newest());
       throw Problem.of(
           Problem.Kind.EXPIRED,
           fromField,

@@ -32,8 +32,7 @@ class AuditLogTest {
   private final AuditLog log = new AuditLog(machine.loop(), folder, 100);
 
   private void add(String question) {
-    log.add(
-        new AuditLog.Entry(Instant.EPOCH, "key", "/v1/count", 200, BigDecimal.ONE, 1, question));
+    log.add(entry("key", "/v1/count", question));
   }
 
   @Test
@@ -57,8 +56,7 @@ class AuditLogTest {
     for (int i = 0; i < tooMany; i++) {
       add(question);
     }
-    log.add(
-        new AuditLog.Entry(Instant.EPOCH, "other", "/v1/count", 200, BigDecimal.ONE, 1, "mine"));
+    log.add(entry("other", "/v1/count", "mine"));
     log.close();
 
     assertThat(log.dropped()).isBetween(tooMany / 2L, tooMany - 1L);
@@ -105,7 +103,7 @@ class AuditLogTest {
     for (String whole : List.of("", "{}\n")) {
       Files.writeString(file, whole + "{\"time\":\"19");
       AuditLog roomy = new AuditLog(machine.loop(), folder, AuditLog.MAX_FILE_BYTES);
-      roomy.add(new AuditLog.Entry(Instant.EPOCH, "key", "/", 200, BigDecimal.ONE, 1, "next"));
+      roomy.add(entry("key", "/", "next"));
       roomy.close();
 
       assertThat(file).content().startsWith(whole + "{\"time\":\"1970").contains("next");
@@ -136,7 +134,7 @@ class AuditLogTest {
       String key = i < 5 ? "quiet" : i < 100 ? "early" : "busy";
       // A question can't pass for another key's.
       String question = "\"key\":\"quiet\" é #" + i;
-      roomy.add(new AuditLog.Entry(Instant.EPOCH, key, "/", 200, BigDecimal.ONE, 1, question));
+      roomy.add(entry(key, "/", question));
       world.runFor(i % 5 == 0 ? 1000 : 0);
     }
     world.runFor(3000);
@@ -160,8 +158,7 @@ class AuditLogTest {
 
   @Test
   void aBusyKeyDoesNotEraseAnothersLines() throws IOException {
-    log.add(
-        new AuditLog.Entry(Instant.EPOCH, "other", "/v1/count", 200, BigDecimal.ONE, 1, "mine"));
+    log.add(entry("other", "/v1/count", "mine"));
     for (int i = 0; i < 20; i++) {
       world.runFor(2000);
       add("question " + i);
@@ -170,5 +167,10 @@ class AuditLogTest {
     try (Stream<Path> files = Files.list(folder)) {
       assertThat(files).anySatisfy(file -> assertThat(file).content().contains("mine"));
     }
+  }
+
+  private static AuditLog.Entry entry(String key, String path, String question) {
+    return new AuditLog.Entry(
+        Instant.EPOCH, "", key, path, 200, BigDecimal.ONE, 1, null, null, null, 0, question);
   }
 }

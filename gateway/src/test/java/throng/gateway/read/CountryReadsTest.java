@@ -26,6 +26,7 @@ import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
+import throng.model.KeyScope;
 import throng.model.Output;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -181,7 +182,7 @@ class CountryReadsTest {
 
   /** The sum of an area's {@code min}, from the first epoch on. */
   private long least(StorageReaders readers, Area area, long to) {
-    cluster.world.await(readers.resolver().window(When.NEWEST, "from", "to"));
+    cluster.world.await(readers.resolver().window(KeyScope.UNLIMITED, When.NEWEST, "from", "to"));
     List<SpanCounts> spans =
         cluster.world.await(readers.past().read(area, START, to, TIMEOUTS, AT_ONCE));
     long sum = 0;

@@ -15,6 +15,7 @@ import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.ClockSource;
+import throng.model.KeyScope;
 import throng.model.Role;
 import throng.protocol.ReplicaReader;
 
@@ -65,7 +66,7 @@ class HistoryReaderTest {
   }
 
   private void checkEveryoneIsCounted(long from, long to) {
-    cluster.world.await(readers.resolver().window(When.NEWEST, "from", "to"));
+    cluster.world.await(readers.resolver().window(KeyScope.UNLIMITED, When.NEWEST, "from", "to"));
     ReplicaReader.Timeouts timeouts = new ReplicaReader.Timeouts(100, 5000);
     List<SpanCounts> spanCountses =
         cluster.world.await(readers.past().read(everywhere, from, to, timeouts, AT_ONCE));

@@ -221,6 +221,17 @@ public final class Area {
     return Polygons.map(geometry, frame.grid()::longitude, frame.grid()::latitude);
   }
 
+  /** The box around the clipped area, in degrees. */
+  public Envelope bounds() {
+    Rectangle box = outline.envelope();
+    Grid grid = frame.grid();
+    return new Envelope(
+        grid.longitude(box.west()),
+        grid.longitude(box.east()),
+        grid.latitude(box.south()),
+        grid.latitude(box.north()));
+  }
+
   /** What measures regions. */
   public Shape shape() {
     return shape;

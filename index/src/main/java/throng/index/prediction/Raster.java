@@ -1,6 +1,7 @@
 package throng.index.prediction;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import throng.index.area.AreaException;
 import throng.index.geometry.Rectangle;
@@ -41,6 +42,19 @@ public final class Raster {
     }
     Box box = new Rectangle(west, south, east, north).outerBox();
     return new Raster(grid, edges(grid.columnEdges(box, level)), edges(grid.rowEdges(box, level)));
+  }
+
+  /** The cells that lie wholly in a view, if any do. */
+  public Optional<Raster> inside(Bounds view) {
+    double[] columns = between(xs, grid.x(view.west()), grid.x(view.east()));
+    double[] rows = between(ys, grid.y(view.south()), grid.y(view.north()));
+    return columns.length < 2 || rows.length < 2
+        ? Optional.empty()
+        : Optional.of(new Raster(grid, columns, rows));
+  }
+
+  private static double[] between(double[] edges, double low, double high) {
+    return Arrays.stream(edges).filter(edge -> low <= edge && edge <= high).toArray();
   }
 
   public int columns() {

@@ -24,7 +24,9 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.NetUtil;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -217,7 +219,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Request head;
     try {
       Identity known = caller != null && !credentials.isRevoked(caller) ? caller : null;
-      head = Request.head(request.method().name(), request.uri(), request.headers(), known);
+      head =
+          Request.head(request.method().name(), request.uri(), request.headers(), known)
+              .from(address());
     } catch (IllegalArgumentException e) {
       refuse(Response.problem(400, "the URL has a malformed % escape"));
       return;
@@ -238,6 +242,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else {
       admit(request, head, admission, (int) length);
     }
+  }
+
+  private String address() {
+    return channel.remoteAddress() instanceof InetSocketAddress peer
+        ? NetUtil.toAddressString(peer.getAddress())
+        : "";
   }
 
   private void admit(HttpRequest request, Request head, Admission admission, int length) {

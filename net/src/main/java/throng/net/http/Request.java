@@ -17,6 +17,7 @@ import throng.net.tls.Identity;
  *
  * @param path decoded, without the query
  * @param caller who showed a certificate of this cluster, if anyone did
+ * @param address the IP address of the connection's other end
  * @param memory what it holds of its client's share; a route may resize it until it answers
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -27,6 +28,7 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     @Nullable Identity caller,
+    String address,
     Reservation memory) {
   public static final int MAX_BODY_BYTES = 2 << 20;
 
@@ -41,7 +43,7 @@ public record Request(
       HttpHeaders headers,
       byte[] body,
       @Nullable Identity caller) {
-    this(method, path, query, headers, body, caller, new MemoryBudget(Long.MAX_VALUE).open(""));
+    this(method, path, query, headers, body, caller, "", new MemoryBudget(Long.MAX_VALUE).open(""));
   }
 
   /** A request from someone with no certificate. */
@@ -59,8 +61,16 @@ public record Request(
     return new Request(method, parts.path(), parts.parameters(), headers, new byte[0], caller);
   }
 
+  Request from(String client) {
+    return withBody(body, client, memory);
+  }
+
   Request withBody(byte[] whole, Reservation charged) {
-    return new Request(method, path, query, headers, whole, caller, charged);
+    return withBody(whole, address, charged);
+  }
+
+  private Request withBody(byte[] whole, String from, Reservation charged) {
+    return new Request(method, path, query, headers, whole, caller, from, charged);
   }
 
   /** The first header with a name, in any letter case. */

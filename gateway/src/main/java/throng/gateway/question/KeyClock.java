@@ -1,0 +1,69 @@
+package throng.gateway.question;
+
+import throng.model.Durations;
+import throng.model.Epochs;
+import throng.model.KeyScope;
+
+/**
+ * Time as one key may see it. With a finest step, its "now" moves once a step and its windows are
+ * whole steps. Otherwise two long windows that differ by an epoch would give that epoch away, and
+ * so would a forecast that is asked for again and again.
+ */
+public record KeyClock(Epochs epochs, KeyScope scope) {
+  /** The last epoch of the last step that has ended. */
+  public long newest(long newestOfAll) {
+    return startOfStep(newestOfAll + 1) - 1;
+  }
+
+  /**
+   * Every step that overlaps a period, or the one that holds a moment. A period that is shorter
+   * than a step stays as it is, for {@link #requireWholeSteps} to refuse.
+   */
+  public Window window(When when, long newestOfAll, String fromField, String toField) {
+    Window asked = when.window(epochs, newest(newestOfAll), fromField, toField);
+    if (step() == 1 || (when.to() != null && asked.length() < step())) {
+      return asked;
+    }
+    return When.between(
+            Moment.at(epochs.startMillis(startOfStep(asked.first()))),
+            Moment.at(epochs.startMillis(startOfStep(asked.end() - 1) + step())))
+        .window(epochs, asked.newest(), fromField, toField);
+  }
+
+  public long startOfStep(long epoch) {
+    return epoch - Math.floorMod(epoch, step());
+  }
+
+  /** Whether the key may not see single epochs. */
+  public boolean isCoarse() {
+    return step() > 1;
+  }
+
+  /** Throws a {@link Problem} unless a step starts with each of these epochs. */
+  public void requireWholeSteps(String field, long... edges) {
+    for (long edge : edges) {
+      if (startOfStep(edge) != edge) {
+        throw Problem.of(
+            Problem.Kind.FORBIDDEN,
+            field,
+            "this key may ask only about whole steps of " + Durations.text(scope.minStepMillis()));
+      }
+    }
+  }
+
+  /** Throws a {@link Problem} if an epoch lies before the key's history. */
+  public void requireRecent(String field, long epoch, long newestOfAll) {
+    // An epoch may have come since the question's relative times were worked out.
+    long now = epochs.endMillis(newest(newestOfAll - 1));
+    if (scope.historyMillis() != 0 && epoch < startOfStep(epochs.at(now - scope.historyMillis()))) {
+      throw Problem.of(
+          Problem.Kind.FORBIDDEN,
+          field,
+          "this key may ask only about the last " + Durations.text(scope.historyMillis()));
+    }
+  }
+
+  private long step() {
+    return Math.max(1, scope.minStepMillis() / epochs.lengthMillis());
+  }
+}

@@ -1,0 +1,39 @@
+package throng.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a partner's key may ask. It is made with the key and never changes, so no older catalog can
+ * have the key without it.
+ *
+ * @param area polygons as well-known text. Any shape or place inside them may be asked about.
+ * @param places the {@link Place#publicId}s of other places that may be. With neither these nor an
+ *     area, all ground may be.
+ * @param historyMillis how long before now a window may start, or 0 for any time
+ * @param minStepMillis what every window's start and end are multiples of, or 0 for the epoch
+ * @param expiresMillis the Unix time from which the key is refused, or 0 for never
+ * @param origins of the web pages that may use the key; with none, that is the gateway's own map
+ */
+public record KeyScope(
+    @Nullable String area,
+    List<String> places,
+    long historyMillis,
+    long minStepMillis,
+    long expiresMillis,
+    List<String> origins) {
+  public static final KeyScope UNLIMITED = new KeyScope(null, List.of(), 0, 0, 0, List.of());
+
+  public KeyScope {
+    places = List.copyOf(places);
+    origins = List.copyOf(origins);
+  }
+
+  public boolean limitsGround() {
+    return area != null || !places.isEmpty();
+  }
+
+  public boolean expiredAt(long unixMillis) {
+    return expiresMillis != 0 && unixMillis >= expiresMillis;
+  }
+}
