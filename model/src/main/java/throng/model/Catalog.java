@@ -291,7 +291,7 @@ public record Catalog(
   private int oldestFormat() {
     if (!parts.equals(CatalogParts.NONE)
         || keys.stream().anyMatch(key -> key.statedScope() != null)
-        || places.stream().anyMatch(place -> place.code() != null)) {
+        || places.stream().anyMatch(place -> !place.code().isEmpty())) {
       return FORMAT.current();
     }
     boolean stays = places.stream().anyMatch(place -> place.minStayMillis() != 0);

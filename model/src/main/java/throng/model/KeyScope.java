@@ -1,13 +1,13 @@
 package throng.model;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a partner's key may ask. It is made with the key and never changes, so no older catalog can
  * have the key without it.
  *
- * @param area polygons as well-known text. Any shape or place inside them may be asked about.
+ * @param area polygons as well-known text, or empty. Any shape or place inside them may be asked
+ *     about.
  * @param places the {@link Place#publicId}s of other places that may be. With neither these nor an
  *     area, all ground may be.
  * @param historyMillis how long before now a window may start, or 0 for any time
@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param origins of the web pages that may use the key; with none, that is the gateway's own map
  */
 public record KeyScope(
-    @Nullable String area,
+    String area,
     List<String> places,
     long historyMillis,
     long minStepMillis,
     long expiresMillis,
     List<String> origins) {
-  public static final KeyScope UNLIMITED = new KeyScope(null, List.of(), 0, 0, 0, List.of());
+  public static final KeyScope UNLIMITED = new KeyScope("", List.of(), 0, 0, 0, List.of());
 
   public KeyScope {
     places = List.copyOf(places);
@@ -30,7 +30,7 @@ public record KeyScope(
   }
 
   public boolean limitsGround() {
-    return area != null || !places.isEmpty();
+    return !area.isEmpty() || !places.isEmpty();
   }
 
   public boolean expiredAt(long unixMillis) {

@@ -2,8 +2,8 @@ package throng.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A named place, whose different visitors the proxies count. Its shape never changes.
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param fromSlot the first slot in which it is counted
  * @param untilSlot the first slot in which it no longer is
  * @param minStayMillis a phone is counted once it has stayed this long
- * @param code the id that its file gave it, such as a GTFS {@code stop_id}
+ * @param code the id that its file gave it, such as a GTFS {@code stop_id}, or empty
  */
 public record Place(
     int id,
@@ -22,7 +22,7 @@ public record Place(
     long fromSlot,
     long untilSlot,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long minStayMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String code) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String code) {
   public static final int MAX_ID = 0xffff;
 
   /** The most places that may share a point at one time. */
@@ -42,6 +42,11 @@ public record Place(
   /** The {@code untilSlot} of a place that is not retired. */
   public static final long FOREVER = Integer.MAX_VALUE;
 
+  public Place {
+    // JSON leaves it out when it is empty.
+    code = Strings.nullToEmpty(code);
+  }
+
   /** A place that counts every visit, however short. */
   public Place(int id, String name, String shape, long fromSlot, long untilSlot) {
     this(id, name, shape, fromSlot, untilSlot, 0);
@@ -50,12 +55,12 @@ public record Place(
   /** A place that is known by its name alone. */
   public Place(
       int id, String name, String shape, long fromSlot, long untilSlot, long minStayMillis) {
-    this(id, name, shape, fromSlot, untilSlot, minStayMillis, null);
+    this(id, name, shape, fromSlot, untilSlot, minStayMillis, "");
   }
 
   /** What partners know as its {@code id}. A place that is redrawn hands it on to the new one. */
   public String publicId() {
-    return code == null ? name : code;
+    return code.isEmpty() ? name : code;
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import throng.model.Catalog;
 import throng.model.Json;
+import throng.model.KeyScope;
 import throng.model.Node;
 import throng.model.Parameters;
 
@@ -69,6 +70,12 @@ final class SettingsReader {
       for (JsonNode place : fields.path("places")) {
         if (place instanceof ObjectNode named) {
           named.putIfAbsent("minStayMillis", named.numberNode(0));
+          named.putIfAbsent("code", named.textNode(""));
+        }
+      }
+      for (JsonNode key : fields.path("keys")) {
+        if (key instanceof ObjectNode named) {
+          named.putIfAbsent("scope", Json.MAPPER.valueToTree(KeyScope.UNLIMITED));
         }
       }
     }

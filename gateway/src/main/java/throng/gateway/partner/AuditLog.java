@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -57,6 +58,7 @@ public final class AuditLog implements AutoCloseable {
    * @param unlogged how many refusals of this key before this one have no line
    * @param question the start of the request's body
    */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Entry(
       Instant time,
       String client,
@@ -95,7 +97,8 @@ public final class AuditLog implements AutoCloseable {
   }
 
   public void add(Entry entry) {
-    if (room.open(entry.key).resize(BYTES_PER_ENTRY + 2L * entry.question.length())) {
+    if (room.open(Strings.nullToEmpty(entry.key))
+        .resize(BYTES_PER_ENTRY + 2L * entry.question.length())) {
       pending.add(entry);
     } else {
       dropped.incrementAndGet();

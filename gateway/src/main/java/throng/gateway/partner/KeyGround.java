@@ -29,7 +29,9 @@ public final class KeyGround {
   KeyGround(KeyScope scope) {
     this.scope = scope;
     places = Set.copyOf(scope.places());
-    area = Suppliers.memoize(() -> Optional.ofNullable(scope.area()).map(KeyGround::read));
+    area =
+        Suppliers.memoize(
+            () -> Optional.of(scope.area()).filter(text -> hasArea()).map(KeyGround::read));
     prepared =
         Suppliers.memoize(
             () ->
@@ -43,7 +45,7 @@ public final class KeyGround {
 
   /** Whether {@link #covers} can be slow, and so belongs off the loop. */
   public boolean hasArea() {
-    return scope.area() != null;
+    return !scope.area().isEmpty();
   }
 
   public boolean covers(Supplier<Geometry> shape) {

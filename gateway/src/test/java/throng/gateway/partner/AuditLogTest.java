@@ -128,7 +128,7 @@ class AuditLogTest {
 
   @Test
   void theOldestFileKeepsEachKeysNewestLinesInOrderAndInItsSize() throws IOException {
-    int fileBytes = 4000;
+    int fileBytes = 4400;
     AuditLog roomy = new AuditLog(machine.loop(), folder, fileBytes);
     for (int i = 0; i < 1000; i++) {
       String key = i < 5 ? "quiet" : i < 100 ? "early" : "busy";
