@@ -31,7 +31,7 @@ class LeavingCrowdTest {
   private IntUnaryOperator outside = epoch -> 0;
 
   /** Those who stand there. */
-  private int queue;
+  private IntUnaryOperator queue = epoch -> 0;
 
   /** They head west and east, and will then turn into a street. Their station is to the north. */
   @Test
@@ -71,10 +71,21 @@ class LeavingCrowdTest {
     assertHolds(later, 5000);
   }
 
+  /** Among the thousands who have come, a few more happen to keep a vector. */
+  @Test
+  void aFewMoreWalkersDoNotEndAGathering() {
+    outside = epoch -> epoch < -10 ? 0 : 80;
+    queue = epoch -> 200 - outside.applyAsInt(epoch);
+    publish(epoch -> FANS + 100 * epoch, epoch -> 0);
+
+    assertThat(nextQuarter(stadium).at("/series/4/estimate/value").asInt())
+        .isGreaterThan(FANS + 2000);
+  }
+
   /** Their number has not changed for ten minutes, and they have no vector. */
   @Test
   void aQueueAtTheGatesMayGoWithTheCrowd() {
-    queue = 700;
+    queue = epoch -> 700;
     publish(epoch -> FANS, epoch -> 40 * Math.max(0, epoch + 50));
 
     assertHolds(nextQuarter(gates).at("/series/14"), 100);
@@ -132,8 +143,8 @@ class LeavingCrowdTest {
         weights.put(CloakedObjects.key(stadium, motions.classify(140, 9000)), eachWay);
         weights.put(CloakedObjects.key(stadium, motions.classify(140, 27_000)), eachWay);
       }
-      if (queue > 0) {
-        weights.put(CloakedObjects.key(gates, Motions.STILL), queue);
+      if (queue.applyAsInt(epoch) > 0) {
+        weights.put(CloakedObjects.key(gates, Motions.STILL), queue.applyAsInt(epoch));
       }
       if (outside.applyAsInt(epoch) > 0) {
         weights.put(

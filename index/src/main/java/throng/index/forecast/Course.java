@@ -29,13 +29,19 @@ public record Course(LongToDoubleFunction people) {
    * It is 0 if a part is not known.
    */
   public double trend(long from, long to) {
+    return trend(from, to, 0);
+  }
+
+  /** The same, if chance may have hidden so much of each part's change. */
+  double trend(long from, long to, double chance) {
     double change = at(to) - at(from);
     double least = Math.abs(change);
     for (int part = 0; part < PARTS; part++) {
       long start = part(from, to, part);
       long end = part(from, to, part + 1);
       if (end > start) {
-        double pace = Math.signum(change) * (at(end) - at(start)) * (to - from) / (end - start);
+        double most = Math.signum(change) * (at(end) - at(start)) + chance;
+        double pace = most * (to - from) / (end - start);
         least = Math.min(least, UNEVEN * Math.max(0, pace));
       }
     }

@@ -88,7 +88,8 @@ public final class LeavingCrowds {
    */
   boolean arePassing() {
     return near.stream().anyMatch(each -> each.metres < METRES_A_SLOT / 2)
-        && near.stream().mapToDouble(each -> each.crowd.setOut / 4 - each.crowd.grown).sum() > 0;
+        && near.stream().mapToDouble(each -> each.crowd.setOut / 4 - each.crowd.grown).sum()
+            > Walkers.FEW;
   }
 
   /** Widens a forecast of so many slots ahead. */

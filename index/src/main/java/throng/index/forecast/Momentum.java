@@ -51,6 +51,7 @@ final class Momentum {
     }
   }
 
+  private final Approximation present;
   private final double now;
   private final double near;
   private final double far;
@@ -70,7 +71,8 @@ final class Momentum {
   private final double gathered;
 
   Momentum(Today today, Vectors vectors, LeavingCrowds leaving) {
-    now = today.present().value();
+    present = today.present();
+    now = present.value();
     double flow = vectors.changeAfter(1);
     double farFlow = vectors.changeAfter(Vectors.FAR);
     // Beside a crowd that is leaving, a rise is its passing, and no gathering.
@@ -84,11 +86,15 @@ final class Momentum {
     evidence /= 2 * Math.sqrt(Math.max(1, now));
     double beyondChance = belief(evidence, TREND_CHANCE);
     clear = belief(Math.max(evidence, today.tide()), TREND_ROUGHNESS * today.roughness());
-    near = beyondChance * (trend > 0 ? GROWING_NEAR : SHRINKING_NEAR).change(trend, flow);
+    // Where vectors show little of a fall, it goes on all the same.
+    double shrinking = Math.min(trend, SHRINKING_NEAR.change(trend, flow));
+    near = beyondChance * (trend > 0 ? GROWING_NEAR.change(trend, flow) : shrinking);
     far = beyondChance * (trend > 0 ? GROWING_FAR : SHRINKING_FAR).change(trend, farFlow);
-    possible = EARLY * today.trend();
+    possible = EARLY * today.possibleTrend();
     stopped = today.stopped();
     double usual = Math.max(today.usualChange(1), today.usualChange(3) / Math.sqrt(3));
+    // Changes that a trend explains are no sign that the count may as well go the other way.
+    usual = Rows.between(usual, Math.min(usual, today.roughness()), clear * beyondChance);
     reach =
         Math.sqrt(
             square(REACH_OF_CHANCE)
@@ -106,7 +112,7 @@ final class Momentum {
         ahead <= 1 ? ahead * near : near + (far - near) * (ahead - 1) / (Vectors.FAR - 1);
     Approximation same =
         Forecast.people(now, new Approximation(0, reach, reach).times(Math.sqrt(slots)));
-    return same.holding(now + QUICKENING * change)
+    return same.holding(present.plusAlike(new Approximation(QUICKENING * change, 0, 0)))
         .holding(now + possible * ahead)
         // Nothing stored shows that a match is about to end. Its crowd leaves ever faster.
         .holding(now - gathered * square(ahead / Vectors.FAR))

@@ -23,6 +23,9 @@ public final class Today {
   /** Or than so many times the median jitter, if that is less. */
   private static final double JITTERS = 4;
 
+  /** A fall is followed once it has lasted so long. Growth takes longer, since trains unload. */
+  private static final long FALL_MILLIS = 60_000;
+
   /** Chance moves a count of n about as it would n + this many, because of the holdback. */
   private static final double NOISE_PHONES = 500;
 
@@ -33,6 +36,11 @@ public final class Today {
 
   /** The roots, latest first. */
   private final double[] row = new double[SLOTS + 1];
+
+  private final double jitter;
+
+  /** The last five minutes' steady change. */
+  private final double steady;
 
   private final double trend;
 
@@ -49,7 +57,9 @@ public final class Today {
     this.present = present;
     course = new Course(epoch -> epoch == newest ? present.value() : earlier.applyAsDouble(epoch));
     Arrays.setAll(row, ago -> Math.sqrt(course.at((epochs.slot(newest) - ago) * epochs.perSlot())));
-    trend = course.trend(newest - epochs.perSlot(), newest);
+    jitter = jitter(epochsOf(STOP_MILLIS));
+    steady = course.trend(newest - epochs.perSlot(), newest);
+    trend = withNewFall();
   }
 
   /** The epochs that it needs most, for a reader to whom each is dear. */
@@ -86,9 +96,37 @@ public final class Today {
         level - Rows.at(row, 12 - intoSlot));
   }
 
-  /** The last five minutes' steady change. */
+  /** The change in five minutes at the present pace. */
   double trend() {
     return trend;
+  }
+
+  /** What the trend may be, if only chance made the last five minutes uneven. */
+  double possibleTrend() {
+    double possible = course.trend(newest - epochs.perSlot(), newest, Rows.orZero(jitter));
+    return Math.abs(possible) > Math.abs(trend) ? possible : trend;
+  }
+
+  /** The steady change, or the pace of the last minute's fall where that is clearly faster. */
+  private double withNewFall() {
+    long minute = epochsOf(FALL_MILLIS);
+    double fall = course.trend(newest - minute, newest);
+    // A train's riders leave steadily too, but the count only goes back to where it was.
+    for (long ago = minute; ago <= epochs.perSlot(); ago++) {
+      fall = Math.max(fall, Rows.orZero(present.value() - course.at(newest - ago)));
+    }
+    double faster = Math.min(0, steady) * minute / epochs.perSlot() - fall;
+    // Too few epochs can't tell a fall from a step.
+    return faster <= 0 || minute < Course.PARTS
+        ? steady
+        : Rows.between(
+            steady,
+            fall * epochs.perSlot() / minute,
+            Course.belief(fall, chance() / 2) * Course.belief(faster, JITTERS * jitter));
+  }
+
+  private long epochsOf(long millis) {
+    return Math.max(1, millis / epochs.lengthMillis());
   }
 
   /** The last quarter of an hour's steady change in roots, if the trend goes the same way. */
@@ -99,15 +137,14 @@ public final class Today {
 
   /** From 0 to 1, how sure it is that the trend was growth, and has just ended. */
   double stopped() {
-    long lately = Math.max(1, STOP_MILLIS / epochs.lengthMillis());
+    long lately = epochsOf(STOP_MILLIS);
     double grown = Math.max(0, present.value() - course.at(newest - lately));
     double missing = trend * lately / epochs.perSlot() - 2 * grown;
-    return missing > 0 ? Course.belief(missing, Math.min(chance(), jitter(lately))) : 0;
+    double chance = JITTERS * jitter < chance() ? JITTERS * jitter : chance();
+    return missing > 0 ? Course.belief(missing, chance) : 0;
   }
 
-  /**
-   * What a change over a few epochs must pass, to stand out from those of the last five minutes.
-   */
+  /** The last five minutes' median turn from one change over a few epochs to the next, or NaN. */
   private double jitter(long apart) {
     double[] turns = new double[epochs.perSlot()];
     int known = 0;
@@ -115,7 +152,7 @@ public final class Today {
       turns[known] = Math.abs(course.at(at - apart) - 2 * course.at(at) + course.at(at + apart));
       known += Double.isNaN(turns[known]) ? 0 : 1;
     }
-    return known == 0 ? Double.POSITIVE_INFINITY : JITTERS * Rows.median(turns, known);
+    return Rows.median(turns, known);
   }
 
   /** Two deviations of a count by chance. */
@@ -130,7 +167,7 @@ public final class Today {
   Approximation swings() {
     Approximation swings = Approximation.NOBODY;
     for (int ago = 1; ago <= epochs.perSlot(); ago++) {
-      double onTrend = present.value() - trend * ago / epochs.perSlot();
+      double onTrend = present.value() - steady * ago / epochs.perSlot();
       double off = Rows.orZero(course.at(newest - ago) - onTrend);
       swings = swings.holding(off * Course.belief(off, chance()));
     }

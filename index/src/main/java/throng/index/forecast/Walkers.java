@@ -26,7 +26,7 @@ public final class Walkers {
   /** Walkers come and go anywhere, by up to this share of them and so many more. */
   private static final double USUAL_SHARE = 1;
 
-  private static final double FEW = 60;
+  static final double FEW = 60;
 
   /** Each object of walkers stands for more, who are held back or passed up. */
   private record Square(double walking, double heldBack) {}

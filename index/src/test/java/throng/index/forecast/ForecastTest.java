@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,52 @@ class ForecastTest {
   @Test
   void aShrinkingCrowdStopsAtNobody() {
     assertThat(later(90, evenly(9000, 1000)).value()).isZero();
+  }
+
+  /** It sat still for an hour, and loses 50 an epoch. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12, 18, 24, 30, 60})
+  void aCrowdThatHasBegunToLeaveGoesOnAtThatPace(int epochsAgo) {
+    LongToDoubleFunction leaving =
+        at -> at < -360 ? Double.NaN : 6000 - 50 * Math.max(0, at + epochsAgo);
+
+    assertThat(later(30, leaving).value()).isCloseTo(leaving.applyAsDouble(30), within(150.0));
+  }
+
+  /** A train unloaded two minutes ago, and its riders are walking out. */
+  @Test
+  void aFallThatOnlyUndoesARiseIsNotCarriedOn() {
+    LongToDoubleFunction hall = at -> at < -360 ? Double.NaN : at < -12 ? 3000 : 3100 - 100 * at;
+
+    assertThat(later(90, hall).value()).isBetween(2900.0, 3200.0);
+  }
+
+  /**
+   * The cells' estimate of a crowd that grows by 250 in five minutes is off by 40 in each epoch.
+   */
+  @Test
+  void theRangeHoldsGrowthThatChanceMakesUneven() {
+    long held =
+        IntStream.range(0, 100)
+            .mapToObj(seed -> new SplittableRandom(seed))
+            .map(random -> DoubleStream.generate(random::nextGaussian).limit(31).toArray())
+            .map(
+                error ->
+                    later(
+                        90,
+                        at ->
+                            at < -30 ? Double.NaN : 900 + at * 250 / 30.0 + 40 * error[(int) -at]))
+            .filter(later -> later.high() >= 900 + 3 * 250)
+            .count();
+
+    assertThat(held).isGreaterThanOrEqualTo(85);
+  }
+
+  @Test
+  void aCrowdThatGrowsSteadilyIsNotExpectedToShrinkAsFast() {
+    LongToDoubleFunction filling = at -> at < -360 ? Double.NaN : Math.pow(100 + at / 4.0, 2);
+
+    assertThat(later(30, filling).low()).isBetween(9000.0, 10_000.0);
   }
 
   @Test

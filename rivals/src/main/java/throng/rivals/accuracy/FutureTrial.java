@@ -2,6 +2,7 @@ package throng.rivals.accuracy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import java.time.Instant;
@@ -27,7 +28,6 @@ import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.estimate.AreaEstimator;
-import throng.index.forecast.Course;
 import throng.index.forecast.Experience;
 import throng.index.forecast.LeavingCrowds.Crowd;
 import throng.index.forecast.Precedents;
@@ -171,13 +171,9 @@ final class FutureTrial {
     return epoch -> requireNonNull(moments.get(epoch));
   }
 
-  /** Those of the last five minutes' epochs that decide the value of a forecast, in order. */
+  /** The last five minutes' epochs, in order. */
   private static Set<Long> recent(long now) {
-    Set<Long> epochs = new TreeSet<>(Set.of(now - Population.EPOCHS_A_MINUTE / 2));
-    for (int part = 0; part <= Course.PARTS; part++) {
-      epochs.add(Course.part(now - TREND, now, part));
-    }
-    return epochs;
+    return ContiguousSet.closed(now - TREND, now);
   }
 
   private void score(
