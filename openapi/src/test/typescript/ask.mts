@@ -8,10 +8,27 @@ const [basePath, key, questions] = process.argv.slice(2);
 const accessToken = (scheme?: string) => (scheme === "token" ? `Bearer ${key}` : key);
 const api = new throng.DefaultApi(new throng.Configuration({ basePath, accessToken }));
 
+async function firstEvent(watchQuestion: throng.WatchQuestion) {
+  const { raw } = await api.watchRaw({ watchQuestion });
+  const reader = raw.body!.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  while (!text.includes("\n\n")) {
+    text += (await reader.read()).value ?? "\n\n";
+  }
+  await reader.cancel();
+  return throng.AnswersFromJSON(JSON.parse(/^data: (.*)$/m.exec(text)![1]));
+}
+
 async function ask(path: string, body: unknown) {
   switch (path) {
     case "/v1/count":
       return throng.AnswerToJSON(await api.count({ question: throng.QuestionFromJSON(body) }));
+    case "/v1/counts":
+      return throng.AnswersToJSON(
+        await api.counts({ batchQuestion: throng.BatchQuestionFromJSON(body) }),
+      );
+    case "/v1/watch":
+      return throng.AnswersToJSON(await firstEvent(throng.WatchQuestionFromJSON(body)));
     case "/v1/grid":
       return throng.GridToJSON(await api.grid({ gridQuestion: throng.GridQuestionFromJSON(body) }));
     case "/region-device-count/v0.2/count":

@@ -1,8 +1,10 @@
 package throng.gateway;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -64,10 +66,18 @@ public final class CountExecutor {
   public <T> CompletableFuture<T> count(
       Caller caller, QuestionPlan plan, Function<Answer, T> finish) {
     KeyClock clock = caller.scope().clock();
+    long earliest = clock.earliest(caller.scope().newest());
     return caller.spend(
-        Cost.ofCount(plan) + forecasts.cost(plan),
+        Cost.ofCount(plan)
+            + forecasts.cost(plan)
+            + (plan.series().usual() ? forecasts.usualCost(plan, zone(plan)) : 0),
         Footprint.ofCount(plan),
-        worker -> answer(plan, worker, answer -> finish.apply(answer.by(clock))));
+        worker -> {
+          AnswerBuilder builder = new AnswerBuilder(plan);
+          return usual(plan, earliest, builder, worker)
+              .thenCompose(
+                  done -> answer(plan, builder, worker, answer -> finish.apply(answer.by(clock))));
+        });
   }
 
   /** Looks up a question's place and epochs, or refuses it. It reads no counts. */
@@ -75,16 +85,17 @@ public final class CountExecutor {
     return readers
         .resolver()
         .window(caller.key().scope(), question.when(), "from", "to")
-        .thenCompose(
-            window ->
-                readers
-                    .frames()
-                    .of(window)
-                    .thenCompose(in -> parts(caller, question, window, in))
-                    .thenApply(
-                        parts ->
-                            QuestionPlan.of(frames.epochs(), parts, window, question.stepMillis())
-                                .withForecast(question, daysAgo)))
+        .thenCompose(window -> plan(caller, question, window));
+  }
+
+  /** The same, in a window that many questions share. */
+  CompletableFuture<QuestionPlan> plan(Caller caller, Question question, Window window) {
+    return readers
+        .frames()
+        .of(window)
+        .thenCompose(in -> parts(caller, question, window, in))
+        .thenApply(
+            parts -> QuestionPlan.of(frames.epochs(), parts, window, question.terms(), daysAgo))
         .thenCompose(plan -> inScope(caller, plan));
   }
 
@@ -105,9 +116,14 @@ public final class CountExecutor {
   /** Answers a plan, for work that has already been charged and has its turn. */
   public <T> CompletableFuture<T> answer(
       QuestionPlan plan, QuestionWorker worker, Function<Answer, T> finish) {
-    AnswerBuilder builder = new AnswerBuilder(plan);
+    return answer(plan, new AnswerBuilder(plan), worker, finish);
+  }
+
+  private <T> CompletableFuture<T> answer(
+      QuestionPlan plan, AnswerBuilder builder, QuestionWorker worker, Function<Answer, T> finish) {
     return new StoredEpochReader(readers, builder, timeouts(plan), worker)
         .read(plan)
+        .thenCompose(done -> countApart(builder, worker))
         .thenCompose(done -> newest(plan))
         .thenCompose(
             newest ->
@@ -122,6 +138,31 @@ public final class CountExecutor {
                                 worker,
                                 () -> finish.apply(builder.answer(distinct)))))
         .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Void> countApart(AnswerBuilder builder, QuestionWorker worker) {
+    CompletableFuture<Void> counted = completedFuture(null);
+    for (QuestionPlan point : builder.pointsToCountApart()) {
+      counted =
+          counted
+              .thenCompose(done -> answer(point, worker, Answer::people))
+              .thenAccept(people -> builder.addCountedApart(point, people));
+    }
+    return counted;
+  }
+
+  private CompletableFuture<Void> usual(
+      QuestionPlan plan, long earliest, AnswerBuilder builder, QuestionWorker worker) {
+    return plan.series().usual()
+        ? StoredEpochReader.cover(plan.area(), worker)
+            .thenCompose(done -> forecasts.usual(plan, zone(plan), earliest, worker))
+            .thenAccept(builder::addUsual)
+        : completedFuture(null);
+  }
+
+  /** Whose weekdays and times of day the usual level goes by. */
+  private ZoneId zone(QuestionPlan plan) {
+    return requireNonNullElse(plan.series().zone(), readers.follower().catalog().timeZone());
   }
 
   /** Adds any predicted epochs to the answer, and then takes the last step. */

@@ -14,6 +14,7 @@ import throng.gateway.question.Cost;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.Terms;
 import throng.gateway.read.ManifestFollower;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -72,9 +73,7 @@ final class CountRoute implements RequestPipeline.Handler {
             caller,
             plan,
             answer ->
-                new Written(
-                    asking.csv() ? csv(answer) : AnswerJson.response(answer),
-                    !answer.lacksForecast()))
+                new Written(write(answer, question.terms(), asking.csv()), !answer.lacksForecast()))
         .thenApply(
             written -> {
               if (written.repeatable) {
@@ -86,13 +85,15 @@ final class CountRoute implements RequestPipeline.Handler {
 
   private Question read(byte[] body, boolean csv) {
     Question question = Question.read(follower.frame(), body);
-    if (csv && question.stepMillis() == 0) {
+    if (csv && question.terms().stepMillis() == 0) {
       throw Problem.invalid("step", "is needed for CSV, which holds only the series");
     }
     return question;
   }
 
-  private static Response csv(Answer answer) {
-    return Response.of(200, "text/csv; charset=utf-8", SeriesCsv.write(answer));
+  private static Response write(Answer answer, Terms terms, boolean csv) {
+    return csv
+        ? AnswerFormat.CSV.response(new SeriesCsv(terms).write(answer))
+        : AnswerFormat.JSON.response(AnswerJson.write(answer, terms.answerZone()));
   }
 }

@@ -18,6 +18,7 @@ import throng.gateway.partner.Partners;
 import throng.gateway.read.HistoryReader;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
+import throng.gateway.watch.WatchRoute;
 import throng.index.forecast.Precedents;
 import throng.model.ClockSource;
 import throng.model.Durations;
@@ -57,7 +58,13 @@ public final class GatewayService implements Service {
     RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
     CountRoute counts = new CountRoute(follower, countExecutor);
     pipeline.on("POST", "/v1/count", counts);
-    pipeline.on("POST", "/v1/grid", new GridRoute(parameters, readers, forecasts));
+    BatchExecutor batches =
+        new BatchExecutor(context.loop(), parameters.epochs(), places, countExecutor);
+    pipeline.on("POST", "/v1/counts", new BatchRoute(readers, batches));
+    WatchRoute watches = new WatchRoute(context.loop(), readers, pipeline, batches);
+    pipeline.on("POST", "/v1/watch", watches);
+    gauge("watchers", "Streams of /v1/watch that are open.", watches::watchers);
+    pipeline.on("POST", "/v1/grid", new GridRoute(parameters, readers, forecasts, batches));
     pipeline.on(
         "GET",
         "/v1/info",

@@ -1,57 +1,115 @@
 package throng.gateway;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import throng.gateway.answer.AnswerJson;
+import java.util.stream.IntStream;
 import throng.gateway.answer.GridAnswer;
+import throng.gateway.answer.GridMeans;
 import throng.gateway.answer.GridPast;
 import throng.gateway.answer.GridSums;
+import throng.gateway.answer.GridWriter;
 import throng.gateway.forecast.ForecastReader;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.ScopeCheck;
+import throng.gateway.question.AnswerFormat;
+import throng.gateway.question.Batch;
 import throng.gateway.question.Cost;
+import throng.gateway.question.Footprint;
 import throng.gateway.question.GridQuestion;
+import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionWorker;
+import throng.gateway.question.Terms;
+import throng.gateway.question.Where;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.StorageReaders;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Parameters;
+import throng.net.MemoryBudget.Reservation;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
-/** {@code POST /v1/grid}: a heat map of one epoch, stored or predicted. */
-final class GridRoute implements RequestPipeline.Handler {
-  private final Parameters parameters;
-  private final StorageReaders readers;
-  private final ForecastReader forecasts;
-
-  GridRoute(Parameters parameters, StorageReaders readers, ForecastReader forecasts) {
-    this.parameters = parameters;
-    this.forecasts = forecasts;
-    this.readers = readers;
+/** {@code POST /v1/grid}: a heat map of one epoch or of a period, stored or predicted. */
+record GridRoute(
+    Parameters parameters, StorageReaders readers, ForecastReader forecasts, BatchExecutor batches)
+    implements RequestPipeline.Handler {
+  @Override
+  public List<AnswerFormat> formats() {
+    return List.of(AnswerFormat.JSON, AnswerFormat.CSV, AnswerFormat.GEOJSON);
   }
 
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
+    AnswerFormat format = AnswerFormat.of(request, formats());
     return caller
-        .read(request.body(), body -> GridQuestion.Body.read(parameters, body))
+        .read(request.body(), body -> read(body, format))
         .thenCompose(
             body ->
                 readers
                     .resolver()
-                    .window(caller.key().scope(), body.when(), "time", "time")
-                    .thenCompose(window -> ask(caller, body, window)));
+                    .window(caller.key().scope(), body.when(), body.startField(), "to")
+                    .thenCompose(
+                        window ->
+                            ask(
+                                caller,
+                                body,
+                                window,
+                                new GridWriter(format, body.zone()),
+                                request.memory())));
   }
 
-  private CompletableFuture<Response> ask(Caller caller, GridQuestion.Body body, Window window) {
+  private GridQuestion.Body read(byte[] text, AnswerFormat format) {
+    GridQuestion.Body body = GridQuestion.Body.read(parameters, text);
+    if (body.regions() && format != AnswerFormat.JSON) {
+      throw Problem.invalid("regions", "come only in JSON; the other forms hold only the cells");
+    }
+    return body;
+  }
+
+  private CompletableFuture<Response> ask(
+      Caller caller, GridQuestion.Body body, Window window, GridWriter writer, Reservation memory) {
     ScopeCheck scope = caller.scope();
     return readers
         .frames()
         .of(window)
-        .thenCompose(in -> caller.readOn(() -> scope.check(in.firstServing(body::in), window)))
+        .thenCompose(
+            in ->
+                caller.readOn(
+                    () -> scope.check(in.firstServing(frame -> body.in(frame, window)), window)))
         .thenCompose(
             question ->
-                caller.spend(cost(question, window), worker -> answer(question, window, worker)));
+                window.length() > 1
+                    ? means(caller, question, body, window, writer, memory)
+                    : caller.spend(
+                        cost(question, window),
+                        worker -> answer(question, window, worker, writer)));
+  }
+
+  /** The history index gives a cell's epochs far quicker than their blocks could be fetched. */
+  private CompletableFuture<Response> means(
+      Caller caller,
+      GridQuestion question,
+      GridQuestion.Body body,
+      Window window,
+      GridWriter writer,
+      Reservation memory) {
+    Terms terms = Terms.of(body.when(), body.events());
+    List<Batch.Item> cells =
+        IntStream.range(0, question.cells())
+            .mapToObj(
+                cell ->
+                    new Batch.Item(
+                        "bbox", "", null, () -> new Where.Drawn(question.area(cell)), false))
+            .toList();
+    Footprint.reserve(memory, Footprint.ofMeans(cells.size()));
+    return batches
+        .each(
+            cells,
+            cell ->
+                batches.count(
+                    caller, cell, terms, window, item -> GridMeans.Cell.of(item.answer())))
+        .thenCompose(
+            means -> caller.readOn(() -> writer.response(GridMeans.of(question, window, means))));
   }
 
   private static double cost(GridQuestion question, Window window) {
@@ -60,18 +118,19 @@ final class GridRoute implements RequestPipeline.Handler {
   }
 
   private CompletableFuture<Response> answer(
-      GridQuestion question, Window window, QuestionWorker worker) {
+      GridQuestion question, Window window, QuestionWorker worker, GridWriter writer) {
     return readers
         .snapshots()
         .find(Math.min(window.first(), window.newest()))
         .thenCompose(
             source ->
                 source.isEmpty() || !question.isIn(source.get().frame())
-                    ? worker.compute(() -> AnswerJson.response(GridAnswer.ofGap(question, window)))
-                    : answer(question, window, source.get(), worker));
+                    ? worker.compute(() -> GridAnswer.ofGap(question, window))
+                    : answer(question, window, source.get(), worker))
+        .thenCompose(answer -> worker.compute(() -> writer.response(answer)));
   }
 
-  private CompletableFuture<Response> answer(
+  private CompletableFuture<GridAnswer> answer(
       GridQuestion question, Window window, EpochSnapshot source, QuestionWorker worker) {
     return worker
         .compute(() -> new GridSums(question, source, window.first()))
@@ -83,9 +142,6 @@ final class GridRoute implements RequestPipeline.Handler {
                             window.closed()
                                 ? CompletableFuture.completedFuture(GridPast.NONE)
                                 : forecasts.read(question, window, source, worker))
-                    .thenCompose(
-                        read ->
-                            worker.compute(
-                                () -> AnswerJson.response(GridAnswer.of(window, sums, read)))));
+                    .thenCompose(read -> worker.compute(() -> GridAnswer.of(window, sums, read))));
   }
 }

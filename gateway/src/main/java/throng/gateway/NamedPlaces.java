@@ -121,6 +121,11 @@ final class NamedPlaces {
     return directory().newest().stream().filter(caller.ground()::has).toList();
   }
 
+  /** The first slot in which any drawing of a place is counted. */
+  long firstSlot(Place place) {
+    return directory().drawings(place).get(0).fromSlot();
+  }
+
   private PlaceDirectory directory() {
     if (!Equivalence.identity().equivalent(indexed, follower.catalog())) {
       indexed = follower.catalog();

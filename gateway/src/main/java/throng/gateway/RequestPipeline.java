@@ -144,6 +144,29 @@ public final class RequestPipeline {
         });
   }
 
+  /** The key of an open stream, as it now stands. Throws a {@link Problem} unless it is valid. */
+  public PartnerKey keyOf(Request request) {
+    PartnerKey key = partners.authenticate(request.header("Authorization"));
+    partners.requireUnexpired(key);
+    return key;
+  }
+
+  /** Works out a later event of a stream, at its key's cost and with a line in the audit log. */
+  public <T> CompletableFuture<T> onStream(
+      Request request, Handler handler, Function<Caller, CompletableFuture<T>> work) {
+    return partners.admitEvent(
+        keyOf(request),
+        caller -> {
+          Visit visit = new Visit(request.path(), request, handler);
+          return follower
+              .inOneHistory(() -> completedFuture(caller).thenCompose(work))
+              .whenComplete(
+                  (event, failure) ->
+                      visit.recordEvent(
+                          caller, failure == null ? 200 : Problem.of(failure).kind().status()));
+        });
+  }
+
   /** Adds a JSON document that needs no key. */
   void onPublic(String path, Response document) {
     routes.on(
@@ -156,7 +179,8 @@ public final class RequestPipeline {
                     (format, failure) -> failure == null ? document : details(problem(failure))));
   }
 
-  private static Problem problem(Throwable failure) {
+  /** What to tell the partner of a failure, which is logged if it is our own. */
+  public static Problem problem(Throwable failure) {
     Problem problem = Problem.of(failure);
     if (problem.kind() == Problem.Kind.INTERNAL) {
       LOG.error("a partner's request failed", failure);
@@ -164,7 +188,8 @@ public final class RequestPipeline {
     return problem;
   }
 
-  private static Response details(Problem problem) {
+  /** A problem as the partner gets it. */
+  public static Response details(Problem problem) {
     Problem.Kind kind = problem.kind();
     Details details =
         new Details(
@@ -238,6 +263,12 @@ public final class RequestPipeline {
         log(name, response.status(), millis, 0);
       }
       return crossOrigin.share(request, key, response);
+    }
+
+    void recordEvent(Caller admitted, int status) {
+      caller = admitted;
+      cost.labelValues(admitted.key().name()).inc(admitted.cost());
+      log(Optional.of(admitted.key().name()), status, loop.elapsedMillis() - startMillis, 0);
     }
 
     private void log(Optional<String> key, int status, long millis, long unlogged) {

@@ -166,7 +166,9 @@ class OrderTest {
   private static void checkCsv(String csv) {
     for (String row : csv.lines().skip(1).filter(line -> !line.contains("Z,,")).toList()) {
       List<String> cells = Splitter.on(',').splitToList(row);
-      assertThat(List.of(cells.get(2), cells.get(1), cells.get(3))).map(Double::valueOf).isSorted();
+      assertThat(List.of("0" + cells.get(2), cells.get(1), cells.get(3)))
+          .map(Double::valueOf)
+          .isSorted();
     }
   }
 

@@ -111,7 +111,7 @@ class RefusalTest {
           POST | /v1/count?from=-1h&to=now        | from   | goes in the body
           POST | /v1/count?format=csv&format=json | format | more than once
           POST | /v1/count?format=xml             | format | json or csv
-          POST | /v1/grid?format=csv              | format | must be json
+          POST | /v1/grid?format=xml              | format | or geojson
           POST | /v1/grid?time=now                | time   | no such parameter
           GET  | /v1/places?format=csv            | format | must be json
           GET  | /v1/places?name=Quay             | name   | no such parameter
@@ -149,8 +149,9 @@ class RefusalTest {
           /v1/count | text/csv;q=0, */*                 | application/json
           /v1/count | text/html, *; q=.2, */*; q=.2     | application/json
           /v1/count | text/plain                        | application/json
-          /v1/grid  | text/csv, */*;q=0.1               | application/json
-          /v1/grid  | text/csv                          | application/problem+json
+          /v1/count | application/geo+json, */*;q=0.1   | application/json
+          /v1/count | application/geo+json              | application/problem+json
+          /v1/grid  | application/geo+json              | application/geo+json
           """)
   void acceptIsWeighed(String path, String accept, String type) {
     String body = path.equals("/v1/grid") ? "{}" : "{'place':'Quay Station','step':'10s'}";

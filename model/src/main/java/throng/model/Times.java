@@ -3,6 +3,7 @@ package throng.model;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -46,6 +47,7 @@ public final class Times {
   /** It is read as second 59, since Unix time has no leap seconds. */
   private static final Pattern LEAP_SECOND = Pattern.compile("(?<=[Tt ]\\d\\d:\\d\\d:)60");
 
+  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final int UNIX_DIGITS = 10;
   private static final Pattern UNIX = Pattern.compile("[1-3]\\d{9}(?:\\d{3}){0,3}(?:[.,]\\d+)?");
   private static final Pattern RELATIVE = Pattern.compile("(?i:now)|(?i:now)?([+-])(.+)");
@@ -93,6 +95,18 @@ public final class Times {
       throw new DateTimeException(NOT_A_TIME);
     }
     return instant;
+  }
+
+  /** As {@link #parse(String, ZoneId)}, and a date alone is the start of that day. */
+  public static Instant parseLocal(String text, ZoneId zone) {
+    if (!DATE.matcher(text).matches()) {
+      return parse(text, zone);
+    }
+    try {
+      return LocalDate.parse(text).atStartOfDay(zone).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new DateTimeException("is not a date such as 2027-01-05", e);
+    }
   }
 
   private static Instant inZone(LocalDateTime time, @Nullable ZoneId zone) {

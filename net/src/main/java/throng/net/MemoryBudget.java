@@ -63,6 +63,11 @@ public final class MemoryBudget {
       return client;
     }
 
+    /** An empty reservation of the same client. */
+    public Reservation another() {
+      return open(client);
+    }
+
     public long bytes() {
       return bytes;
     }

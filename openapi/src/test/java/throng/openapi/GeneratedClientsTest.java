@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import okhttp3.Response;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,11 +24,14 @@ import org.openapitools.client.ApiException;
 import org.openapitools.client.JSON;
 import org.openapitools.client.api.DefaultApi;
 import org.openapitools.client.model.Answer;
+import org.openapitools.client.model.Answers;
+import org.openapitools.client.model.BatchQuestion;
 import org.openapitools.client.model.DensityQuestion;
 import org.openapitools.client.model.DensityQuestionV1;
 import org.openapitools.client.model.DeviceCountQuestion;
 import org.openapitools.client.model.GridQuestion;
 import org.openapitools.client.model.Question;
+import org.openapitools.client.model.WatchQuestion;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.cluster.LocalCluster;
@@ -109,7 +113,9 @@ class GeneratedClientsTest {
       throws ApiException, IOException {
     return switch (path) {
       case "/v1/count" -> api.count(Question.fromJson(body), null);
-      case "/v1/grid" -> api.grid(GridQuestion.fromJson(body));
+      case "/v1/grid" -> api.grid(GridQuestion.fromJson(body), null);
+      case "/v1/counts" -> api.counts(BatchQuestion.fromJson(body), null);
+      case "/v1/watch" -> firstEvent(api, WatchQuestion.fromJson(body));
       case "/region-device-count/v0.2/count" ->
           api.countDevices(DeviceCountQuestion.fromJson(body), null);
       case "/population-density-data/v0.3/retrieve" ->
@@ -118,6 +124,14 @@ class GeneratedClientsTest {
           api.retrievePopulationDensityV1(DensityQuestionV1.fromJson(body), null);
       default -> throw new IllegalArgumentException(path);
     };
+  }
+
+  private static Answers firstEvent(DefaultApi api, WatchQuestion question)
+      throws ApiException, IOException {
+    try (Response response = api.watchCall(question, null, null).execute()) {
+      assertThat(response.body().source().readUtf8Line()).startsWith("id: ");
+      return Answers.fromJson(response.body().source().readUtf8Line().substring("data: ".length()));
+    }
   }
 
   @Test
@@ -182,7 +196,16 @@ class GeneratedClientsTest {
   }
 
   private static void assertSame(JsonNode question, JsonNode answer) throws IOException {
-    var reply = cluster.partner().post(question.get("path").asText(), question.get("body")).join();
+    String path = question.get("path").asText();
+    ObjectNode body = question.get("body").deepCopy();
+    if (path.equals("/v1/watch")) {
+      // But for its alert, an event is the batch's answer.
+      JsonNode alert = ((ObjectNode) answer.at("/answers/0")).remove("alert");
+      assertThat(alert.at("/forecast/state").asText()).isEqualTo("above");
+      body.remove(List.of("above", "above_by_id"));
+      path = "/v1/counts";
+    }
+    var reply = cluster.partner().post(path, body).join();
     assertThat(reply.status()).as(reply.body()).isEqualTo(200);
     assertThat(
             withoutNulls(answer).equals(GeneratedClientsTest::compare, withoutNulls(reply.json())))

@@ -110,15 +110,23 @@ public final class RouteCheck {
   private static List<String> ofCsv(String csv, JsonNode count) {
     List<List<Object>> rows = new ArrayList<>(List.of(cells(HEADER)));
     for (JsonNode point : count.path("series")) {
-      rows.add(
-          COMMAS
-              .splitToStream(HEADER)
-              .map(column -> point.at("/" + NESTED.getOrDefault(column, column)))
-              .map(node -> value(node.isNull() ? "" : node.asText()))
-              .toList());
+      rows.add(COMMAS.splitToStream(HEADER).map(column -> cell(point, column)).toList());
     }
     List<List<Object>> said = csv.lines().map(RouteCheck::cells).toList();
     return said.equals(rows) ? List.of() : List.of("the rows are " + said + ", not " + rows);
+  }
+
+  /** A 0 that only says that nothing was released is an empty cell. */
+  private static Object cell(JsonNode point, String column) {
+    JsonNode node = point.at("/" + NESTED.getOrDefault(column, column));
+    boolean zeroIsWithheld =
+        switch (column) {
+          case "count", "max", "peak" -> true;
+          case "min" -> point.path("count").asDouble() == 0 || !point.hasNonNull("estimate");
+          case "forecast" -> !point.hasNonNull("estimate");
+          default -> false;
+        };
+    return value(node.isNull() || (zeroIsWithheld && node.asDouble() == 0) ? "" : node.asText());
   }
 
   private static List<Object> cells(String line) {

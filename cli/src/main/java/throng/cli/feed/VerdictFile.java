@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
-import throng.cluster.export.FormulaEscaper;
 import throng.model.Epochs;
+import throng.model.FormulaEscaper;
 
 /**
  * Writes verdicts in the order of the input, though they come in any order. Rows are {@linkplain

@@ -24,6 +24,7 @@ import throng.model.CloakedObjects;
 import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
+import throng.model.FormulaEscaper;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Parameters;

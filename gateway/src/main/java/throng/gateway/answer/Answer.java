@@ -3,6 +3,7 @@ package throng.gateway.answer;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
@@ -15,6 +16,7 @@ import throng.gateway.question.KeyClock;
  * was asked about.
  *
  * @param asOf the newest epoch, if the window is open
+ * @param usual there only if it was asked for and there is no series
  * @param forecast there only if it was asked for and the window is open
  * @param complete false if any epoch used is not; null if that is unknown, or there is a gap
  * @param coverage the lowest of any epoch used; null if there is none, or one is unknown
@@ -30,6 +32,7 @@ public record Answer(
     People people,
     Peak peak,
     Mean mean,
+    @JsonInclude(Include.NON_NULL) @Nullable Usual usual,
     @JsonInclude(Include.NON_NULL) @Nullable List<Point> series,
     @JsonInclude(Include.NON_NULL) @Nullable Outlook forecast,
     List<Gap> gaps,
@@ -38,6 +41,19 @@ public record Answer(
     @JsonProperty("withheld_at_most") @Nullable Long withheldAtMost,
     @JsonProperty("data_share") BigDecimal dataShare,
     boolean clipped) {
+
+  /**
+   * For epochs that don't say if they are complete. A smaller loss is within an estimate's error.
+   */
+  private static final double LEAST_COVERAGE = 0.99;
+
+  /** Whether it has a gap or a known loss of phones. */
+  public boolean mayBeShort() {
+    return Boolean.FALSE.equals(complete)
+        || coverage == null
+        || coverage < LEAST_COVERAGE
+        || !gaps.isEmpty();
+  }
 
   /** Whether asking again may give more, though no epoch is added: storage may have been slow. */
   public boolean lacksForecast() {
@@ -57,6 +73,25 @@ public record Answer(
         new Peak(step, peak.over, peak.count, peak.min, peak.max, peak.estimate), forecast, series);
   }
 
+  /** The whole window as one step. */
+  Point asPoint() {
+    return new Point(
+        from,
+        mean.count,
+        mean.min,
+        mean.max,
+        peak.count,
+        !closed,
+        forecast == null ? null : forecast.mean,
+        complete,
+        coverage,
+        withheldAtMost,
+        dataShare,
+        mean.estimate,
+        usual,
+        people);
+  }
+
   Answer with(Outlook outlook, @Nullable List<Point> points) {
     return with(peak, outlook, points);
   }
@@ -70,6 +105,7 @@ public record Answer(
         people,
         highest,
         mean,
+        usual,
         points,
         outlook,
         gaps,
@@ -134,6 +170,7 @@ public record Answer(
    *
    * @param predicted whether any of its epochs is
    * @param forecast the estimated mean of those that are
+   * @param usual and {@code people} are there if they were asked for
    */
   public record Point(
       Instant time,
@@ -147,7 +184,10 @@ public record Answer(
       @Nullable Double coverage,
       @Nullable Long withheldAtMost,
       BigDecimal dataShare,
-      @Nullable Estimate estimate) {
+      @Nullable Estimate estimate,
+      @Nullable Usual usual,
+      @Nullable People people) {
+
     Point with(BigDecimal mean) {
       return new Point(
           time,
@@ -161,7 +201,9 @@ public record Answer(
           coverage,
           withheldAtMost,
           dataShare,
-          estimate);
+          estimate,
+          usual,
+          people);
     }
   }
 
@@ -182,6 +224,13 @@ public record Answer(
     @JsonProperty
     public boolean estimate() {
       return true;
+    }
+  }
+
+  /** The people who are usually present at that time of the week; null if that is not known. */
+  public record Usual(@JsonValue @Nullable Long level) {
+    static Usual of(double level) {
+      return new Usual(Double.isNaN(level) ? null : Math.round(level));
     }
   }
 

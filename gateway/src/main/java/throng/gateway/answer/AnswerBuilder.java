@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
@@ -46,8 +49,11 @@ public final class AnswerBuilder {
   private boolean clipped;
   private Optional<Projection> forecast = Optional.empty();
 
-  /** Those who meet the area in the predicted part; in a mixed window, from the newest epoch on. */
-  private @Nullable Total passing;
+  /** Those of each point's stored epochs, if they are asked for. */
+  private final List<PeopleSum> visitors;
+
+  private final Map<Integer, Answer.People> countedApart = new HashMap<>();
+  private double[] usual = {};
 
   public AnswerBuilder(QuestionPlan plan) {
     this.plan = plan;
@@ -57,6 +63,10 @@ public final class AnswerBuilder {
     next = window.first();
     steps = new PartialSum[(int) Math.max(1, plan.points())];
     Arrays.setAll(steps, point -> new PartialSum());
+    visitors =
+        plan.series().people()
+            ? IntStream.range(0, steps.length).mapToObj(plan::ofPoint).map(PeopleSum::new).toList()
+            : List.of();
   }
 
   /** Adds stored epochs, which lie in one of the plan's parts. */
@@ -68,6 +78,11 @@ public final class AnswerBuilder {
       EpochEstimate estimate = CellEstimator.estimate(area, counts, summary);
       Total total = addCells(summary.epoch(), counts, estimate, area, summary);
       people.addCells(area, counts, summary, total, estimate.present());
+      if (!visitors.isEmpty()) {
+        visitors
+            .get(plan.pointOf(summary.epoch()))
+            .addCells(area, counts, summary, total, estimate.present());
+      }
     }
   }
 
@@ -95,6 +110,40 @@ public final class AnswerBuilder {
   /** Adds a place's different visitors in {@code [from, to)}, once those epochs have been read. */
   public void addVisitors(Area outline, PlaceHours hours, long from, long to) {
     people.addPlace(outline, hours, from, to);
+    for (int point = 0; point < visitors.size(); point++) {
+      Window step = plan.windowOf(point);
+      if (step.first() < to && from < step.end()) {
+        visitors
+            .get(point)
+            .addPlace(outline, hours, Math.max(from, step.first()), Math.min(to, step.end()));
+      }
+    }
+  }
+
+  /**
+   * The points whose visitors need more than the stored epochs, once those have been added: a
+   * prediction, or version 1's counts by slot.
+   */
+  public List<QuestionPlan> pointsToCountApart() {
+    List<QuestionPlan> points = new ArrayList<>(plan.predictedPoints());
+    for (int point = 0; point < visitors.size(); point++) {
+      if (!steps[point].isEmpty()
+          && !visitors.get(point).hasPlace()
+          && DistinctVisitors.suits(plan.ofPoint(point))) {
+        points.add(plan.ofPoint(point));
+      }
+    }
+    return points;
+  }
+
+  /** Takes the visitors of one of those. */
+  public void addCountedApart(QuestionPlan point, Answer.People counted) {
+    countedApart.put(plan.pointOf(point.window().first()), counted);
+  }
+
+  /** Takes each point's usual level, or NaN where that is not known. */
+  public void addUsual(double[] levels) {
+    usual = levels.clone();
   }
 
   /** Whether any stored epoch was counted by a named place's own outline. */
@@ -125,7 +174,7 @@ public final class AnswerBuilder {
           addCells(window.split() + at, prediction.counts(), estimate, area, newest.summary())
               .max();
     }
-    passing =
+    Total passing =
         prediction.passing().plus(area.rest(totals, prediction.counts(), window.split()).total());
     long from = Math.max(window.first(), window.newest());
     Counts atFirst = prediction.at(from);
@@ -148,10 +197,13 @@ public final class AnswerBuilder {
             time(window.end()),
             window.closed(),
             window.closed() ? null : time(window.newest()),
-            people(whole, distinct),
+            people.people(whole, distinct),
             peak(whole),
             whole.mean(),
-            plan.step() == 0 ? null : series(),
+            plan.points() == 0 ? usual(0) : null,
+            plan.points() == 0
+                ? null
+                : IntStream.range(0, steps.length).mapToObj(this::point).toList(),
             null,
             List.copyOf(gaps),
             whole.complete(window.length()),
@@ -175,7 +227,11 @@ public final class AnswerBuilder {
     skipTo(epoch);
     next = epoch + 1;
     people.see(estimate.present());
-    steps[(int) plan.pointOf(epoch)].add(epoch, total, estimate, coverage, withheld);
+    int point = plan.pointOf(epoch);
+    steps[point].add(epoch, total, estimate, coverage, withheld);
+    if (!visitors.isEmpty()) {
+      visitors.get(point).see(estimate.present());
+    }
   }
 
   private void skipTo(long epoch) {
@@ -192,35 +248,6 @@ public final class AnswerBuilder {
     return whole;
   }
 
-  private Answer.People people(PartialSum whole, Optional<Answer.People> distinct) {
-    Answer.Method method;
-    if (window.first() > window.newest()) {
-      method = Answer.Method.PREDICTED;
-    } else if (window.length() == 1) {
-      method = Answer.Method.SNAPSHOT;
-    } else {
-      method =
-          distinct.isPresent() || people.isDistinct()
-              ? Answer.Method.DISTINCT
-              : Answer.Method.VISITS;
-    }
-    if (whole.isEmpty()) {
-      return new Answer.People(null, null, null, method, null);
-    }
-    return switch (method) {
-      case SNAPSHOT -> people(whole.total(), method).with(whole.peakEstimate());
-      case PREDICTED ->
-          people(requireNonNull(passing), method)
-              .with(people.estimate(whole, passing.min(), passing.max()));
-      case DISTINCT -> distinct.orElseGet(() -> people.people(whole, method));
-      case VISITS -> people.people(whole, method);
-    };
-  }
-
-  private static Answer.People people(Total total, Answer.Method method) {
-    return Answer.People.of(total.count(), total.min(), total.max(), method);
-  }
-
   private Answer.Peak peak(PartialSum whole) {
     String over = Durations.text(plan.epochs().lengthMillis());
     return whole.isEmpty()
@@ -234,29 +261,34 @@ public final class AnswerBuilder {
             whole.peakEstimate());
   }
 
-  private List<Answer.Point> series() {
-    List<Answer.Point> series = new ArrayList<>(steps.length);
-    long first = window.first();
-    for (PartialSum step : steps) {
-      long end = Math.min(window.end(), first + plan.step());
-      Answer.Mean mean = step.mean();
-      series.add(
-          new Answer.Point(
-              time(first),
-              mean.count(),
-              mean.min(),
-              mean.max(),
-              step.isEmpty() ? null : Decimals.of(step.peak()),
-              end > window.newest() + 1,
-              null,
-              step.complete(end - first),
-              step.coverage(),
-              step.withheldAtMost(),
-              step.dataShare(end - first),
-              mean.estimate()));
-      first = end;
-    }
-    return series;
+  private Answer.Point point(int point) {
+    PartialSum step = steps[point];
+    Window epochs = plan.windowOf(point);
+    Answer.Mean mean = step.mean();
+    return new Answer.Point(
+        time(epochs.first()),
+        mean.count(),
+        mean.min(),
+        mean.max(),
+        step.isEmpty() ? null : Decimals.of(step.peak()),
+        !epochs.closed(),
+        null,
+        step.complete(epochs.length()),
+        step.coverage(),
+        step.withheldAtMost(),
+        step.dataShare(epochs.length()),
+        mean.estimate(),
+        usual(point),
+        visitors.isEmpty() ? null : people(point));
+  }
+
+  private Answer.People people(int point) {
+    Answer.People apart = countedApart.get(point);
+    return apart != null ? apart : visitors.get(point).people(steps[point], Optional.empty());
+  }
+
+  private Answer.@Nullable Usual usual(int point) {
+    return plan.series().usual() ? Answer.Usual.of(usual[point]) : null;
   }
 
   private Instant time(long epoch) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.Window;
 
 /**
  * An answer's {@code forecast} fields, which restate the estimate of its predicted epochs alone.
@@ -52,11 +53,13 @@ record ForecastFields(QuestionPlan plan) {
       return null;
     }
     List<Answer.Point> series = new ArrayList<>();
-    long from = plan.window().first() - plan.window().split();
+    long split = plan.window().split();
     for (Answer.Point point : exact) {
-      long to = from + plan.step();
-      series.add(point.predicted() ? point.with(Decimals.of(mean(counts, from, to))) : point);
-      from = to;
+      Window step = plan.windowOf(series.size());
+      series.add(
+          point.predicted()
+              ? point.with(Decimals.of(mean(counts, step.first() - split, step.end() - split)))
+              : point);
     }
     return series;
   }

@@ -3,10 +3,11 @@ package throng.gateway.answer;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import throng.index.prediction.Raster;
 import throng.model.Coverage;
 
 /**
- * A heat map of one epoch, field for field as partners get it.
+ * A heat map of one epoch or of a period, field for field as partners get it.
  *
  * @param longitudes the edges of the columns, from the west
  * @param latitudes the edges of the rows, from the south
@@ -27,6 +28,7 @@ import throng.model.Coverage;
  */
 public record GridAnswer(
     Instant time,
+    @JsonUnwrapped @Nullable Period period,
     boolean closed,
     @JsonProperty("as_of") @JsonInclude(Include.NON_NULL) @Nullable Instant asOf,
     boolean predicted,
@@ -39,12 +41,16 @@ public record GridAnswer(
     @JsonInclude(Include.NON_NULL) @Nullable Outlook forecast,
     @JsonInclude(Include.NON_NULL) @Nullable List<RegionList.Region> regions) {
 
+  /** What the cells are the means of, and the least share of its epochs that had data in any. */
+  public record Period(
+      Instant from, Instant to, @JsonProperty("data_share") BigDecimal dataShare) {}
+
   /** Each number of a count, by row and then column. */
   public record Cells(
-      List<List<BigDecimal>> count,
-      List<List<Integer>> min,
-      List<List<Integer>> max,
-      @JsonProperty("withheld_at_most") List<List<Long>> withheldAtMost,
+      List<List<@Nullable BigDecimal>> count,
+      List<List<@Nullable BigDecimal>> min,
+      List<List<@Nullable BigDecimal>> max,
+      @JsonProperty("withheld_at_most") List<List<@Nullable Long>> withheldAtMost,
       @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate) {}
 
   /**
@@ -59,6 +65,7 @@ public record GridAnswer(
     return of(
         question,
         window,
+        null,
         Coverage.unstated(Double.NaN),
         null,
         null,
@@ -72,15 +79,17 @@ public record GridAnswer(
     return of(
         sums.question(),
         window,
+        null,
         coverage,
         cells(sums, coverage, past),
         window.closed() ? null : new Outlook(past.whole() ? past.precedents().all().size() : null),
         sums.regions());
   }
 
-  private static GridAnswer of(
+  static GridAnswer of(
       GridQuestion question,
       Window window,
+      @Nullable Period period,
       Coverage coverage,
       @Nullable Cells cells,
       @Nullable Outlook forecast,
@@ -90,6 +99,7 @@ public record GridAnswer(
     long epoch = window.first();
     return new GridAnswer(
         frame.epochs().start(epoch),
+        period,
         window.closed(),
         window.closed() ? null : frame.epochs().start(window.newest()),
         !window.closed(),
@@ -120,19 +130,26 @@ public record GridAnswer(
 
     return new Cells(
         rows(raster, (column, row) -> Decimals.of(map.count(column, row))),
-        rows(raster, map::min),
-        rows(raster, map::max),
+        rows(raster, (column, row) -> BigDecimal.valueOf(map.min(column, row))),
+        rows(raster, (column, row) -> BigDecimal.valueOf(map.max(column, row))),
         rows(raster, map::withheldAtMost),
         GridEstimate.of(sums, coverage, past));
   }
 
-  private static <T> List<List<T>> rows(Raster raster, BiFunction<Integer, Integer, T> value) {
-    return IntStream.range(0, raster.rows())
-        .mapToObj(
-            row ->
-                IntStream.range(0, raster.columns())
-                    .mapToObj(column -> value.apply(column, row))
-                    .toList())
-        .toList();
+  /** One number of each cell. */
+  interface CellValue<T> {
+    @Nullable T at(int column, int row);
+  }
+
+  static <T> List<List<@Nullable T>> rows(Raster raster, CellValue<T> value) {
+    List<List<@Nullable T>> rows = new ArrayList<>();
+    for (int row = 0; row < raster.rows(); row++) {
+      List<@Nullable T> cells = new ArrayList<>(raster.columns());
+      for (int column = 0; column < raster.columns(); column++) {
+        cells.add(value.at(column, row));
+      }
+      rows.add(cells);
+    }
+    return rows;
   }
 }

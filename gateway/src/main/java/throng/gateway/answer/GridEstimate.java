@@ -42,6 +42,10 @@ public record GridEstimate(
         cells.add(requireNonNull(cell.statedMean(map.min(column, row), map.max(column, row))));
       }
     }
+    return of(cells, raster);
+  }
+
+  static GridEstimate of(List<Estimate> cells, Raster raster) {
     return new GridEstimate(
         rows(cells, raster, Estimate::exactValue),
         rows(cells, raster, Estimate::exactLow),

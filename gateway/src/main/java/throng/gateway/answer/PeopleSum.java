@@ -53,6 +53,7 @@ final class PeopleSum {
   private Total cells = Total.ZERO;
 
   // The predicted epochs.
+  private Total passers = Total.ZERO;
   private double brought;
   private long predictedMax;
   private Approximation coming = Approximation.NOBODY;
@@ -105,6 +106,7 @@ final class PeopleSum {
       Total passing, Total atFirst, long max, double admitted, Optional<Projection> forecast) {
     boolean followsCells = places.isEmpty() && plan.window().first() <= plan.window().newest();
     brought = passing.count() - (followsCells ? lastCells : atFirst).count();
+    passers = passing;
     predictedMax = max;
     Approximation byVectors = EntryEstimator.coming(brought / admitted);
     coming = forecast.map(lately -> lately.coming(byVectors)).orElse(byVectors);
@@ -115,15 +117,44 @@ final class PeopleSum {
   }
 
   /** Whether no phone can have been counted twice. */
-  boolean isDistinct() {
+  private boolean isDistinct() {
     return places.size() == 1
         && places.get(0).visitors.parts() == 1
         && firstCellEpoch == Long.MAX_VALUE
         && plan.window().closed();
   }
 
+  /** Takes the sum of the same epochs, and version 1's different visitors if they are known. */
+  Answer.People people(PartialSum whole, Optional<Answer.People> distinct) {
+    Answer.Method method =
+        method(distinct.isPresent() || (whole.isEmpty() && DistinctVisitors.suits(plan)));
+    if (whole.isEmpty()) {
+      return new Answer.People(null, null, null, method, null);
+    }
+    return switch (method) {
+      case SNAPSHOT -> of(whole.total(), method).with(whole.peakEstimate());
+      case PREDICTED -> of(passers, method).with(estimate(whole, passers.min(), passers.max()));
+      case DISTINCT -> distinct.orElseGet(() -> visitors(whole, method));
+      case VISITS -> visitors(whole, method);
+    };
+  }
+
+  private Answer.Method method(boolean bySlots) {
+    if (plan.window().first() > plan.window().newest()) {
+      return Answer.Method.PREDICTED;
+    }
+    if (plan.window().length() == 1) {
+      return Answer.Method.SNAPSHOT;
+    }
+    return bySlots || isDistinct() ? Answer.Method.DISTINCT : Answer.Method.VISITS;
+  }
+
+  private static Answer.People of(Total total, Answer.Method method) {
+    return Answer.People.of(total.count(), total.min(), total.max(), method);
+  }
+
   /** For a window that starts in a stored epoch, and has one that is not a gap. */
-  Answer.People people(PartialSum whole, Answer.Method method) {
+  private Answer.People visitors(PartialSum whole, Answer.Method method) {
     double count = Visits.estimate(firstCells, lastCells, cells);
     if (!startsWithCells()) {
       count = Math.max(0, count - firstCells.count());
@@ -148,7 +179,7 @@ final class PeopleSum {
   }
 
   /** No fewer than were there at once. */
-  @Nullable Estimate estimate(PartialSum whole, long min, long max) {
+  private @Nullable Estimate estimate(PartialSum whole, long min, long max) {
     Grounds grounds = whole.estimates().grounds();
     Approximation visits = startsWithCells() ? requireNonNull(firstEstimate) : Approximation.NOBODY;
     visits = visits.plus(entries.entries());

@@ -7,9 +7,6 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a point of a series. Points are most of an answer, and reflection is slow for so many. */
@@ -32,7 +29,7 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
       throws IOException {
     json.writeStartObject();
     json.writeFieldName(TIME);
-    json.writeString(text(point.time()));
+    json.writeString(TimeWriter.text(point.time(), TimeWriter.zone(others)));
     write(json, COUNT, point.count());
     write(json, MIN, point.min());
     write(json, MAX, point.max());
@@ -53,14 +50,13 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
       json.writeFieldName(ESTIMATE);
       others.defaultSerializeValue(point.estimate(), json);
     }
+    if (point.usual() != null) {
+      others.defaultSerializeField("usual", point.usual(), json);
+    }
+    if (point.people() != null) {
+      others.defaultSerializeField("people", point.people(), json);
+    }
     json.writeEndObject();
-  }
-
-  /** As {@link Instant#toString}, which takes longer than all the rest of a point. */
-  private static String text(Instant time) {
-    LocalDateTime utc =
-        LocalDateTime.ofEpochSecond(time.getEpochSecond(), time.getNano(), ZoneOffset.UTC);
-    return utc + (utc.getSecond() == 0 && utc.getNano() == 0 ? ":00Z" : "Z");
   }
 
   private static void write(JsonGenerator json, SerializableString name, @Nullable BigDecimal value)

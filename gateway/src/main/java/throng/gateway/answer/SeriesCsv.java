@@ -1,43 +1,89 @@
 package throng.gateway.answer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Terms;
+import throng.model.FormulaEscaper;
 
-import com.google.common.base.Joiner;
+/** Writes a series as CSV, with the columns that its question asks for. */
+public record SeriesCsv(Terms terms) {
+  private static final List<String> COLUMNS =
+      List.of(
+          "time",
+          "count",
+          "min",
+          "max",
+          "peak",
+          "predicted",
+          "forecast",
+          "coverage",
+          "withheld_at_most",
+          "data_share",
+          "estimate",
+          "low",
+          "high",
+          "complete");
+  private static final List<String> PEOPLE =
+      List.of("people", "people_low", "people_high", "people_method");
 
-/** Writes a series as CSV. No cell holds text of a user's, so none needs quoting. */
-public final class SeriesCsv {
-  /** A gap's numbers are empty cells. */
-  private static final Joiner ROW = Joiner.on(',').useForNull("");
+  public byte[] write(Answer answer) {
+    return Bytes.concat(header(List.of()), rows(List.of(), answer));
+  }
 
-  private SeriesCsv() {}
-
-  public static byte[] write(Answer answer) {
-    StringBuilder csv =
-        new StringBuilder(
-            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,"
-                + "estimate,low,high,complete\r\n");
-    for (Answer.Point point : requireNonNull(answer.series())) {
-      Estimate estimate = requireNonNullElse(point.estimate(), Estimate.UNKNOWN);
-      ROW.appendTo(
-              csv,
-              point.time(),
-              point.count(),
-              point.min(),
-              point.max(),
-              point.peak(),
-              point.predicted(),
-              point.forecast(),
-              point.coverage(),
-              point.withheldAtMost(),
-              point.dataShare().toPlainString(),
-              estimate.known()
-                  ? ROW.join(estimate.value(), estimate.low(), estimate.statedHigh())
-                  : ",,",
-              point.complete())
-          .append("\r\n");
+  /** Takes the names of any columns that come first. */
+  byte[] header(List<String> labels) {
+    List<String> names = new ArrayList<>(labels);
+    names.addAll(COLUMNS);
+    if (terms.usual()) {
+      names.add("usual");
     }
-    return csv.toString().getBytes(UTF_8);
+    if (terms.people() || terms.stepMillis() == 0) {
+      names.addAll(PEOPLE);
+    }
+    return Csv.write(Stream.of(names));
+  }
+
+  /** A row for each point or, with no series, one for the whole window. */
+  byte[] rows(List<String> labels, Answer answer) {
+    List<String> texts = labels.stream().map(FormulaEscaper::asText).toList();
+    List<Answer.Point> points =
+        answer.series() == null ? List.of(answer.asPoint()) : answer.series();
+    return Csv.write(points.stream().map(point -> row(texts, point)));
+  }
+
+  private List<@Nullable Object> row(List<String> labels, Answer.Point point) {
+    FlatFigure mean = FlatFigure.of(point);
+    List<@Nullable Object> row = new ArrayList<>(labels);
+    row.add(TimeWriter.text(point.time(), terms.answerZone()));
+    row.add(mean.count());
+    row.add(mean.min());
+    row.add(mean.max());
+    row.add(FlatFigure.released(point.peak()));
+    row.add(point.predicted());
+    row.add(mean.estimate() == null ? FlatFigure.released(point.forecast()) : point.forecast());
+    row.add(point.coverage());
+    row.add(point.withheldAtMost());
+    row.add(point.dataShare());
+    row.add(mean.estimate());
+    row.add(mean.low());
+    row.add(mean.high());
+    row.add(point.complete());
+
+    if (point.usual() != null) {
+      row.add(point.usual().level());
+    }
+    Answer.People people = point.people();
+    if (people != null) {
+      FlatFigure visitors = FlatFigure.of(people);
+      row.add(visitors.estimate());
+      row.add(visitors.low());
+      row.add(visitors.high());
+      row.add(Ascii.toLowerCase(people.method().name()));
+    }
+    return row;
   }
 }

@@ -140,8 +140,7 @@ record DensityRoute(
           scope.clock().window(when, newest, DensityQuestion.START, DensityQuestion.END);
       for (Cell cell : cells) {
         Optional<QuestionPlan> plan =
-            cell.served()
-                .map(area -> scope.check(QuestionPlan.of(frame.epochs(), area, null, window, 0)));
+            cell.served().map(area -> scope.check(QuestionPlan.of(frame.epochs(), area, window)));
         parts.add(new Part(cell.geohash(), plan));
       }
     }

@@ -71,7 +71,7 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
   }
 
   private CompletableFuture<Devices> count(Caller caller, Area area, Window window) {
-    QuestionPlan plan = QuestionPlan.of(area.frame().epochs(), area, null, window, 0);
+    QuestionPlan plan = QuestionPlan.of(area.frame().epochs(), area, window);
     int k = countExecutor.k(window);
     return CountExecutor.inScope(caller, plan)
         .thenCompose(allowed -> countExecutor.count(caller, allowed, answer -> devices(answer, k)));

@@ -83,19 +83,21 @@ public final class ForecastReader {
 
   /**
    * The {@link UsualLevel} of each point of a plan's series, or of its whole window if it has none.
-   * It is NaN where no earlier week has data.
+   * It is NaN where no earlier week has data from the {@code earliest} epoch on.
    */
-  public CompletableFuture<double[]> usual(QuestionPlan plan, ZoneId zone, QuestionWorker worker) {
-    return usualReader(plan, zone).read(worker);
+  public CompletableFuture<double[]> usual(
+      QuestionPlan plan, ZoneId zone, long earliest, QuestionWorker worker) {
+    return usualReader(plan, zone, earliest).read(worker);
   }
 
   /** What {@link #usual} is charged, for the hours that this gateway has yet to read. */
   public double usualCost(QuestionPlan plan, ZoneId zone) {
-    return usualReader(plan, zone).cost();
+    return usualReader(plan, zone, Long.MIN_VALUE).cost();
   }
 
-  private UsualReader usualReader(QuestionPlan plan, ZoneId zone) {
-    return new UsualReader(slots, readers.follower().history(), plan, new UsualLevel(epochs, zone));
+  private UsualReader usualReader(QuestionPlan plan, ZoneId zone, long earliest) {
+    return new UsualReader(
+        slots, readers.follower().history(), plan, new UsualLevel(epochs, zone), earliest);
   }
 
   /**

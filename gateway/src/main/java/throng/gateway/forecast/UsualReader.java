@@ -5,19 +5,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToDoubleFunction;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionPlan.Part;
 import throng.gateway.question.QuestionWorker;
+import throng.gateway.question.Window;
 import throng.index.forecast.UsualLevel;
 
 /**
  * Reads the {@link UsualLevel} of each point of one plan, from the hours that forecasts learn from.
  *
  * @param history the number of the one that the gateway follows
+ * @param earliest the first epoch that the asker may learn of
  */
-record UsualReader(SlotReader slots, int history, QuestionPlan plan, UsualLevel level) {
+record UsualReader(
+    SlotReader slots, int history, QuestionPlan plan, UsualLevel level, long earliest) {
   /** The epochs {@code [first, end)} of a point that are in one part of the plan. */
   private record Stretch(int point, long first, long end, double shareOfPoint) {}
 
@@ -54,7 +57,9 @@ record UsualReader(SlotReader slots, int history, QuestionPlan plan, UsualLevel 
         worker);
   }
 
-  private double[] add(Part part, LongToDoubleFunction people, double[] sums) {
+  private double[] add(Part part, LongToDoubleFunction read, double[] sums) {
+    LongToDoubleFunction people =
+        epoch -> epoch < earliest ? Double.NaN : read.applyAsDouble(epoch);
     stretches(part)
         .forEach(
             each ->
@@ -67,15 +72,13 @@ record UsualReader(SlotReader slots, int history, QuestionPlan plan, UsualLevel 
   }
 
   private Stream<Stretch> stretches(Part part) {
-    long step = plan.step() == 0 ? plan.window().length() : plan.step();
-    return LongStream.rangeClosed(plan.pointOf(part.first()), plan.pointOf(part.end() - 1))
+    return IntStream.rangeClosed(plan.pointOf(part.first()), plan.pointOf(part.end() - 1))
         .mapToObj(
             point -> {
-              long from = plan.window().first() + point * step;
-              long to = Math.min(plan.window().end(), from + step);
-              long first = Math.max(from, part.first());
-              long end = Math.min(to, part.end());
-              return new Stretch((int) point, first, end, (double) (end - first) / (to - from));
+              Window step = plan.windowOf(point);
+              long first = Math.max(step.first(), part.first());
+              long end = Math.min(step.end(), part.end());
+              return new Stretch(point, first, end, (double) (end - first) / step.length());
             });
   }
 

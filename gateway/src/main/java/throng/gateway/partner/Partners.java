@@ -43,6 +43,7 @@ public final class Partners {
   private final ManifestFollower follower;
   private final WindowResolver resolver;
   private final QuestionScheduler scheduler;
+  private final FairQueue events = new FairQueue(128, 32);
   private final Map<String, Usage> usage = new HashMap<>();
   private final Map<String, PartnerKey> byHash = new HashMap<>();
   private final Set<String> origins = new HashSet<>();
@@ -109,13 +110,7 @@ public final class Partners {
   /** Counts a request against its key's limits until {@code work} ends, or throws a problem. */
   public <T> CompletableFuture<T> admit(
       PartnerKey key, Function<Caller, CompletableFuture<T>> work) {
-    // Either clock may be behind, and neither may lengthen a key's life.
-    if (key.scope().expiredAt(Math.max(loop.wallMillis(), resolver.clusterMillis()))) {
-      throw Problem.of(
-          Problem.Kind.FORBIDDEN,
-          "Authorization",
-          "this API key expired at " + Instant.ofEpochMilli(key.scope().expiresMillis()));
-    }
+    requireUnexpired(key);
     Usage used = usageOf(key);
     requireBalance(used.requests, key.requestsPerSecond(), "requests");
     requireBalance(used.cost, key.costPerSecond(), "units of cost");
@@ -140,6 +135,21 @@ public final class Partners {
   }
 
   /**
+   * Works out an event of a stream that was admitted, or throws a problem. All streams wake at
+   * once, so they take turns, and only the limit on cost holds for them.
+   */
+  public <T> CompletableFuture<T> admitEvent(
+      PartnerKey key, Function<Caller, CompletableFuture<T>> work) {
+    return events.run(
+        key.hash(),
+        () -> {
+          requireBalance(usageOf(key).cost, key.costPerSecond(), "units of cost");
+          return CompletableFuture.completedFuture(new Caller(this, key, usageOf(key).ground))
+              .thenComposeAsync(work, loop);
+        });
+  }
+
+  /**
    * Counts an access token that has yet to be checked, or throws a problem. It may be forged, so it
    * takes nothing from the key's other limits.
    */
@@ -147,6 +157,17 @@ public final class Partners {
     TokenBucket bucket = usageOf(key).newTokens;
     requireBalance(bucket, key.requestsPerSecond(), "new tokens");
     bucket.charge(1);
+  }
+
+  /** Throws a {@link Problem} if a key's time is up. */
+  public void requireUnexpired(PartnerKey key) {
+    // Either clock may be behind, and neither may lengthen a key's life.
+    if (key.scope().expiredAt(Math.max(loop.wallMillis(), resolver.clusterMillis()))) {
+      throw Problem.of(
+          Problem.Kind.FORBIDDEN,
+          "Authorization",
+          "this API key expired at " + Instant.ofEpochMilli(key.scope().expiresMillis()));
+    }
   }
 
   /** The requests that have been let in since this gateway started. */

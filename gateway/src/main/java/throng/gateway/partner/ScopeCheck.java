@@ -1,5 +1,6 @@
 package throng.gateway.partner;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.KeyClock;
@@ -20,7 +21,8 @@ public record ScopeCheck(Caller caller, KeyClock clock, long newest) {
     plan.parts().forEach(part -> caller.extent().add(part.area().bounds()));
     check("from", plan.window(), plan.events());
     if (clock.isCoarse()) {
-      clock.requireWholeSteps("step", plan.step());
+      clock.requireWholeSteps("step", plan.series().step());
+      clock.requireWholeSteps("step", Longs.toArray(plan.series().starts()));
     }
     KeyGround ground = caller.ground();
     for (QuestionPlan.Part part : plan.parts()) {

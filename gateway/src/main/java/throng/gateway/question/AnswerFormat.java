@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import throng.net.http.Request;
+import throng.net.http.Response;
 
 /** The form of an answer, as a request asks for it in its address or its {@code Accept} header. */
 public enum AnswerFormat {
   JSON("application/json"),
-  CSV("text/csv");
+  CSV("text/csv"),
+  GEOJSON("application/geo+json"),
+  EVENTS("text/event-stream");
 
   private static final String PARAMETER = "format";
   private static final Splitter RANGES = Splitter.on(',').omitEmptyStrings().trimResults();
@@ -29,6 +32,12 @@ public enum AnswerFormat {
 
   AnswerFormat(String mediaType) {
     this.mediaType = mediaType;
+  }
+
+  /** An answer in this form. */
+  public Response response(byte[] body) {
+    return Response.of(
+        200, mediaType + (mediaType.startsWith("text/") ? "; charset=utf-8" : ""), body);
   }
 
   /**

@@ -61,7 +61,8 @@ public final class Cost {
             ? Math.floor(plan.area().vertices() / STILL_VERTICES_PER_UNIT)
             : plan.area().vertices() / SWEPT_VERTICES_PER_UNIT)
         + window.length() / EPOCHS_PER_UNIT
-        + plan.points() / POINTS_PER_UNIT;
+        + plan.points() / POINTS_PER_UNIT
+        + plan.predictedPoints().stream().mapToDouble(Cost::ofCount).sum();
   }
 
   /** Reading twelve epochs of each of so many hours, for a forecast to learn from. */

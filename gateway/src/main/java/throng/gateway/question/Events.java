@@ -31,7 +31,7 @@ public record Events(List<Times> all) {
     }
     List<Times> all = new ArrayList<>();
     for (JsonNode json : list) {
-      Fields event = Fields.inside(json, path(all.size()), FIELDS);
+      Fields event = fields.inside(json, path(all.size()), FIELDS);
       all.add(new Times(event.neededTime("start"), event.neededTime("end")));
     }
     return new Events(all);

@@ -2,10 +2,13 @@ package throng.gateway.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import throng.model.Durations;
 import throng.model.JsonInput;
@@ -18,6 +21,12 @@ public final class Fields {
 
   private static final JsonInput INPUT = JsonInput.upTo(MAX_TOKENS).allowingNaN();
 
+  private static final String TIME_ZONE = "time_zone";
+
+  /** IANA's names, by their lower case. */
+  private static final Map<String, String> ZONES =
+      Maps.uniqueIndex(ZoneId.getAvailableZoneIds(), Ascii::toLowerCase);
+
   private static final int MAX_QUOTED = 60;
   private static final long MAX_SECONDS = 1_000_000_000;
 
@@ -26,7 +35,14 @@ public final class Fields {
   /** Starts the path of each field in a message. */
   private final String prefix;
 
-  private Fields(JsonNode json, String prefix) {
+  private final List<String> known;
+
+  /** The body's {@code time_zone}, in which a time with no offset is read. */
+  private final @Nullable ZoneId zone;
+
+  private Fields(JsonNode json, String prefix, List<String> known, @Nullable ZoneId zone) {
+    this.known = known;
+    this.zone = zone;
     this.prefix = prefix;
     this.json = json;
   }
@@ -43,16 +59,41 @@ public final class Fields {
       throw Problem.invalid("body", "must be a JSON object");
     }
     requireKnown(json, "", known);
-    return new Fields(json, "");
+    return new Fields(json, "", known, zoneOf(json.path(TIME_ZONE)));
+  }
+
+  private static @Nullable ZoneId zoneOf(JsonNode name) {
+    if (name.isMissingNode() || name.isNull()) {
+      return null;
+    }
+    String id = ZONES.get(Ascii.toLowerCase(name.asText().strip()));
+    if (id == null) {
+      throw Problem.invalid(
+          TIME_ZONE, quote(name.asText()) + " is not an IANA time zone such as Europe/Rome");
+    }
+    return ZoneId.of(id);
+  }
+
+  @Nullable ZoneId zone() {
+    return zone;
+  }
+
+  /** GeoJSON lets a Feature have members of its own, but one of the body's is a misplaced brace. */
+  void requireNoneInside(String field) {
+    for (String other : known) {
+      if (json.path(field).has(other) && !other.equals(field)) {
+        throw Problem.invalid(field + "." + other, "belongs beside '" + field + "', not inside it");
+      }
+    }
   }
 
   /** The same for an object at some path within the body. */
-  static Fields inside(JsonNode json, String path, List<String> known) {
-    if (!json.isObject()) {
-      throw Problem.invalid(path, "must be an object with " + String.join(" and ", known));
+  Fields inside(JsonNode inner, String path, List<String> itsFields) {
+    if (!inner.isObject()) {
+      throw Problem.invalid(path, "must be an object with " + String.join(" and ", itsFields));
     }
-    requireKnown(json, path + ".", known);
-    return new Fields(json, path + ".");
+    requireKnown(inner, path + ".", itsFields);
+    return new Fields(inner, path + ".", itsFields, zone);
   }
 
   /** Refuses any member of an object but the {@code known}. {@code prefix} starts its path. */
@@ -157,7 +198,7 @@ public final class Fields {
       throw Problem.invalid(prefix + field, "is needed");
     }
     try {
-      return Times.parse(text);
+      return zone == null ? Times.parse(text) : Times.parseLocal(text, zone);
     } catch (DateTimeException e) {
       throw Problem.invalid(prefix + field, quote(text) + " " + e.getMessage());
     }

@@ -1,9 +1,13 @@
 package throng.gateway.question;
 
+import throng.net.MemoryBudget.Reservation;
+
 /** About how many bytes of the heap a question holds. Like its {@link Cost}, it is known first. */
 public final class Footprint {
   /** A point of a series as sums, as an object and as text. */
   private static final int BYTES_PER_POINT = 600;
+
+  private static final int BYTES_PER_POINT_WITH_PEOPLE = 2000;
 
   /** The sums of a long window are read a page at a time, which bounds them. */
   public static final long PAGE_EPOCHS = 65_536;
@@ -17,6 +21,9 @@ public final class Footprint {
 
   /** In degrees, projected, in the outline and encoded. */
   private static final int BYTES_PER_VERTEX = 400;
+
+  private static final int BYTES_PER_HEAD = 8 << 10;
+  private static final int BYTES_PER_KEPT_BYTE = 8;
 
   private Footprint() {}
 
@@ -35,8 +42,26 @@ public final class Footprint {
 
   public static long ofCount(QuestionPlan plan) {
     return ofAreas(plan)
-        + BYTES_PER_POINT * plan.points()
+        + (plan.series().people() ? BYTES_PER_POINT_WITH_PEOPLE : BYTES_PER_POINT) * plan.points()
         + BYTES_PER_EPOCH * Math.min(PAGE_EPOCHS, plan.window().length());
+  }
+
+  /** The cells of a period's heat map, until all have been counted and written. */
+  public static long ofMeans(int cells) {
+    return (long) BYTES_PER_POINT * cells;
+  }
+
+  /** A request that keeps its head, and its body both as it came and as a tree. */
+  public static long ofKept(byte[] body) {
+    return BYTES_PER_HEAD + (long) BYTES_PER_KEPT_BYTE * body.length;
+  }
+
+  /** Holds so many bytes of a key's share from now on, or throws a {@link Problem}. */
+  public static void reserve(Reservation memory, long bytes) {
+    if (!memory.resize(bytes)) {
+      throw Problem.overLimit(
+          "this key's requests fill its share of the gateway's memory; ask for less at a time", 1);
+    }
   }
 
   public static long ofOther(double cost) {

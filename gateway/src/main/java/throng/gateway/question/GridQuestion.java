@@ -1,7 +1,11 @@
 package throng.gateway.question;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +18,7 @@ import throng.model.Bounds;
 import throng.model.Parameters;
 
 /**
- * How people are spread over a view in one epoch.
+ * How people are spread over a view, in one epoch or on average over a period.
  *
  * @param cell the least side of the raster's cells, in metres
  * @param regions whether the cloaked objects in the view are wanted too
@@ -28,10 +32,14 @@ public record GridQuestion(
     boolean regions,
     Events events) {
   private static final List<String> FIELDS =
-      List.of("bbox", "cell", "time", "regions", "events", "max_staleness");
+      List.of(
+          "bbox", "cell", "time", "from", "to", "regions", "events", "time_zone", "max_staleness");
 
   /** With no {@code cell} given, cells double until there are no more than this. */
   private static final int DEFAULT_CELLS = 10_000;
+
+  /** Nor are the cells times the epochs of a period more than this: a few seconds' work. */
+  private static final long DEFAULT_CELL_EPOCHS = 10_000_000;
 
   /** A cell of this level is wider than any service area is in cells. */
   private static final int MAX_LEVEL = 24;
@@ -39,41 +47,63 @@ public record GridQuestion(
   /**
    * The body of {@code POST /v1/grid}, which is on no grid until its time is known.
    *
+   * @param startField the field that has the start of its time
    * @param level of the cells, if that is given
    */
   public record Body(
       When when,
+      String startField,
       @Nullable Bounds bbox,
       int minCell,
       @Nullable Integer level,
       boolean regions,
-      Events events) {
+      Events events,
+      ZoneId zone) {
+
     public static Body read(Parameters parameters, byte[] body) {
       Fields fields = Fields.read(body, FIELDS);
       JsonNode bbox = fields.get("bbox");
       JsonNode cell = fields.get("cell");
+      String start = fields.get("from") == null && fields.get("to") == null ? "time" : "from";
+      if (start.equals("from") && fields.get("time") != null) {
+        throw Problem.invalid("time", "give 'time', or 'from' and 'to', not both");
+      }
       return new Body(
-          new When(fields.start("time"), null, fields.millis("max_staleness")),
+          new When(fields.start(start), fields.end("to"), fields.millis("max_staleness")),
+          start,
           bbox == null ? null : bounds(bbox),
           parameters.minCell(),
           cell == null ? null : levelOf(cell, parameters.minCell()),
           fields.flag("regions"),
-          Events.read(fields));
+          Events.read(fields),
+          requireNonNullElse(fields.zone(), ZoneOffset.UTC));
     }
 
-    public GridQuestion in(ReferenceFrame frame) {
+    public GridQuestion in(ReferenceFrame frame, Window window) {
+      if (regions && window.length() > 1) {
+        throw Problem.invalid("regions", "are those of one epoch, so a period has none");
+      }
+      // Each cell of a period is a count of its own, and a forecast of its own if that is open.
+      int limit =
+          window.closed() || window.length() == 1 ? Limits.MAX_GRID_CELLS : Limits.MAX_BATCH_ITEMS;
+      long most =
+          level == null
+              ? Math.min(
+                  Math.min(limit, DEFAULT_CELLS),
+                  Math.max(4, DEFAULT_CELL_EPOCHS / window.length()))
+              : Math.min(limit, Limits.MAX_BATCH_EPOCHS / window.length());
       Bounds view = bbox == null ? frame.rules().bounds() : bbox;
       int chosen = level == null ? 0 : level;
-      Raster raster =
-          rasterOf(frame, view, chosen, level == null ? DEFAULT_CELLS : Limits.MAX_GRID_CELLS);
+      Raster raster = rasterOf(frame, view, chosen, most);
       while (raster == null) {
         if (level != null) {
           throw Problem.invalid(
               "cell",
-              "gives more than %d cells; use a larger cell or a smaller bbox"
-                  .formatted(Limits.MAX_GRID_CELLS));
+              "gives more than %d cells%s; use a larger cell or a smaller bbox"
+                  .formatted(
+                      most, most < Limits.MAX_GRID_CELLS ? ", the limit for this period" : ""));
         }
-        raster = rasterOf(frame, view, ++chosen, DEFAULT_CELLS);
+        raster = rasterOf(frame, view, ++chosen, most);
       }
       return new GridQuestion(
           frame, view, raster, (long) minCell << chosen, minCell, regions, events);
@@ -107,6 +137,19 @@ public record GridQuestion(
             raster.latitude(raster.rows())));
   }
 
+  /** One cell as an area, by its place in the rows. */
+  public Area area(int index) {
+    int row = index / raster.columns();
+    int column = index % raster.columns();
+    Envelope square =
+        new Envelope(
+            raster.longitude(column),
+            raster.longitude(column + 1),
+            raster.latitude(row),
+            raster.latitude(row + 1));
+    return Area.ofView(frame, square);
+  }
+
   /** The outline of one cell, in sides of the smallest. */
   public long cellOutline() {
     return 4 * cell / minCell;
@@ -117,10 +160,11 @@ public record GridQuestion(
   }
 
   /** The squares of a level that meet a view, or null if there are more than {@code most}. */
-  private static @Nullable Raster rasterOf(ReferenceFrame frame, Bounds view, int level, int most) {
+  private static @Nullable Raster rasterOf(
+      ReferenceFrame frame, Bounds view, int level, long most) {
     try {
       Raster raster = Raster.cells(frame, view, level);
-      return raster.columns() * raster.rows() <= most ? raster : null;
+      return (long) raster.columns() * raster.rows() <= most ? raster : null;
     } catch (AreaException e) {
       if (e.kind() == AreaException.Kind.OUTSIDE) {
         throw e;

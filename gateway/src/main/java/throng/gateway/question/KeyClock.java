@@ -34,6 +34,10 @@ public record KeyClock(Epochs epochs, KeyScope scope) {
     return epoch - Math.floorMod(epoch, step());
   }
 
+  public long lastOfStep(long epoch) {
+    return startOfStep(epoch) + step() - 1;
+  }
+
   /** Whether the key may not see single epochs. */
   public boolean isCoarse() {
     return step() > 1;
@@ -53,14 +57,21 @@ public record KeyClock(Epochs epochs, KeyScope scope) {
 
   /** Throws a {@link Problem} if an epoch lies before the key's history. */
   public void requireRecent(String field, long epoch, long newestOfAll) {
-    // An epoch may have come since the question's relative times were worked out.
-    long now = epochs.endMillis(newest(newestOfAll - 1));
-    if (scope.historyMillis() != 0 && epoch < startOfStep(epochs.at(now - scope.historyMillis()))) {
+    if (epoch < earliest(newestOfAll)) {
       throw Problem.of(
           Problem.Kind.FORBIDDEN,
           field,
           "this key may ask only about the last " + Durations.text(scope.historyMillis()));
     }
+  }
+
+  /** The first epoch of the key's history. */
+  public long earliest(long newestOfAll) {
+    // An epoch may have come since the question's relative times were worked out.
+    long now = epochs.endMillis(newest(newestOfAll - 1));
+    return scope.historyMillis() == 0
+        ? Long.MIN_VALUE
+        : startOfStep(epochs.at(now - scope.historyMillis()));
   }
 
   private long step() {

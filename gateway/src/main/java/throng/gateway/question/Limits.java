@@ -12,6 +12,26 @@ public final class Limits {
   /** Enough for a day of 10-second epochs, or a year of hours. */
   public static final int MAX_SERIES_POINTS = 10_000;
 
+  /** The places or areas of one batch. */
+  public static final int MAX_BATCH_ITEMS = 1000;
+
+  /**
+   * Of all its series together. It is enough for 300 places' day by 5 minutes, or week by hours.
+   */
+  public static final int MAX_BATCH_POINTS = 100_000;
+
+  /** Of all its areas together, with those that their crossings and circles make. */
+  public static final int MAX_BATCH_VERTICES = 500_000;
+
+  /** The items of a batch, or the cells of a heat map, times the epochs of its window. */
+  public static final long MAX_BATCH_EPOCHS = 100_000_000;
+
+  /** Of an area's id or name, which each row of CSV repeats. */
+  public static final int MAX_LABEL_LENGTH = 200;
+
+  /** On one gateway. */
+  public static final int MAX_WATCHES_PER_KEY = 2000;
+
   /** Some years of a busy arena. */
   public static final int MAX_EVENTS = 1000;
 

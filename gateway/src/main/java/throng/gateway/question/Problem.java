@@ -96,6 +96,15 @@ public final class Problem extends RuntimeException {
     return of(Kind.INTERNAL, "the gateway failed; its log says why");
   }
 
+  /** The same problem, with one of a batch's items named in place of a question's ground. */
+  public Problem ofItem(String path) {
+    if (field == null || !(field.equals("place") || field.equals("area"))) {
+      return this;
+    }
+    String cause = String.valueOf(getMessage()).substring(field.length());
+    return new Problem(kind, path, path + cause, retryAfterSeconds);
+  }
+
   public Kind kind() {
     return kind;
   }

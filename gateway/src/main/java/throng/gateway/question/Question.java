@@ -5,15 +5,9 @@ import java.util.List;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 
-/**
- * How many people were, or will be, somewhere.
- *
- * @param stepMillis the length of each point of the series, or 0 for no series
- * @param forecast whether an open window gets an estimate beside its exact numbers
- */
-public record Question(Where where, When when, long stepMillis, boolean forecast, Events events) {
-  private static final List<String> FIELDS =
-      List.of("place", "area", "from", "to", "step", "forecast", "events", "max_staleness");
+/** How many people were, or will be, somewhere. */
+public record Question(Where where, Terms terms) {
+  private static final List<String> FIELDS = Terms.fieldsWith("place", "area");
 
   /**
    * Reads the body of {@code POST /v1/count}, in the newest frame. Slow for an area with many
@@ -21,10 +15,12 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
    */
   public static Question read(ReferenceFrame frame, byte[] body) {
     Fields fields = Fields.read(body, FIELDS);
-    When when = new When(fields.start("from"), fields.end("to"), fields.millis("max_staleness"));
-    long stepMillis = fields.millis("step");
-    boolean forecast = fields.get("forecast") == null ? stepMillis > 0 : fields.flag("forecast");
-    return new Question(where(frame, fields), when, stepMillis, forecast, Events.read(fields));
+    Terms terms = Terms.read(fields);
+    return new Question(where(frame, fields), terms);
+  }
+
+  public When when() {
+    return terms.when();
   }
 
   /** Of the partner's own area, if it has one. */
@@ -32,7 +28,7 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
     return where instanceof Where.Drawn drawn ? drawn.area().keptVertices() : 0;
   }
 
-  private static Where where(ReferenceFrame frame, Fields fields) {
+  static Where where(ReferenceFrame frame, Fields fields) {
     String place = fields.text("place");
     JsonNode area = fields.get("area");
     if (place != null && area != null) {
@@ -44,12 +40,7 @@ public record Question(Where where, When when, long stepMillis, boolean forecast
     if (area == null) {
       throw Problem.invalid("area", "give 'area' (GeoJSON or a Circle) or 'place' (a name)");
     }
-    // GeoJSON lets a Feature have members of its own, but one of these is a misplaced brace.
-    for (String field : FIELDS) {
-      if (area.has(field) && !field.equals("area")) {
-        throw Problem.invalid("area." + field, "belongs beside 'area', not inside it");
-      }
-    }
+    fields.requireNoneInside("area");
     return new Where.Drawn(Area.readAnyLength(frame, area, "area"));
   }
 }

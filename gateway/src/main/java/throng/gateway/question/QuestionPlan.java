@@ -3,6 +3,7 @@ package throng.gateway.question;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.Area;
@@ -10,7 +11,6 @@ import throng.index.forecast.Event;
 import throng.index.forecast.Precedents;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Prediction;
-import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Place;
 
@@ -19,7 +19,6 @@ import throng.model.Place;
  *
  * @param parts in order of time, from the window's first epoch. There is one, unless a place was
  *     redrawn under its name. Predicted epochs are all in the last.
- * @param step the epochs in each point of the series, or 0 for no series
  * @param forecast whether to add one; the window is then open
  * @param events and {@code daysAgo} are what its forecast may learn from
  */
@@ -27,58 +26,34 @@ public record QuestionPlan(
     Epochs epochs,
     List<Part> parts,
     Window window,
-    long step,
+    Series series,
     boolean forecast,
     List<Event> events,
     List<Integer> daysAgo) {
   /** The epochs {@code [first, end)} of the window, and the shape that they are counted in. */
   public record Part(long first, long end, Area area, @Nullable Place place) {}
 
-  /** A plan with one shape throughout. */
-  public static QuestionPlan of(
-      Epochs epochs, Area area, @Nullable Place place, Window window, long stepMillis) {
-    return of(
-        epochs, List.of(new Part(window.first(), window.end(), area, place)), window, stepMillis);
-  }
-
-  /** Throws a {@link Problem} if the step does not suit the epochs or the window. */
-  public static QuestionPlan of(Epochs epochs, List<Part> parts, Window window, long stepMillis) {
-    if (stepMillis % epochs.lengthMillis() != 0) {
-      throw Problem.invalid(
-          "step", "must be a multiple of the epoch, " + Durations.text(epochs.lengthMillis()));
-    }
-    QuestionPlan plan =
-        new QuestionPlan(
-            epochs,
-            parts,
-            window,
-            stepMillis / epochs.lengthMillis(),
-            false,
-            List.of(),
-            Precedents.FEW_DAYS);
-    if (plan.points() > Limits.MAX_SERIES_POINTS) {
-      throw Problem.invalid(
-          "step",
-          "gives %d points, and the limit is %d; use a longer step or a shorter window"
-              .formatted(plan.points(), Limits.MAX_SERIES_POINTS));
-    }
-    return plan;
-  }
-
   /**
-   * This plan with the forecast that a question asks for, if there is a future to make it of.
-   * Without this it learns from a few days, which suits a request that makes a plan for each of
-   * many cells.
+   * A plan for an area's totals. It learns from a few days, which suits a request that makes a plan
+   * for each of many cells.
    */
-  public QuestionPlan withForecast(Question question, List<Integer> itsDaysAgo) {
+  public static QuestionPlan of(Epochs epochs, Area area, Window window) {
+    List<Part> parts = List.of(new Part(window.first(), window.end(), area, null));
+    return new QuestionPlan(
+        epochs, parts, window, Series.NONE, false, List.of(), Precedents.FEW_DAYS);
+  }
+
+  /** Throws a {@link Problem} if the terms do not suit the epochs or the window. */
+  public static QuestionPlan of(
+      Epochs epochs, List<Part> parts, Window window, Terms terms, List<Integer> daysAgo) {
     return new QuestionPlan(
         epochs,
         parts,
         window,
-        step,
-        question.forecast() && !window.closed(),
-        question.events().at(epochs, window.newest()),
-        itsDaysAgo);
+        Series.of(terms, epochs, window),
+        terms.forecast() && !window.closed(),
+        terms.events().at(epochs, window.newest()),
+        daysAgo);
   }
 
   /** Whether an earlier plan of the same question needs the same epochs of the same place. */
@@ -107,7 +82,7 @@ public record QuestionPlan(
             area -> {
               List<Part> moved = new ArrayList<>(parts);
               moved.set(parts.size() - 1, new Part(last.first, last.end, area, last.place));
-              return new QuestionPlan(epochs, moved, window, step, forecast, events, daysAgo);
+              return new QuestionPlan(epochs, moved, window, series, forecast, events, daysAgo);
             });
   }
 
@@ -127,11 +102,44 @@ public record QuestionPlan(
   }
 
   public long points() {
-    return step == 0 ? 0 : (window.length() + step - 1) / step;
+    return series.points(window);
   }
 
   /** The point of the series that holds an epoch; with no series, all are in one. */
-  public long pointOf(long epoch) {
-    return step == 0 ? 0 : (epoch - window.first()) / step;
+  public int pointOf(long epoch) {
+    return series.pointOf(window, epoch);
+  }
+
+  /** The epochs of one point. */
+  public Window windowOf(int point) {
+    return new Window(
+        series.start(window, point), series.start(window, point + 1), window.newest());
+  }
+
+  /** The plan of the same question about one point's step alone. */
+  public QuestionPlan ofPoint(int point) {
+    Window step = windowOf(point);
+    List<Part> within =
+        parts.stream()
+            .filter(part -> part.first < step.end() && step.first() < part.end)
+            .map(
+                part ->
+                    new Part(
+                        Math.max(part.first, step.first()),
+                        Math.min(part.end, step.end()),
+                        part.area,
+                        part.place))
+            .toList();
+    return new QuestionPlan(epochs, within, step, Series.NONE, false, events, daysAgo);
+  }
+
+  /**
+   * The plans of the predicted points, if their visitors are asked for. Who passes in each step
+   * takes a prediction of its own.
+   */
+  public List<QuestionPlan> predictedPoints() {
+    return !series.people() || window.closed()
+        ? List.of()
+        : IntStream.range(pointOf(window.split()), (int) points()).mapToObj(this::ofPoint).toList();
   }
 }

@@ -128,6 +128,17 @@ public final class WindowResolver {
     boolean namesNewest = when.namesTimeFrom(epochs.startMillis(range.newest()));
     KeyClock clock = new KeyClock(epochs, scope);
     Window window = clock.window(when, namesNewest ? range.newest() : newest(), fromField, toField);
+    return checked(clock, window, fromField);
+  }
+
+  /** The window that a question had, or would have had, while a published epoch was the newest. */
+  public Window asOf(KeyScope scope, When when, long newest) {
+    KeyClock clock = new KeyClock(epochs, scope);
+    return checked(clock, clock.window(when, newest, "from", "to"), "from");
+  }
+
+  private Window checked(KeyClock clock, Window window, String fromField) {
+    StoredRange range = follower.range();
     if (window.first() < range.expiredBefore()) {
       clock.requireRecent(fromField, window.first(), newest());
       throw Problem.of(

@@ -32,6 +32,8 @@ class PointWriterTest {
             null,
             null,
             BigDecimal.ZERO,
+            null,
+            null,
             null);
 
     assertThat(new String(AnswerJson.write(point), UTF_8))

@@ -44,6 +44,16 @@ public final class GeoJson {
     return new GeoJsonShapeReader(new Envelope()).read(json, field);
   }
 
+  /** The members of a FeatureCollection, which have yet to be read. */
+  public static List<JsonNode> features(JsonNode json, String field) {
+    if (!json.path("features").isArray()) {
+      throw AreaException.invalid(field, "must be a GeoJSON FeatureCollection");
+    }
+    GeoJsonShapeReader.checkCrs(json, field);
+    GeoJsonShapeReader.checkMembers(json, field);
+    return ImmutableList.copyOf(json.get("features"));
+  }
+
   /**
    * The named places in a Feature or a FeatureCollection, which may hold other collections.
    *

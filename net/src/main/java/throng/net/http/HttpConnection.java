@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -30,6 +31,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import throng.net.MemoryBudget.Reservation;
@@ -92,6 +94,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private Reservation backlogMemory;
   private boolean backlogDropped;
   private boolean active;
+
+  /** Not so in HTTP/1.0, which some load balancers speak to their servers. */
+  private boolean takesChunks;
 
   HttpConnection(HttpServer server, Routes routes, Credentials credentials, Channel channel) {
     this.server = server;
@@ -226,6 +231,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       refuse(Response.problem(400, "the URL has a malformed % escape"));
       return;
     }
+    takesChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
     Admission admission = routes.admission(head);
     long length =
         HttpUtil.isTransferEncodingChunked(request)
@@ -300,12 +306,33 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     routes
         .handle(head.withBody(body, memory))
         .thenAccept(
-            response ->
-                send(
-                    server.resize(memory, response.body().length)
-                        ? response
-                        : noRoom(admission, head),
-                    keepAlive));
+            response -> {
+              if (response.stream() != null) {
+                stream(response, response.stream());
+              } else if (server.resize(memory, response.body().length)) {
+                send(response, keepAlive);
+              } else {
+                send(noRoom(admission, head), keepAlive);
+              }
+            });
+  }
+
+  /** A stream is the connection's last response, and keeps the memory that its route left it. */
+  private void stream(Response response, Consumer<BodySink> writer) {
+    state = State.CLOSING;
+    channel.closeFuture().addListener(closed -> memory.release());
+    dropBacklog();
+    // Only a read shows that the client has gone.
+    channel.config().setAutoRead(true);
+    FullHttpResponse whole = encode(response, false);
+    DefaultHttpResponse head =
+        new DefaultHttpResponse(
+            whole.protocolVersion(),
+            whole.status(),
+            whole.headers().remove(HttpHeaderNames.CONTENT_LENGTH));
+    HttpUtil.setTransferEncodingChunked(head, takesChunks);
+    channel.writeAndFlush(head);
+    writer.accept(new ChannelSink(channel, () -> active = true, this::abort));
   }
 
   private Response noRoom(Admission admission, Request head) {

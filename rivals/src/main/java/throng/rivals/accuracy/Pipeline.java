@@ -44,7 +44,7 @@ final class Pipeline {
 
   /** A question with no series about the epochs {@code [first, end)}. */
   static QuestionPlan plan(Area area, long first, long end, long newest) {
-    return QuestionPlan.of(Population.EPOCHS, area, null, new Window(first, end, newest), 0);
+    return QuestionPlan.of(Population.EPOCHS, area, new Window(first, end, newest));
   }
 
   /** The gateway's answer about some stored epochs. */

@@ -1,4 +1,4 @@
-package throng.cluster.export;
+package throng.model;
 
 import com.google.common.base.CharMatcher;
 import java.util.regex.Pattern;

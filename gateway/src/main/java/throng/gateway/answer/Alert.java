@@ -1,0 +1,68 @@
+package throng.gateway.answer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.Ascii;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the people at a place stand to a watch's threshold.
+ *
+ * @param present in the newest epoch
+ * @param forecast at the peak of the window's predicted epochs, if it has any
+ */
+public record Alert(
+    BigDecimal above, Level present, @JsonInclude(Include.NON_NULL) @Nullable Level forecast) {
+  /** Only {@link #BELOW} is calm. */
+  public enum State {
+    ABOVE,
+    BELOW,
+    /** Too few are there for an estimate. */
+    WITHHELD,
+    /** The estimate is not above the threshold, but phones may be missing from it. */
+    INCOMPLETE,
+    /** There is no data, or nothing can be said from it. */
+    UNKNOWN;
+
+    @JsonValue
+    String word() {
+      return Ascii.toLowerCase(name());
+    }
+  }
+
+  /** The highest estimate of some epochs, and its time if that is known. */
+  public record Level(State state, Estimate estimate, @Nullable Instant time) {
+    public static Level of(Answer answer, BigDecimal threshold) {
+      Estimate peak = requireNonNullElse(answer.peak().estimate(), Estimate.UNKNOWN);
+      Answer.Outlook forecast = answer.forecast();
+      return new Level(
+          state(answer, peak, threshold),
+          peak,
+          forecast == null ? answer.from() : forecast.peakTime());
+    }
+
+    private static State state(Answer answer, Estimate peak, BigDecimal threshold) {
+      if (peak.known() && peak.value() > threshold.doubleValue()) {
+        return State.ABOVE;
+      }
+      if (peak.equals(Estimate.UNKNOWN)) {
+        return State.UNKNOWN;
+      }
+      if (answer.mayBeShort()) {
+        return State.INCOMPLETE;
+      }
+      return peak.known() ? State.BELOW : State.WITHHELD;
+    }
+  }
+
+  /** All that an event is sent for, when it changes. With no forecast, that one is calm. */
+  public List<State> states() {
+    return List.of(present.state, forecast == null ? State.BELOW : forecast.state);
+  }
+}

@@ -1,0 +1,68 @@
+package throng.gateway.answer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
+import com.google.common.primitives.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.question.AnswerFormat;
+import throng.gateway.question.Terms;
+import throng.index.area.GeoJson;
+
+/** Writes each of a batch's answers as it comes, on any thread, and then joins them. */
+public record BatchWriter(AnswerFormat format, Terms terms) {
+  /** A map is coloured by a plain property, so the estimate of the people stands by itself too. */
+  record Properties(
+      @Nullable Number estimate,
+      @Nullable Number low,
+      @Nullable Number high,
+      @JsonUnwrapped ItemAnswer answer) {}
+
+  record Feature(String type, @Nullable String id, Properties properties, JsonNode geometry) {}
+
+  public byte[] write(ItemAnswer item) {
+    if (format == AnswerFormat.CSV) {
+      return new SeriesCsv(terms)
+          .rows(
+              List.of(Strings.nullToEmpty(item.id()), Strings.nullToEmpty(item.name())),
+              item.answer());
+    }
+    return AnswerJson.write(
+        format == AnswerFormat.GEOJSON ? feature(item) : item, terms.answerZone());
+  }
+
+  private static Feature feature(ItemAnswer item) {
+    FlatFigure people = FlatFigure.of(item.answer().people());
+    return new Feature(
+        "Feature",
+        item.id(),
+        new Properties(people.estimate(), people.low(), people.high(), item),
+        GeoJson.write(item.area().geometry()));
+  }
+
+  /** The whole body. */
+  public byte[] join(List<byte[]> items) {
+    return switch (format) {
+      case CSV -> join(new SeriesCsv(terms).header(List.of("id", "name")), items, "", "");
+      case GEOJSON ->
+          join("{\"type\":\"FeatureCollection\",\"features\":[".getBytes(UTF_8), items, ",", "]}");
+      case JSON, EVENTS -> join("{\"answers\":[".getBytes(UTF_8), items, ",", "]}");
+    };
+  }
+
+  private static byte[] join(byte[] start, List<byte[]> items, String between, String end) {
+    List<byte[]> parts = new ArrayList<>(List.of(start));
+    for (byte[] item : items) {
+      if (parts.size() > 1) {
+        parts.add(between.getBytes(UTF_8));
+      }
+      parts.add(item);
+    }
+    parts.add(end.getBytes(UTF_8));
+    return Bytes.concat(parts.toArray(byte[][]::new));
+  }
+}

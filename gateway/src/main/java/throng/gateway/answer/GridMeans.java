@@ -1,0 +1,71 @@
+package throng.gateway.answer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.question.GridQuestion;
+import throng.gateway.question.Window;
+import throng.index.prediction.Raster;
+import throng.model.Coverage;
+import throng.model.Epochs;
+
+/** The heat map of a period, from the answer to a count of each cell. */
+public final class GridMeans {
+  /** What is kept of one cell's answer. */
+  public record Cell(
+      Answer.Mean mean,
+      @Nullable Long withheldAtMost,
+      Coverage coverage,
+      BigDecimal dataShare,
+      @Nullable Integer earlierDays) {
+    public static Cell of(Answer answer) {
+      return new Cell(
+          answer.mean(),
+          answer.withheldAtMost(),
+          new Coverage(answer.complete(), requireNonNullElse(answer.coverage(), Double.NaN)),
+          answer.dataShare(),
+          answer.forecast() == null ? null : answer.forecast().earlierDays());
+    }
+  }
+
+  private GridMeans() {}
+
+  /** Takes the cells by row and then column. The map's caveats are those of its worst. */
+  public static GridAnswer of(GridQuestion question, Window window, List<Cell> cells) {
+    Epochs epochs = question.frame().epochs();
+    BigDecimal dataShare = Collections.min(Lists.transform(cells, Cell::dataShare));
+    Integer earlierDays =
+        cells.stream().anyMatch(cell -> cell.earlierDays == null)
+            ? null
+            : cells.stream().mapToInt(cell -> requireNonNull(cell.earlierDays)).min().orElseThrow();
+    return GridAnswer.of(
+        question,
+        window,
+        new GridAnswer.Period(epochs.start(window.first()), epochs.start(window.end()), dataShare),
+        cells.stream().map(Cell::coverage).reduce(Coverage::and).orElseThrow(),
+        cells.stream().allMatch(cell -> cell.dataShare.signum() == 0)
+            ? null
+            : numbers(cells, question.raster()),
+        window.closed() ? null : new GridAnswer.Outlook(earlierDays),
+        null);
+  }
+
+  private static GridAnswer.Cells numbers(List<Cell> cells, Raster raster) {
+    List<Estimate> estimates =
+        Lists.transform(cells, cell -> requireNonNullElse(cell.mean.estimate(), Estimate.UNKNOWN));
+    List<List<Cell>> rows = Lists.partition(cells, raster.columns());
+    return new GridAnswer.Cells(
+        GridAnswer.rows(raster, (column, row) -> rows.get(row).get(column).mean.count()),
+        GridAnswer.rows(raster, (column, row) -> rows.get(row).get(column).mean.min()),
+        GridAnswer.rows(raster, (column, row) -> rows.get(row).get(column).mean.max()),
+        GridAnswer.rows(raster, (column, row) -> rows.get(row).get(column).withheldAtMost),
+        cells.stream().allMatch(cell -> cell.mean.estimate() == null)
+            ? null
+            : GridEstimate.of(estimates, raster));
+  }
+}

@@ -1,0 +1,73 @@
+package throng.gateway.question;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a {@link Question} but its ground, and so what the items of a {@link Batch} share.
+ *
+ * @param stepMillis the length of each point of the series, or 0 for no series
+ * @param localDays whether the step is in days of the zone, which are not all equally long
+ * @param forecast whether an open window gets an estimate beside its exact numbers
+ * @param zone the question's {@code time_zone}
+ * @param usual whether the usual level is wanted
+ * @param people whether each point has its step's visitors
+ */
+public record Terms(
+    When when,
+    long stepMillis,
+    boolean localDays,
+    boolean forecast,
+    Events events,
+    @Nullable ZoneId zone,
+    boolean usual,
+    boolean people) {
+  private static final List<String> FIELDS =
+      List.of(
+          "from",
+          "to",
+          "step",
+          "forecast",
+          "events",
+          "time_zone",
+          "usual",
+          "people",
+          "max_staleness");
+
+  /** The fields of a body that has these terms and some others. */
+  static List<String> fieldsWith(String... others) {
+    return ImmutableList.<String>builder().add(others).addAll(FIELDS).build();
+  }
+
+  static Terms read(Fields fields) {
+    When when = new When(fields.start("from"), fields.end("to"), fields.millis("max_staleness"));
+    long stepMillis = fields.millis("step");
+    JsonNode step = fields.get("step");
+    return new Terms(
+        when,
+        stepMillis,
+        fields.zone() != null
+            && step != null
+            && Ascii.toLowerCase(step.asText().strip()).endsWith("d"),
+        fields.get("forecast") == null ? stepMillis > 0 : fields.flag("forecast"),
+        Events.read(fields),
+        fields.zone(),
+        fields.flag("usual"),
+        fields.flag("people"));
+  }
+
+  /** For the totals of a window, with no series. */
+  public static Terms of(When when, Events events) {
+    return new Terms(when, 0, false, true, events, null, false, false);
+  }
+
+  /** The zone that the answer's times are written in. */
+  public ZoneId answerZone() {
+    return zone == null ? ZoneOffset.UTC : zone;
+  }
+}

@@ -1,0 +1,69 @@
+package throng.gateway.watch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import throng.gateway.BatchExecutor;
+import throng.gateway.answer.Alert;
+import throng.gateway.answer.Answer;
+import throng.gateway.answer.ItemAnswer;
+import throng.gateway.partner.Caller;
+import throng.gateway.question.Batch;
+import throng.gateway.question.Terms;
+import throng.gateway.question.Watch;
+import throng.gateway.question.Window;
+
+/**
+ * Compares each item of a watch with its threshold, now and in the predicted part of its window.
+ */
+record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present, Window window) {
+  /**
+   * A gateway that has yet to read a place's past forecasts without it, and says so. Its alerts
+   * would differ from those of the gateway that the client came from, so it asks so many times.
+   */
+  private static final int TRIES = 5;
+
+  /** One item's alert, with the id of its answer. */
+  record Found(Batch.Item item, String id, Alert alert) {
+    /** The same item's in every epoch, whatever places are added. */
+    String key() {
+      return item.path() + " " + id;
+    }
+  }
+
+  CompletableFuture<List<Found>> of(List<Batch.Item> items) {
+    return batches.each(items, item -> ask(item, present).thenCompose(now -> of(item, now)));
+  }
+
+  private CompletableFuture<Found> of(Batch.Item item, ItemAnswer now) {
+    String id = requireNonNull(now.id());
+    BigDecimal above = watch.aboveById().getOrDefault(id, requireNonNull(watch.above()));
+    Alert.Level level = Alert.Level.of(now.answer(), above);
+    return window.closed()
+        ? completedFuture(new Found(item, id, new Alert(above, level, null)))
+        : forecast(item, TRIES)
+            .thenApply(
+                later ->
+                    new Found(item, id, new Alert(above, level, Alert.Level.of(later, above))));
+  }
+
+  private CompletableFuture<Answer> forecast(Batch.Item item, int tries) {
+    return ask(item, new Window(window.split(), window.end(), window.newest()))
+        .thenApply(ItemAnswer::answer)
+        .thenCompose(
+            answer ->
+                tries > 1 && answer.forecast() != null && answer.forecast().earlierDays() == null
+                    ? forecast(item, tries - 1)
+                    : completedFuture(answer));
+  }
+
+  private CompletableFuture<ItemAnswer> ask(Batch.Item item, Window epochs) {
+    Terms asked = watch.batch().terms();
+    return batches.count(
+        caller, item, Terms.of(asked.when(), asked.events()), epochs, Function.identity());
+  }
+}

@@ -1,0 +1,113 @@
+package throng.gateway.watch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import throng.gateway.BatchExecutor;
+import throng.gateway.answer.Alert;
+import throng.gateway.answer.BatchWriter;
+import throng.gateway.partner.Caller;
+import throng.gateway.question.AnswerFormat;
+import throng.gateway.question.Batch;
+import throng.gateway.question.Fields;
+import throng.gateway.question.Problem;
+import throng.gateway.question.Watch;
+import throng.gateway.question.When;
+import throng.gateway.question.Window;
+import throng.gateway.read.WindowResolver;
+import throng.model.Epochs;
+import throng.model.KeyScope;
+
+/** Works out what a watch sends for one epoch. Use it on the loop. */
+record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches) {
+  private static final List<Alert.State> CALM = List.of(Alert.State.BELOW, Alert.State.BELOW);
+
+  /** Takes the states of the event before, or none for the first. */
+  CompletableFuture<WatchEvent> make(
+      Caller caller, Subscription asked, long epoch, Map<String, List<Alert.State>> before) {
+    Watch watch = asked.watch();
+    KeyScope scope = caller.key().scope();
+    Window window = resolver.asOf(scope, asked.terms().when(), epoch);
+    if (watch.above() == null) {
+      return batches
+          .items(caller, watch.batch(), window, /* pending= */ true)
+          .thenCompose(items -> text(caller, asked, window, items, Map.of()))
+          .thenApply(text -> new WatchEvent(epoch, text, Map.of()));
+    }
+    // Gateways learn of a new place at different times, but agree on the epoch in which it begins.
+    return batches
+        .items(caller, watch.batch(), window, /* pending= */ false)
+        .thenCompose(
+            new Alerts(batches, caller, watch, resolver.asOf(scope, When.NEWEST, epoch), window)
+                ::of)
+        .thenCompose(alerts -> changes(caller, asked, window, alerts, before));
+  }
+
+  private CompletableFuture<WatchEvent> changes(
+      Caller caller,
+      Subscription asked,
+      Window window,
+      List<Alerts.Found> alerts,
+      Map<String, List<Alert.State>> before) {
+    requireKnownIds(caller, asked.watch(), alerts);
+    Map<String, List<Alert.State>> states = new HashMap<>();
+    Map<Batch.Item, Alert> changed = new LinkedHashMap<>();
+    for (Alerts.Found found : alerts) {
+      List<Alert.State> now = found.alert().states();
+      if (!now.equals(CALM)) {
+        states.put(found.key(), now);
+      }
+      if (!now.equals(before.getOrDefault(found.key(), CALM))) {
+        changed.put(found.item(), found.alert());
+      }
+    }
+    CompletableFuture<byte[]> text =
+        changed.isEmpty()
+            ? completedFuture(WatchEvent.text(epochs.start(window.newest()), null))
+            : text(caller, asked, window, List.copyOf(changed.keySet()), changed);
+    return text.thenApply(written -> new WatchEvent(window.newest(), written, states));
+  }
+
+  /** A mistyped id would leave its place with the wrong threshold. */
+  private void requireKnownIds(Caller caller, Watch watch, List<Alerts.Found> alerts) {
+    Set<String> unknown = new LinkedHashSet<>(watch.aboveById().keySet());
+    alerts.forEach(found -> unknown.remove(found.id()));
+    if (!unknown.isEmpty() && watch.batch().listed() == null) {
+      batches.everyPlace(caller).forEach(place -> unknown.remove(place.publicId()));
+    }
+    if (!unknown.isEmpty()) {
+      throw Problem.invalid(
+          Watch.BY_ID,
+          "nothing that is watched has the id " + Fields.quote(unknown.iterator().next()));
+    }
+  }
+
+  private CompletableFuture<byte[]> text(
+      Caller caller,
+      Subscription asked,
+      Window window,
+      List<Batch.Item> items,
+      Map<Batch.Item, Alert> alerts) {
+    BatchWriter writer = new BatchWriter(AnswerFormat.JSON, asked.terms());
+    boolean single = asked.watch().single();
+    return batches
+        .write(
+            caller,
+            items,
+            asked.terms(),
+            window,
+            asked.request().memory(),
+            (item, answer) ->
+                writer.write((single ? answer.alone() : answer).with(alerts.get(item))))
+        .thenApply(
+            texts ->
+                WatchEvent.text(
+                    epochs.start(window.newest()), single ? texts.get(0) : writer.join(texts)));
+  }
+}

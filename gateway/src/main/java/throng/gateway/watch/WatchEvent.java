@@ -1,0 +1,38 @@
+package throng.gateway.watch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import throng.gateway.RequestPipeline;
+import throng.gateway.answer.Alert;
+import throng.gateway.question.Problem;
+
+/**
+ * What a watch sends for one epoch.
+ *
+ * @param text as it goes on the wire
+ * @param states of the items that are not calm, which the next epoch's are compared with
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record WatchEvent(long epoch, byte[] text, Map<String, List<Alert.State>> states) {
+  /** A comment, which keeps a quiet connection open. */
+  static final byte[] KEEP_ALIVE = ":\n\n".getBytes(UTF_8);
+
+  /** With no data, it only tells the client how far the watch has come. */
+  static byte[] text(Instant id, byte @Nullable [] json) {
+    return json == null ? ("id: " + id + "\n\n").getBytes(UTF_8) : withData("id: " + id, json);
+  }
+
+  /** The last event of a stream that can't go on. */
+  static byte[] error(Problem problem) {
+    return withData("event: error", RequestPipeline.details(problem).body());
+  }
+
+  private static byte[] withData(String firstLine, byte[] json) {
+    return Bytes.concat((firstLine + "\ndata: ").getBytes(UTF_8), json, "\n\n".getBytes(UTF_8));
+  }
+}
