@@ -14,6 +14,7 @@
     <module>testkit</module>
     <module>cloak</module>
     <module>client</module>
+    <module>kafka</module>
     <module>ledger</module>
     <module>proxy</module>
     <module>index</module>
@@ -22,6 +23,7 @@
     <module>city</module>
     <module>cluster</module>
     <module>openapi</module>
+    <module>broker</module>
     <module>bench</module>
     <module>rivals</module>
     <module>checker</module>
@@ -30,6 +32,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.3.1</kafka.version>
     <ratis.version>3.3.0</ratis.version>
     <skipTests>false</skipTests>
     <throng.trusted>false</throng.trusted>
@@ -64,6 +67,11 @@
       <dependency>
         <groupId>throng</groupId>
         <artifactId>throng-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>throng</groupId>
+        <artifactId>throng-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -355,6 +363,30 @@
     </plugins>
   </build>
   <profiles>
+    <profile>
+      <!-- Writes the class path that ./study and broker/run run with. -->
+      <id>study</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.9.0</version>
+            <executions>
+              <execution>
+                <phase>compile</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <outputFile>${project.build.directory}/classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Its tools are the last versions that run on JDK 17. -->
     <profile>
       <id>lint</id>

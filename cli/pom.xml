@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>throng</groupId>
+      <artifactId>throng-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>throng</groupId>
       <artifactId>throng-bench</artifactId>
     </dependency>
     <dependency>

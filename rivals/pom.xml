@@ -48,30 +48,6 @@
   </dependencies>
   <profiles>
     <profile>
-      <!-- Writes the class path that ./study runs with. -->
-      <id>study</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-dependency-plugin</artifactId>
-            <version>3.9.0</version>
-            <executions>
-              <execution>
-                <phase>compile</phase>
-                <goals>
-                  <goal>build-classpath</goal>
-                </goals>
-                <configuration>
-                  <includeScope>runtime</includeScope>
-                  <outputFile>${project.build.directory}/classpath</outputFile>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-    <profile>
       <!-- The drivers that PeerBenchmark runs with. DuckDB's holds the whole database. -->
       <id>peers</id>
       <dependencies>

@@ -69,6 +69,10 @@ public final class Throng {
   private Throng() {}
 
   public static void main(String[] args) {
+    Shutdown.exitAfter(() -> run(args));
+  }
+
+  private static int run(String[] args) {
     StandardOutput out = new StandardOutput();
     System.setOut(utf8(out));
     System.setErr(utf8(new FileOutputStream(FileDescriptor.err)));
@@ -79,7 +83,7 @@ public final class Throng {
           "throng: can't write to standard output: " + ErrorMessages.describe(unwritten));
       code = Math.max(code, ErrorMessages.FAILED);
     }
-    System.exit(code);
+    return code;
   }
 
   private static PrintStream utf8(OutputStream stream) {

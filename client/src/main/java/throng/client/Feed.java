@@ -309,9 +309,14 @@ public final class Feed implements AutoCloseable {
 
   /** Sends a report without waiting. The caller obeys back-pressure by asking {@link #hasRoom}. */
   public void offer(long tag, Report report) {
+    offer(tag, phone(report.phone()), report);
+  }
+
+  /** As the form above, for a caller that already has the report's {@link #phone}. */
+  public void offer(long tag, long phone, Report report) {
     add(
         tag,
-        phone(report.phone()),
+        phone,
         report.timeMillis(),
         report.lat(),
         report.lon(),

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,30 @@ class DeclarationsTest {
           .isEqualTo(tile(Rows.units(LAT), Rows.units(LON)));
     }
     assertThat(parcels).allMatch(each -> Parcel.source(each.feed()) == SourceNames.number("west"));
+  }
+
+  @Test
+  void aReaderOfALogDeclaresEachPartThatItHeldAndHowManyThereAre() {
+    start(ClockSource.WALL);
+    Feed feed = cluster.feed("edge", FeedSource.named("topic").shared());
+    runTo(START + 1000);
+    feed.parts().hold(Set.of(0, 2), 3);
+    feed.parts().turnTo(2);
+    cluster.sendCrowd(feed, 10, START);
+    feed.parts().turnTo(0);
+    feed.noteSkipped(7);
+    feed.parts().hold(Set.of(0, 4), 5);
+    runTo(START + 10_500);
+
+    assertThat(feed.parts().oldestUsefulMillis()).hasValue(START - 25_000);
+    assertThat(heard.rowKeySet()).hasSize(3);
+    for (Progress progress : heard.values()) {
+      assertThat(progress.origin().parts()).isEqualTo(5);
+      assertThat(progress.accountsOf(EPOCH))
+          .extracting(account -> account.part() + ":" + account.received())
+          .containsExactlyInAnyOrder("0:7", "2:10", "4:0");
+      assertThat(progress.accountsOf(EPOCH + 1)).extracting(Account::part).containsExactly(0, 4);
+    }
   }
 
   @Test

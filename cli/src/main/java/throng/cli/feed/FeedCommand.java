@@ -1,10 +1,12 @@
 package throng.cli.feed;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,6 +16,7 @@ import throng.cli.ClusterCommand;
 import throng.cli.Inputs;
 import throng.cli.OutputOption;
 import throng.cluster.folder.FolderResolver;
+import throng.kafka.TopicSettings;
 import throng.model.Role;
 import throng.net.Settings;
 import throng.net.tls.Credentials;
@@ -21,7 +24,7 @@ import throng.net.tls.Credentials;
 /** {@code throng feed}. */
 @Command(
     name = "feed",
-    description = "Send reports from a CSV, wait for every verdict, and print their totals.",
+    description = "Send reports from a CSV or a Kafka topic, and print their verdicts' totals.",
     footer = {
       "%nThe CSV's header names the fields: phone,time,lat,lon and, if they are known,",
       "speed,heading,accuracy. The exit code is 2 if no row could be read, and 1 if",
@@ -31,8 +34,23 @@ import throng.net.tls.Credentials;
 public final class FeedCommand extends ClusterCommand {
   @Parameters(
       paramLabel = "FILE",
+      arity = "0..1",
       description = "The CSV, which may be gzipped, or - for standard input.")
-  private Path file;
+  private @Nullable Path csv;
+
+  @Option(
+      names = "--kafka",
+      paramLabel = "FILE",
+      description =
+          "Read a topic until stopped. FILE is a consumer's properties, with 'topic' and 'format'.")
+  private @Nullable Path kafka;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "[HOST:]PORT",
+      description =
+          "Where --kafka serves /healthz and /metrics. Default: a free port of 127.0.0.1.")
+  private @Nullable String listen;
 
   @Option(names = "--verdicts", paramLabel = "OUT", description = "Write each row's verdict here.")
   private @Nullable Path verdicts;
@@ -43,6 +61,15 @@ public final class FeedCommand extends ClusterCommand {
   @Override
   public void run() throws IOException, InterruptedException {
     options.check();
+    Path file = kafka == null ? csv : kafka;
+    if (file == null || (csv != null && kafka != null)) {
+      throw new IllegalArgumentException("give either a CSV's FILE, or --kafka FILE");
+    }
+    if (kafka != null) {
+      options.checkForTopic();
+    } else if (listen != null) {
+      throw new IllegalArgumentException("--listen needs --kafka");
+    }
     Path folder = FolderResolver.feed(dir());
     Role role = Credentials.load(folder).role();
     if (role != Role.FEED) {
@@ -57,18 +84,25 @@ public final class FeedCommand extends ClusterCommand {
       throw new IllegalArgumentException("--verdicts would overwrite the input");
     }
     Totals totals = new Totals();
-    Losses losses;
+    Losses losses = null;
     SourceWatcher source = new SourceWatcher(OutputOption::note);
     try (InputStream in = standardInput ? System.in : Inputs.open(file)) {
-      Feeder feeder =
-          new Feeder(
-              in, standardInput || !Files.isRegularFile(file), options, totals, OutputOption::note);
-      try (VerdictFile out =
-          verdicts == null
-              ? null
-              : new VerdictFile(
-                  Files.newBufferedWriter(verdicts), Settings.read(folder).parameters().epochs())) {
-        losses = feeder.run(folder, out, source);
+      if (kafka != null) {
+        TopicSettings settings = new TopicSettings(file, in);
+        try (VerdictFile out = verdictFile(folder)) {
+          new TopicFeeder(totals, out).run(folder, settings, options, address(), source);
+        }
+      } else {
+        Feeder feeder =
+            new Feeder(
+                in,
+                standardInput || !Files.isRegularFile(file),
+                options,
+                totals,
+                OutputOption::note);
+        try (VerdictFile out = verdictFile(folder)) {
+          losses = feeder.run(folder, out, source);
+        }
       }
     } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
       // What was sent before the failure stays counted, so the user needs its totals.
@@ -79,7 +113,26 @@ public final class FeedCommand extends ClusterCommand {
     }
     source.last().ifPresent(totals::source);
     output.print(totals.json(), totals.text());
-    losses.check(totals);
-    source.check();
+    // A service that is told to stop has not failed, whatever it met on the way.
+    if (losses != null) {
+      losses.check(totals);
+      source.check();
+    }
+  }
+
+  private @Nullable VerdictFile verdictFile(Path folder) throws IOException {
+    return verdicts == null
+        ? null
+        : new VerdictFile(
+            Files.newBufferedWriter(verdicts), Settings.read(folder).parameters().epochs());
+  }
+
+  private HostAndPort address() {
+    String text = Objects.requireNonNullElse(listen, "0").strip();
+    if (!text.matches("(.+:)?\\d{1,5}")) {
+      throw new IllegalArgumentException(
+          "--listen must be PORT or HOST:PORT, such as 0.0.0.0:7490");
+    }
+    return HostAndPort.fromString(text.contains(":") ? text : "127.0.0.1:" + text);
   }
 }

@@ -90,6 +90,15 @@ final class FeedOptions {
     }
   }
 
+  void checkForTopic() {
+    if (part != null) {
+      throw new IllegalArgumentException("--kafka takes no --part: the partitions are the parts");
+    }
+    if (from != null || to != null) {
+      throw new IllegalArgumentException("--from and --to are for a recording, not for --kafka");
+    }
+  }
+
   Choices choices() {
     Map<ReportField, String> names = new EnumMap<>(ReportField.class);
     for (String column : columns) {

@@ -113,7 +113,7 @@ final class Feeder {
     }
   }
 
-  private static void write(VerdictFile file) throws IOException {
+  static void write(VerdictFile file) throws IOException {
     try {
       file.write();
     } catch (IOException | UncheckedIOException e) {
@@ -394,11 +394,11 @@ final class Feeder {
     }
   }
 
-  private interface Task {
+  interface Task {
     void run() throws IOException;
   }
 
-  private static Future<?> inBackground(String name, Task task) {
+  static Future<?> inBackground(String name, Task task) {
     Callable<Boolean> call =
         () -> {
           task.run();
@@ -411,7 +411,7 @@ final class Feeder {
     return future;
   }
 
-  private static <T> T await(Future<T> task) throws IOException, InterruptedException {
+  static <T> T await(Future<T> task) throws IOException, InterruptedException {
     try {
       return task.get();
     } catch (ExecutionException e) {

@@ -20,7 +20,6 @@ final class Header {
   /** A phone, a time, and two numbers for a position. */
   static final int REQUIRED = 4;
 
-  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_LINE = 20;
 
   /** The parser takes no more in one line. */
@@ -96,7 +95,7 @@ final class Header {
   /** A line as a header, with the separator that makes the most of it. */
   static Header of(long number, String line, Choices choices) {
     Header best = new Header(number, ',', List.of(), choices);
-    for (char separator : SEPARATORS) {
+    for (char separator : ReportLayout.SEPARATORS) {
       if (CharMatcher.is(separator).countIn(line) < MAX_FIELDS) {
         // A title may have quotes anywhere.
         CsvReader.CsvReaderBuilder parser =

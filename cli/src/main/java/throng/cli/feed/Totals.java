@@ -26,6 +26,12 @@ final class Totals {
   private final AtomicLong impossibleHeadings = new AtomicLong();
   private volatile List<String> unused = List.of();
   private volatile @Nullable SourceStatus source;
+  private volatile long skipped;
+
+  /** Notes the records of a topic that were passed over, and so are no rows. */
+  void skipped(long records) {
+    skipped = records;
+  }
 
   /** Notes how the run's last epoch left its source. */
   void source(SourceStatus status) {
@@ -76,6 +82,9 @@ final class Totals {
             .put("duplicate", of(Verdict.DUPLICATE))
             .put("refused", sum(Verdict::refused))
             .put("unknown", of(Verdict.UNKNOWN));
+    if (skipped > 0) {
+      json.put("skipped", skipped);
+    }
     ObjectNode reasons = json.putObject("reasons");
     REFUSALS.forEach(verdict -> reasons.put(verdict.reason(), of(verdict)));
     json.putObject("impossible")
@@ -116,6 +125,9 @@ final class Totals {
 
   private String remarks() {
     StringBuilder text = new StringBuilder();
+    if (skipped > 0) {
+      text.append("\nskipped    " + skipped + ", too old to count");
+    }
     if (impossibleSpeeds.get() > 0) {
       text.append(
           "\nstill      %s with an impossible speed, over %s m/s"

@@ -16,6 +16,9 @@ import throng.client.Report;
 
 /** Which of a CSV's columns, or of a JSON object's members, holds each field, and in what unit. */
 public final class ReportLayout {
+  /** What may stand between a CSV's fields. */
+  public static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+
   static final int MAX_NAME_CHARS = 100;
 
   private static final int MAX_SHOWN_CHARS = 40;

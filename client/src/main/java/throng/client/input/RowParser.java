@@ -39,9 +39,16 @@ public final class RowParser {
   }
 
   /** What a row says. */
-  public sealed interface Parsed {}
+  public sealed interface Parsed {
+    String phone();
+  }
 
-  public record Valid(Report report, long phoneId) implements Parsed {}
+  public record Valid(Report report, long phoneId) implements Parsed {
+    @Override
+    public String phone() {
+      return report.phone();
+    }
+  }
 
   public record Invalid(String phone, long line, String cause, Flaw flaw) implements Parsed {}
 

@@ -1,10 +1,13 @@
 package throng.net.node;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 import throng.model.Revocations;
 import throng.net.Settings;
+import throng.net.http.HttpServer;
+import throng.net.http.Routes;
 import throng.net.loop.Loop;
 import throng.net.loop.NettyLoop;
 import throng.net.rpc.Dispatcher;
@@ -12,6 +15,7 @@ import throng.net.rpc.Network;
 import throng.net.rpc.NetworkClient;
 import throng.net.rpc.ParameterCheck;
 import throng.net.tls.Credentials;
+import throng.net.tls.Tls;
 
 /** A feed's or an operator's way into the cluster: a loop that makes calls and answers none. */
 public final class ClientEndpoint implements AutoCloseable {
@@ -58,6 +62,18 @@ public final class ClientEndpoint implements AutoCloseable {
   /** Takes calls from any thread. Their futures complete on the loop. */
   public Network network() {
     return client;
+  }
+
+  /** Serves pages until it is closed, over TLS unless the host is loopback. Returns the port. */
+  public int serve(Routes routes, InetAddress host, int port) throws IOException {
+    HttpServer http =
+        new HttpServer(
+            routes,
+            Tls.forHttp(credentials),
+            host.isLoopbackAddress(),
+            credentials,
+            HttpServer.DEFAULT_BUDGET_BYTES);
+    return NodeServer.listen(loop, host, port, http::accept);
   }
 
   /** Fails the calls that are still waiting, and stops the loop. */

@@ -6,13 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
-import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
-import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import throng.model.Role;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
@@ -77,20 +71,16 @@ final class MonitoringRoutes {
         own.notes());
   }
 
-  private boolean isTrusted(Request request) {
-    return loopback || request.hasRole(Role.MONITOR) || request.hasRole(Role.OPERATOR);
-  }
-
   private Response readiness(Request request) {
     NodeStatus status = status();
     return Response.json(
-        status.ready() ? 200 : 503, isTrusted(request) ? status : Map.of("ready", status.ready()));
+        status.ready() ? 200 : 503,
+        MetricsPage.isOpenTo(request, loopback) ? status : Map.of("ready", status.ready()));
   }
 
   private CompletableFuture<Response> metrics(Request request) {
-    if (!isTrusted(request)) {
-      return completedFuture(
-          Response.problem(403, "metrics need a monitor's or an operator's certificate"));
+    if (!MetricsPage.isOpenTo(request, loopback)) {
+      return completedFuture(MetricsPage.refusal());
     }
     // The node's own callbacks read its state, so they run on the loop.
     MetricSnapshots own = context.metrics().scrape();
@@ -110,19 +100,12 @@ final class MonitoringRoutes {
         .help("How many problems this node reports to 'throng status'.")
         .callback(gauge -> gauge.call(status.problems().size()))
         .register(readiness);
-    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    writer.write(out, own);
-    writer.write(out, readiness.scrape());
-    writer.write(out, process.get().scrape());
-    return Response.of(200, writer.getContentType(), out.toByteArray());
+    return MetricsPage.of(List.of(own, readiness.scrape(), process.get().scrape()));
   }
 
   private PrometheusRegistry processMetrics() {
     PrometheusRegistry registry = new PrometheusRegistry();
-    ProcessMetrics.builder().register(registry);
-    JvmMemoryMetrics.builder().register(registry);
-    JvmGarbageCollectorMetrics.builder().register(registry);
+    MetricsPage.addProcess(registry);
     GaugeWithCallback.builder()
         .name("throng_certificate_expiry_timestamp_seconds")
         .help("When the certificate for calls between nodes, or for HTTPS, expires.")

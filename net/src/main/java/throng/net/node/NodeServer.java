@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -170,8 +171,8 @@ public final class NodeServer implements AutoCloseable {
           new FutureTask<>(() -> startService(factory, http, host.isLoopbackAddress()));
       loop.execute(starting);
       Uninterruptibles.getUninterruptibly(starting);
-      listen(host, self.port(), calls::accept);
-      listen(host, self.httpPort(), http::accept);
+      listen(loop, host, self.port(), calls::accept);
+      listen(loop, host, self.httpPort(), http::accept);
       LOG.info("{} listens on {}:{}", self.name(), host.getHostAddress(), self.port());
     } catch (ExecutionException e) {
       close();
@@ -234,7 +235,9 @@ public final class NodeServer implements AutoCloseable {
     return started;
   }
 
-  private void listen(InetAddress host, int port, Consumer<Channel> accept) throws IOException {
+  /** Returns the port, which is any free one for 0. */
+  static int listen(NettyLoop loop, InetAddress host, int port, Consumer<Channel> accept)
+      throws IOException {
     ChannelFuture bound = loop.bind(host, port, accept).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(
@@ -242,6 +245,7 @@ public final class NodeServer implements AutoCloseable {
               .formatted(host.getHostAddress(), port, Link.describe(bound.cause())),
           bound.cause());
     }
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
   /** Puts back the lock and the record of parameters, if the data folder has been deleted. */

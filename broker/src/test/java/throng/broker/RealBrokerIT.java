@@ -1,0 +1,251 @@
+package throng.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.net.HostAndPort;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import throng.client.Verdict;
+import throng.client.input.ReportLayout.Choices;
+import throng.client.input.RowParser;
+import throng.cluster.LocalCluster;
+import throng.cluster.folder.ClusterSpec;
+import throng.kafka.KafkaFeed;
+import throng.kafka.TopicSettings;
+import throng.kafka.format.Format;
+import throng.kafka.format.RecordParser;
+import throng.model.ClockSource;
+import throng.model.Parameters;
+
+/**
+ * Readers between a real broker and a real cluster. The carry is so long that no verdict depends on
+ * the machine's speed. {@link FaultRun} has the faults that must be timed.
+ */
+@Timeout(240)
+class RealBrokerIT {
+  private static final int PHONES = 1000;
+  private static final int PARTITIONS = 4;
+
+  @TempDir static Path home;
+  private static Broker broker;
+  private static LocalCluster cluster;
+  private static int nextPhone;
+
+  @BeforeAll
+  static void start() throws Exception {
+    Parameters parameters =
+        Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL).withCarry(300_000);
+    cluster = LocalCluster.create(home.resolve("c"), ClusterSpec.of(parameters).withNodes(3, 4, 1));
+    // Any certificate for 127.0.0.1 will do for the broker.
+    broker =
+        new Broker(
+            home.resolve("broker"),
+            0,
+            tls(cluster.folder().node("gateway-1"))
+                + """
+                listener.name.ssl.ssl.client.auth=required
+                sasl.enabled.mechanisms=SCRAM-SHA-512
+                listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
+                group.initial.rebalance.delay.ms=0
+                log.retention.ms=-1
+                """);
+    cluster.tether();
+    cluster.start(line -> {});
+    ScramCredentialInfo scram = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+    broker
+        .admin()
+        .alterUserScramCredentials(
+            List.of(new UserScramCredentialUpsertion("throng", scram, "secret")))
+        .all()
+        .get();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    broker.close();
+    cluster.stop();
+    cluster.close();
+  }
+
+  @Test
+  void everyFormatIsCountedOverTlsOrSaslAndABadRecordCostsOneRow() throws Exception {
+    List<Reader> readers = new ArrayList<>();
+    for (Format.Kind format : Format.Kind.values()) {
+      String topic = format.toString();
+      broker.createTopic(topic, PARTITIONS);
+      try (KafkaProducer<byte[], byte[]> producer = broker.producer()) {
+        producer.send(new ProducerRecord<>(topic, 0, null, new byte[] {-1, -1}));
+        producer.send(new ProducerRecord<>(topic, 1, null, null));
+      }
+      produce(topic, format, PHONES, 0);
+      String access =
+          format.needsSchema()
+              ? sasl("secret")
+              : "security.protocol=SSL\nbootstrap.servers="
+                  + broker.tlsAddress()
+                  + "\n"
+                  + tls(cluster.feedFolder());
+      readers.add(new Reader(topic, Encoder.properties(format, home) + access));
+    }
+    for (Reader reader : readers) {
+      await(() -> reader.read.get() == PHONES + 2);
+      reader.stop();
+      assertThat(reader.verdicts.count(Verdict.INVALID)).isEqualTo(2);
+      assertThat(reader.taken()).isEqualTo(PHONES);
+      assertThat(committed(reader.topic)).isEqualTo(PHONES + 2);
+    }
+  }
+
+  @Test
+  void aWrongPasswordOrTopicIsNamed() throws Exception {
+    assertThatThrownBy(new Reader("any", sasl("wrong")).running::get)
+        .cause()
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("invalid credentials");
+    assertThatThrownBy(new Reader("none", "").running::get)
+        .hasMessageContaining("has no topic 'none'");
+  }
+
+  @Test
+  void aBacklogIsSkippedAndASecondDeliveryIsDuplicate() throws Exception {
+    broker.createTopic("old", PARTITIONS);
+    produce("old", Format.Kind.JSON, 100_000, 3_600_000);
+    produce("old", Format.Kind.JSON, PHONES, 0);
+
+    Reader first = new Reader("old", "");
+    await(() -> committed("old") == 100_000 + PHONES);
+    Member page =
+        new Member(
+            null, URI.create(first.feed.serve(HostAndPort.fromParts("127.0.0.1", 0))).getPort());
+    assertThat(page.metrics())
+        .containsEntry("throng_feed_lag_records", 0.0)
+        .containsEntry("throng_feed_skipped_total", 100_000.0 - first.verdicts.count(Verdict.LATE));
+    first.stop();
+    assertThat(first.feed.skipped()).isGreaterThan(90_000);
+    assertThat(first.taken()).isEqualTo(PHONES);
+
+    Reader again = new Reader("old", "group.id=another");
+    await(() -> again.verdicts.size() + again.feed.skipped() == 100_000 + PHONES);
+    again.stop();
+    assertThat(again.verdicts.count(Verdict.DUPLICATE)).isEqualTo(PHONES);
+  }
+
+  private static void produce(String topic, Format.Kind format, int phones, long ageMillis)
+      throws IOException {
+    Encoder encoder = new Encoder(format);
+    long time = System.currentTimeMillis() - ageMillis;
+    try (KafkaProducer<byte[], byte[]> producer = broker.producer()) {
+      for (int i = 0; i < phones; i++) {
+        producer.send(
+            new ProducerRecord<>(
+                topic, i % PARTITIONS, time, null, encoder.encode(nextPhone++, time)));
+      }
+    }
+  }
+
+  private static long committed(String topic) throws Exception {
+    return broker
+        .admin()
+        .listConsumerGroupOffsets("throng-" + topic)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .values()
+        .stream()
+        .mapToLong(OffsetAndMetadata::offset)
+        .sum();
+  }
+
+  private static String tls(Path folder) {
+    return "ssl.keystore.type=PEM\nssl.keystore.location=%s\nssl.truststore.type=PEM\nssl.truststore.location=%s\n"
+        .formatted(folder.resolve("identity.pem"), folder.resolve("ca.pem"));
+  }
+
+  private static String sasl(String password) {
+    return tls(cluster.feedFolder())
+        + """
+        bootstrap.servers=%s
+        security.protocol=SASL_SSL
+        sasl.mechanism=SCRAM-SHA-512
+        sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required username="throng" password="%s";
+        """
+            .formatted(broker.saslAddress(), password);
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static final class Reader implements KafkaFeed.Listener {
+    final String topic;
+    final AtomicLong read = new AtomicLong();
+    final Multiset<Verdict> verdicts = ConcurrentHashMultiset.create();
+    final KafkaFeed feed;
+    final FutureTask<Void> running;
+
+    Reader(String topic, String properties) throws IOException {
+      this.topic = topic;
+      String text =
+          "bootstrap.servers=" + broker.address() + "\ntopic=" + topic + "\n" + properties;
+      TopicSettings settings =
+          new TopicSettings(
+              home.resolve(topic), new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+      RecordParser parser =
+          new RecordParser(settings.format(), new Choices(Encoder.COLUMNS, null), null, note -> {});
+      feed =
+          new KafkaFeed(cluster.feedFolder(), settings, topic, parser, this, System.out::println);
+      running =
+          new FutureTask<>(
+              () -> {
+                try (KafkaFeed open = feed) {
+                  open.run();
+                }
+                return null;
+              });
+      new Thread(running).start();
+    }
+
+    /** The reports that stand for their phones. */
+    int taken() {
+      return verdicts.count(Verdict.COUNTED) + verdicts.count(Verdict.SPARSE);
+    }
+
+    void stop() throws Exception {
+      feed.stop();
+      running.get();
+    }
+
+    @Override
+    public void onRow(RowParser.Parsed row) {
+      read.incrementAndGet();
+    }
+
+    @Override
+    public void onVerdict(long row, long epoch, Verdict verdict, long sent, long answered) {
+      verdicts.add(verdict);
+    }
+  }
+}

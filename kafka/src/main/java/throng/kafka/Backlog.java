@@ -1,0 +1,55 @@
+package throng.kafka;
+
+/**
+ * Tells when the reader of one partition is too far behind, and how far it may skip. The reports'
+ * own times decide the first. Kafka can only search by its records' timestamps, which come from
+ * another clock, so those are used for the second alone.
+ */
+final class Backlog {
+  /**
+   * A few wrong clocks never outnumber the useful reports by so many. A shorter backlog is read.
+   */
+  private static final int TELLING_ROWS = 100;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private int lead;
+
+  /** The most by which a record of the backlog was stamped before its report was made. */
+  private long slowMillis;
+
+  private long firstSkipMillis = NEVER;
+
+  void useful() {
+    lead = Math.max(0, lead - 1);
+  }
+
+  /** Notes a report that is too old to count, and its record's timestamp. */
+  void useless(long timeMillis, long stampMillis) {
+    slowMillis = Math.max(lead == 0 ? 0 : slowMillis, timeMillis - stampMillis);
+    lead = Math.min(2 * TELLING_ROWS, lead + 1);
+  }
+
+  void caughtUp() {
+    firstSkipMillis = NEVER;
+  }
+
+  boolean isFound() {
+    return lead >= TELLING_ROWS;
+  }
+
+  /**
+   * Gives the timestamp to skip to, and starts to watch anew. A reader that is still behind a carry
+   * after it first skipped is too slow for its partition. It goes to the present, or it would only
+   * ever read reports that are about to run out.
+   */
+  long search(long oldestUsefulMillis, long usefulForMillis) {
+    lead = 0;
+    boolean tooSlow = firstSkipMillis < oldestUsefulMillis - usefulForMillis;
+    return Math.max(0, oldestUsefulMillis + (tooSlow ? usefulForMillis : 0) - slowMillis);
+  }
+
+  void skipped(long oldestUsefulMillis) {
+    firstSkipMillis = Math.min(firstSkipMillis, oldestUsefulMillis);
+  }
+}

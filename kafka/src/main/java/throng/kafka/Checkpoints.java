@@ -1,0 +1,88 @@
+package throng.kafka;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Tells which offsets may be committed. Rows are numbered as they are read, from 1, and their
+ * verdicts come in any order. A checkpoint is safe once every row before it has one. Any thread may
+ * call {@link #answered}; the rest is for the reader's.
+ */
+final class Checkpoints {
+  /** So many rows may follow one that lacks its verdict. At 400,000 a second, that is 80 s. */
+  private static final int MAX_ROWS = 1 << 25;
+
+  /** With room for a poll that starts just under the limit. */
+  private static final int WORDS = 2 * MAX_ROWS / Long.SIZE;
+
+  /** A ring with a bit for each row, set by its verdict. */
+  private final AtomicLongArray answered = new AtomicLongArray(WORDS);
+
+  private final Deque<Checkpoint> waiting = new ArrayDeque<>();
+  private final Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>();
+  private Map<TopicPartition, OffsetAndMetadata> moved = new HashMap<>();
+  private long rows;
+
+  /** All rows up to this one have their verdicts. */
+  private long settled;
+
+  private record Checkpoint(long rows, Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+  long nextRow() {
+    return ++rows;
+  }
+
+  void answered(long row) {
+    answered.accumulateAndGet(word(row - 1), 1L << (row - 1), (bits, bit) -> bits | bit);
+  }
+
+  /** Notes that all of a partition before an offset has been numbered, or passed over. */
+  void reached(TopicPartition partition, OffsetAndMetadata next) {
+    moved.put(partition, next);
+  }
+
+  /** Makes a checkpoint, and gives the newest safe offset of each partition that has one. */
+  Map<TopicPartition, OffsetAndMetadata> safe() {
+    if (!moved.isEmpty()) {
+      waiting.add(new Checkpoint(rows, moved));
+      moved = new HashMap<>();
+    }
+    settle();
+    while (!waiting.isEmpty() && waiting.getFirst().rows <= settled) {
+      safe.putAll(waiting.removeFirst().offsets);
+    }
+    return Map.copyOf(safe);
+  }
+
+  /** Drops partitions that another member may now commit. */
+  void forget(Collection<TopicPartition> partitions) {
+    for (TopicPartition partition : partitions) {
+      safe.remove(partition);
+      moved.remove(partition);
+      waiting.forEach(checkpoint -> checkpoint.offsets.remove(partition));
+    }
+  }
+
+  boolean hasRoom() {
+    return rows - settled < MAX_ROWS;
+  }
+
+  private void settle() {
+    long bits = answered.get(word(settled));
+    for (; bits == -1; bits = answered.get(word(settled))) {
+      answered.set(word(settled), 0);
+      settled += Long.SIZE - settled % Long.SIZE;
+    }
+    settled += Long.numberOfTrailingZeros(~bits) - settled % Long.SIZE;
+  }
+
+  private static int word(long index) {
+    return (int) (index / Long.SIZE % WORDS);
+  }
+}

@@ -1,0 +1,101 @@
+package throng.kafka;
+
+import com.google.common.util.concurrent.RateLimiter;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import throng.client.Feed;
+import throng.client.FeedParts;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.client.input.RowParser;
+import throng.kafka.format.RecordParser;
+import throng.model.Epochs;
+
+/** Turns records into a feed's reports, and declares those that are none. */
+final class FeedSink implements Sink {
+  private static final int MAX_NOTES_AT_ONCE = 20;
+  private static final double LATER_NOTES_A_SECOND = 0.1;
+
+  private final Feed feed;
+  private final FeedParts parts;
+  private final RecordParser parser;
+  private final ToLongFunction<String> phoneId;
+  private final KafkaFeed.Listener listener;
+  private final Consumer<String> notes;
+  private final RateLimiter laterNotes = RateLimiter.create(LATER_NOTES_A_SECOND);
+  private long flawed;
+
+  FeedSink(Feed feed, RecordParser parser, KafkaFeed.Listener listener, Consumer<String> notes) {
+    this.feed = feed;
+    this.parser = parser;
+    this.listener = listener;
+    this.notes = notes;
+    parts = feed.parts();
+    phoneId = feed::phone;
+  }
+
+  @Override
+  public OptionalLong oldestUsefulMillis() {
+    return parts.oldestUsefulMillis();
+  }
+
+  @Override
+  public long usefulForMillis() {
+    return Math.max(0, feed.rules().carryMillis() - feed.parameters().epochMillis() / 2);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return feed.hasRoom();
+  }
+
+  @Override
+  public void hold(Set<Integer> partitions, int count) {
+    parts.hold(partitions, count);
+  }
+
+  @Override
+  public void turnTo(int partition) {
+    parts.turnTo(partition);
+  }
+
+  @Override
+  public long send(long row, ConsumerRecord<byte[], byte[]> record) {
+    RowParser.Parsed parsed = parser.parse(record.offset(), record.value(), phoneId);
+    listener.onRow(parsed);
+    if (!(parsed instanceof RowParser.Valid valid)) {
+      declare(record, "is invalid: ", ((RowParser.Invalid) parsed).cause());
+      long now = System.currentTimeMillis();
+      listener.onVerdict(row, Epochs.NONE, Verdict.INVALID, now, now);
+      return NO_TIME;
+    }
+    Report report = valid.report();
+    if (!feed.serves(report.lat(), report.lon()) && feed.serves(report.lon(), report.lat())) {
+      declare(record, "is outside the service area; ", "are lat and lon swapped?");
+    }
+    feed.offer(row, valid.phoneId(), report);
+    return report.timeMillis();
+  }
+
+  @Override
+  public void skipped(long records) {
+    feed.noteSkipped(records);
+  }
+
+  private void declare(ConsumerRecord<?, ?> record, String what, String why) {
+    feed.noteInvalid();
+    if (++flawed <= MAX_NOTES_AT_ONCE || laterNotes.tryAcquire()) {
+      notes.accept(
+          "partition %d, offset %d %s%s%s"
+              .formatted(
+                  record.partition(),
+                  record.offset(),
+                  what,
+                  why,
+                  flawed > MAX_NOTES_AT_ONCE ? " (" + flawed + " bad records so far)" : ""));
+    }
+  }
+}

@@ -1,0 +1,322 @@
+package throng.kafka;
+
+import com.google.common.base.Preconditions;
+import com.google.common.primitives.Ints;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.client.wire.Origin;
+
+/**
+ * Reads its share of a topic into a {@link Sink}. It belongs to the group only while it can reach
+ * the cluster, so a member that is cut off leaves its partitions to the others. One thread calls
+ * {@link #step} again and again.
+ */
+final class GroupMember implements ConsumerRebalanceListener {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
+
+  private static final Duration PAUSE = Duration.ofMillis(10);
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final long COMMIT_MILLIS = 500;
+
+  /** No partition is read during such a call, and all of them can be made again. */
+  private static final Duration CALL = Duration.ofSeconds(1);
+
+  /** After a stall, a feed takes a moment to learn the time again. */
+  private static final long LEAVE_MILLIS = 1000;
+
+  /** Kafka's shortest session. After so long a stall, other members may have read ahead. */
+  private static final long STALL_MILLIS = 6000;
+
+  private final Consumer<byte[], byte[]> consumer;
+  private final String topic;
+  private final Sink sink;
+  private final Checkpoints checkpoints;
+  private final Supplier<TopicWatch.Ends> ends;
+  private final LongSupplier clock;
+  private final Map<TopicPartition, Partition> held = new HashMap<>();
+
+  /** What it held when it left the group. Its lag and its last commit are of these. */
+  private List<Partition> left = List.of();
+
+  private boolean member;
+  private boolean paused;
+  private int partitionCount;
+  private long outOfTouchSince = Long.MAX_VALUE;
+  private long polledAt;
+  private long tickedAt;
+  private long committedAt;
+  private boolean committing;
+  private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
+  private long skipped;
+  private volatile Status status = new Status(0, 0, 0, 0);
+
+  /** How many partitions are held, how far behind they are, and how many records were skipped. */
+  record Status(int partitions, long lagRecords, long lagMillis, long skipped) {}
+
+  /** The clock gives elapsed milliseconds. */
+  GroupMember(
+      Consumer<byte[], byte[]> consumer,
+      String topic,
+      Sink sink,
+      Checkpoints checkpoints,
+      Supplier<TopicWatch.Ends> ends,
+      LongSupplier clock) {
+    this.consumer = consumer;
+    this.topic = topic;
+    this.sink = sink;
+    this.checkpoints = checkpoints;
+    this.ends = ends;
+    this.clock = clock;
+  }
+
+  /** Any thread may ask. */
+  Status status() {
+    return status;
+  }
+
+  /** Returns false if it could not even poll, so that the caller should wait. */
+  boolean step() {
+    OptionalLong oldest = sink.oldestUsefulMillis();
+    long now = clock.getAsLong();
+    outOfTouchSince = oldest.isPresent() ? Long.MAX_VALUE : Math.min(outOfTouchSince, now);
+    if (oldest.isPresent() && !member) {
+      join(now);
+    } else if (outOfTouchSince < now - LEAVE_MILLIS) {
+      leave();
+    }
+    if (member) {
+      poll(
+          oldest.isPresent() && sink.hasRoom() && checkpoints.hasRoom(),
+          oldest.orElse(Long.MIN_VALUE));
+    }
+    if (now - tickedAt >= TICK.toMillis()) {
+      tickedAt = now;
+      tick(now);
+    }
+    return member;
+  }
+
+  private void join(long now) {
+    checkpoints.forget(left.stream().map(partition -> partition.id).toList());
+    left = List.of();
+    consumer.subscribe(List.of(topic), this);
+    member = true;
+    committing = false;
+    polledAt = now;
+  }
+
+  /** Hands its partitions over at once. The next member reads again what has no verdict yet. */
+  void leave() {
+    if (member) {
+      member = false;
+      left = List.copyOf(held.values());
+      consumer.unsubscribe();
+      held.clear();
+      declare();
+    }
+  }
+
+  private void poll(boolean wanted, long oldestMillis) {
+    // Polling must go on while nothing is wanted, or the group would drop this member.
+    if (!wanted) {
+      consumer.pause(held.keySet());
+    } else if (paused) {
+      consumer.resume(held.keySet());
+    }
+    paused = !wanted;
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(wanted ? TICK : PAUSE);
+    long now = clock.getAsLong();
+    if (now - polledAt > STALL_MILLIS) {
+      leave();
+      return;
+    }
+    polledAt = now;
+    for (TopicPartition id : records.partitions()) {
+      read(partition(id), records.records(id), oldestMillis);
+    }
+    records.nextOffsets().forEach((id, next) -> advance(partition(id), next));
+  }
+
+  private void read(
+      Partition partition, List<ConsumerRecord<byte[], byte[]>> records, long oldestMillis) {
+    sink.turnTo(partition.id.partition());
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      long time = sink.send(checkpoints.nextRow(), record);
+      time = time == Sink.NO_TIME ? record.timestamp() : time;
+      if (time >= oldestMillis) {
+        partition.backlog.useful();
+      } else {
+        partition.backlog.useless(time, record.timestamp());
+      }
+    }
+    if (partition.backlog.isFound()) {
+      // The next tick searches all such partitions in one call.
+      consumer.pause(List.of(partition.id));
+    }
+  }
+
+  private void advance(Partition partition, OffsetAndMetadata next) {
+    partition.position = next.offset();
+    checkpoints.reached(partition.id, next);
+  }
+
+  private void tick(long now) {
+    TopicWatch.Ends known = ends.get();
+    if (known.offsets().size() > partitionCount) {
+      declare();
+    }
+    sink.oldestUsefulMillis().ifPresent(oldest -> skipBacklogs(oldest, known));
+    if (now - committedAt >= COMMIT_MILLIS) {
+      committedAt = now;
+      commit();
+    }
+    long lagRecords = 0;
+    long lagMillis = 0;
+    for (Partition partition : member ? held.values() : left) {
+      partition.follow(known);
+      lagRecords += partition.lagRecords();
+      lagMillis = Math.max(lagMillis, partition.lagMillis(now));
+    }
+    status = new Status(held.size(), lagRecords, lagMillis, skipped);
+  }
+
+  /** Since {@code known} is from before the search, no record before those ends escapes it. */
+  private void skipBacklogs(long oldestMillis, TopicWatch.Ends known) {
+    Map<TopicPartition, Long> targets = new HashMap<>();
+    for (Partition partition : held.values()) {
+      if (partition.backlog.isFound()) {
+        targets.put(partition.id, partition.backlog.search(oldestMillis, sink.usefulForMillis()));
+      }
+    }
+    if (targets.isEmpty()) {
+      return;
+    }
+    consumer.resume(targets.keySet());
+    Map<TopicPartition, OffsetAndTimestamp> found;
+    try {
+      found = consumer.offsetsForTimes(targets, CALL);
+    } catch (RetriableException e) {
+      // The backlog's next records will bring another search.
+      return;
+    }
+    for (TopicPartition id : targets.keySet()) {
+      OffsetAndTimestamp first = found.get(id);
+      long offset = first == null ? known.offsets().getOrDefault(id, 0L) : first.offset();
+      Partition partition = partition(id);
+      if (offset > partition.position) {
+        consumer.seek(id, offset);
+        sink.turnTo(id.partition());
+        sink.skipped(offset - partition.position);
+        skipped += offset - partition.position;
+        partition.backlog.skipped(oldestMillis);
+        advance(partition, new OffsetAndMetadata(offset));
+      }
+    }
+  }
+
+  /** A commit that fails, as during a rebalance, is made good by the next. */
+  private void commit() {
+    Map<TopicPartition, OffsetAndMetadata> safe = checkpoints.safe();
+    if (member && !committing && !safe.isEmpty() && !safe.equals(committed)) {
+      committing = true;
+      consumer.commitAsync(
+          safe,
+          (offsets, failure) -> {
+            committing = false;
+            committed = failure == null ? safe : Map.of();
+          });
+    }
+  }
+
+  /**
+   * After it has left, commits what has had its verdict since. Kafka takes that only while the
+   * group is empty; otherwise another member has read those records again.
+   */
+  void commitLast() {
+    Map<TopicPartition, OffsetAndMetadata> safe = checkpoints.safe();
+    if (!safe.isEmpty()) {
+      tryTo(
+          () -> {
+            Map<TopicPartition, OffsetAndMetadata> newer = new HashMap<>(safe);
+            consumer
+                .committed(safe.keySet(), CALL)
+                .forEach(
+                    (id, theirs) ->
+                        newer.computeIfPresent(
+                            id,
+                            (same, ours) ->
+                                theirs != null && theirs.offset() >= ours.offset() ? null : ours));
+            consumer.commitSync(newer, CALL);
+          });
+    }
+  }
+
+  private static void tryTo(Runnable commit) {
+    try {
+      commit.run();
+    } catch (KafkaException e) {
+      LOG.info("some records will be read again, since a commit failed: {}", e.getMessage());
+    }
+  }
+
+  @Override
+  public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+    partitions.forEach(id -> held.put(id, new Partition(id)));
+    if (paused) {
+      consumer.pause(partitions);
+    }
+    declare();
+  }
+
+  @Override
+  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    tryTo(() -> consumer.commitSync(checkpoints.safe(), CALL));
+    onPartitionsLost(partitions);
+  }
+
+  @Override
+  public void onPartitionsLost(Collection<TopicPartition> partitions) {
+    if (member) {
+      checkpoints.forget(partitions);
+      partitions.forEach(held::remove);
+      declare();
+    }
+  }
+
+  private void declare() {
+    Set<Integer> indexes =
+        held.keySet().stream().map(TopicPartition::partition).collect(Collectors.toSet());
+    int highest = indexes.stream().max(Integer::compare).orElse(0);
+    partitionCount = Ints.max(partitionCount, highest + 1, ends.get().offsets().size());
+    Preconditions.checkArgument(
+        partitionCount <= Origin.MAX_PARTS,
+        "the topic has %s partitions, and a source may have %s",
+        partitionCount,
+        Origin.MAX_PARTS);
+    sink.hold(indexes, partitionCount);
+  }
+
+  private Partition partition(TopicPartition id) {
+    return Objects.requireNonNull(held.get(id));
+  }
+}

@@ -1,0 +1,227 @@
+package throng.kafka;
+
+import com.google.common.base.Preconditions;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import throng.client.Feed;
+import throng.client.FeedSource;
+import throng.client.Verdict;
+import throng.client.VerdictListener;
+import throng.client.input.RowParser;
+import throng.kafka.format.RecordParser;
+import throng.model.ClockSource;
+import throng.net.node.ClientEndpoint;
+
+/** One run of {@code feed --kafka}. The topic is the source, and its partitions are the parts. */
+public final class KafkaFeed implements AutoCloseable {
+  private static final long IDLE_MILLIS = 100;
+
+  /** Connecting takes a moment, which is no problem worth telling. */
+  private static final long START_MILLIS = 5000;
+
+  /** A report that waits longer can't be counted as soon as is promised. */
+  private static final long MAX_LAG_MILLIS = 15_000;
+
+  /** At the end, verdicts get two epochs and this long. */
+  private static final long CLOSE_MILLIS = 10_000;
+
+  private final TopicSettings settings;
+  private final Consumer<String> notes;
+  private final Closer resources = Closer.create();
+  private final Stopwatch clock = Stopwatch.createStarted();
+  private final Checkpoints checkpoints = new Checkpoints();
+  private final Map<Verdict, LongAdder> verdicts =
+      Maps.immutableEnumMap(Maps.toMap(List.of(Verdict.values()), verdict -> new LongAdder()));
+  private final ClientEndpoint endpoint;
+  private final Feed feed;
+  private final TopicWatch watch;
+  private final GroupMember member;
+  private List<String> toldProblems = List.of();
+  private volatile boolean stopped;
+  private int toldPartitions;
+
+  /** Hears of every record. Their tags count them from 1. */
+  public interface Listener extends VerdictListener {
+    /** Comes before the record's verdict, on the reading thread. */
+    default void onRow(RowParser.Parsed row) {}
+  }
+
+  /** Opens a feed's folder and checks the settings. It waits for neither Kafka nor the proxies. */
+  public KafkaFeed(
+      Path folder,
+      TopicSettings settings,
+      String source,
+      RecordParser parser,
+      Listener listener,
+      Consumer<String> notes)
+      throws IOException {
+    this.settings = settings;
+    this.notes = notes;
+    settings.cautions().forEach(notes);
+    try {
+      ClientEndpoint opened = ClientEndpoint.open(folder);
+      resources.register(opened::close);
+      endpoint = opened;
+      Preconditions.checkArgument(
+          endpoint.settings().parameters().clock() == ClockSource.WALL,
+          "--kafka reads a live topic, and this cluster replays recordings (--clock feed)");
+      Listener counting = new Counting(listener);
+      feed =
+          new Feed(
+              new SecureRandom().nextInt(),
+              FeedSource.named(source).shared(),
+              endpoint.settings(),
+              endpoint.credentials().phoneKey(),
+              endpoint.loop(),
+              endpoint.network(),
+              counting);
+      KafkaConsumer<byte[], byte[]> consumer = settings.open(settings.consumer(source));
+      resources.register(() -> consumer.close(CloseOptions.timeout(Duration.ofSeconds(1))));
+      watch = resources.register(new TopicWatch(settings, source, this::elapsedMillis));
+      member =
+          new GroupMember(
+              consumer,
+              settings.topic(),
+              new FeedSink(feed, parser, counting, notes),
+              checkpoints,
+              watch::ends,
+              this::elapsedMillis);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** To be set up before {@link #run}, and not to send with. */
+  public Feed feed() {
+    return feed;
+  }
+
+  /**
+   * Serves {@code /healthz} and {@code /metrics}, and returns their URL. Port 0 is any free one.
+   */
+  public String serve(HostAndPort address) throws IOException {
+    return new Monitoring(member::status, this::problems, feed, verdicts).serve(endpoint, address);
+  }
+
+  /** How many records were passed over, as too old to count. */
+  public long skipped() {
+    return member.status().skipped();
+  }
+
+  /** Reads until {@link #stop}. Then it leaves the group, waits for verdicts, and commits. */
+  public void run() throws IOException, InterruptedException {
+    try {
+      long toldAt = 0;
+      while (!stopped) {
+        if (!watch.found() || !member.step()) {
+          Thread.sleep(IDLE_MILLIS);
+        }
+        if (elapsedMillis() - toldAt >= IDLE_MILLIS) {
+          toldAt = elapsedMillis();
+          tellChanges();
+        }
+      }
+      member.leave();
+    } catch (KafkaException e) {
+      throw new IOException("can't read the topic: " + KafkaErrors.describe(e), e);
+    }
+    awaitVerdicts();
+    member.commitLast();
+  }
+
+  /** Any thread may call this. */
+  public void stop() {
+    stopped = true;
+  }
+
+  private void awaitVerdicts() throws InterruptedException {
+    CompletableFuture<Void> finished = feed.finish();
+    long deadline = elapsedMillis() + 2 * feed.parameters().epochMillis() + CLOSE_MILLIS;
+    while (!finished.isDone() && inTouch() && elapsedMillis() < deadline) {
+      Thread.sleep(IDLE_MILLIS);
+    }
+  }
+
+  private boolean inTouch() {
+    return feed.parts().oldestUsefulMillis().isPresent();
+  }
+
+  private List<String> problems() {
+    List<String> problems = new ArrayList<>();
+    watch.problem().ifPresent(problems::add);
+    if (!inTouch()) {
+      problems.add("the proxies don't answer, so nothing is read; see 'throng status'");
+    } else if (problems.isEmpty() && member.status().lagMillis() > MAX_LAG_MILLIS) {
+      problems.add(
+          "this member is over "
+              + MAX_LAG_MILLIS / 1000
+              + " s behind; add members, or see whether 'throng status' shows an overload");
+    }
+    return problems;
+  }
+
+  private void tellChanges() {
+    List<String> problems = elapsedMillis() < START_MILLIS ? List.of() : problems();
+    problems.stream().filter(problem -> !toldProblems.contains(problem)).forEach(notes);
+    if (problems.isEmpty() && !toldProblems.isEmpty()) {
+      notes.accept("healthy again");
+    }
+    toldProblems = problems;
+    if (member.status().partitions() != toldPartitions) {
+      toldPartitions = member.status().partitions();
+      notes.accept(
+          "reading %d of the %d partitions of %s"
+              .formatted(
+                  toldPartitions,
+                  Math.max(toldPartitions, watch.ends().offsets().size()),
+                  settings.topic()));
+    }
+  }
+
+  private long elapsedMillis() {
+    return clock.elapsed(TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+
+  private final class Counting implements Listener {
+    private final Listener next;
+
+    Counting(Listener next) {
+      this.next = next;
+    }
+
+    @Override
+    public void onRow(RowParser.Parsed row) {
+      next.onRow(row);
+    }
+
+    @Override
+    public void onVerdict(long row, long epoch, Verdict verdict, long sent, long answered) {
+      next.onVerdict(row, epoch, verdict, sent, answered);
+      Objects.requireNonNull(verdicts.get(verdict)).increment();
+      checkpoints.answered(row);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package throng.kafka;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.common.TopicPartition;
+
+/** How far one partition has been read. */
+final class Partition {
+  static final long UNKNOWN = -1;
+
+  private static final int MAX_ENDS = 600;
+
+  final TopicPartition id;
+  final Backlog backlog = new Backlog();
+
+  /** The offset of the next record. */
+  long position = UNKNOWN;
+
+  /** Where the partition ended at some moments, oldest first, as far as that is still ahead. */
+  private final Deque<End> ahead = new ArrayDeque<>();
+
+  private record End(long offset, long atMillis) {}
+
+  Partition(TopicPartition id) {
+    this.id = id;
+  }
+
+  void follow(TopicWatch.Ends ends) {
+    long end = ends.offsets().getOrDefault(id, 0L);
+    if (position != UNKNOWN && (ahead.isEmpty() || end > ahead.getLast().offset)) {
+      if (ahead.size() == MAX_ENDS) {
+        ahead.removeLast();
+      }
+      ahead.add(new End(end, ends.askedMillis()));
+    }
+    ahead.removeIf(each -> each.offset <= position);
+    if (ahead.isEmpty()) {
+      backlog.caughtUp();
+    }
+  }
+
+  long lagRecords() {
+    return ahead.isEmpty() ? 0 : ahead.getLast().offset - position;
+  }
+
+  /** For how long the next record is known to have waited. No other machine's clock bears on it. */
+  long lagMillis(long nowMillis) {
+    return ahead.isEmpty() ? 0 : nowMillis - ahead.getFirst().atMillis;
+  }
+}

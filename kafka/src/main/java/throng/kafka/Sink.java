@@ -1,0 +1,32 @@
+package throng.kafka;
+
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Where a {@link GroupMember} puts what it reads. */
+interface Sink {
+  /** From {@link #send}, for a record that is no report. */
+  long NO_TIME = Long.MIN_VALUE;
+
+  /**
+   * The time of the oldest report that could still count; empty while the cluster is out of reach.
+   */
+  OptionalLong oldestUsefulMillis();
+
+  /** For how long after it is made a report is sure to be of use. */
+  long usefulForMillis();
+
+  boolean hasRoom();
+
+  /** Says which partitions are held from now on, and how many the topic has. */
+  void hold(Set<Integer> partitions, int count);
+
+  /** Says which partition the next calls are for. */
+  void turnTo(int partition);
+
+  /** Sends a record, whose row gets one verdict. Returns its report's time. */
+  long send(long row, ConsumerRecord<byte[], byte[]> record);
+
+  void skipped(long records);
+}

@@ -1,0 +1,121 @@
+package throng.kafka;
+
+import com.google.common.base.Preconditions;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.WakeupException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks Kafka each second where the topic's partitions end. A group's member learns that only from
+ * its own fetches, so it can't tell a quiet topic from a dead broker, or its lag while it waits.
+ */
+final class TopicWatch implements Closeable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final String topic;
+  private final String servers;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("watch-topic").build());
+  private volatile Ends ends = new Ends(Map.of(), 0);
+  private volatile @Nullable String problem;
+  private volatile @Nullable String refusal;
+
+  /** The offset after each partition's last record, and when that was asked. */
+  record Ends(Map<TopicPartition, Long> offsets, long askedMillis) {}
+
+  TopicWatch(TopicSettings settings, String source, LongSupplier clock) {
+    topic = settings.topic();
+    Map<String, Object> properties = settings.consumer(source);
+    properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    properties.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+    properties.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-watch");
+    servers = String.valueOf(properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG));
+    problem = silence();
+    consumer = settings.open(properties);
+    thread.scheduleWithFixedDelay(() -> ask(clock.getAsLong()), 0, 1, TimeUnit.SECONDS);
+  }
+
+  /** It has no offsets until the topic is found. */
+  Ends ends() {
+    return ends;
+  }
+
+  /** Why the last question failed, if it did. */
+  Optional<String> problem() {
+    return Optional.ofNullable(problem);
+  }
+
+  /**
+   * Whether the topic has been found. Before that, a refusal is a mistake in the settings.
+   *
+   * @throws IllegalArgumentException if Kafka has no such topic, or refuses this client
+   */
+  boolean found() {
+    boolean found = !ends.offsets.isEmpty();
+    Preconditions.checkArgument(found || refusal == null, "%s", refusal);
+    return found;
+  }
+
+  private void ask(long nowMillis) {
+    try {
+      List<PartitionInfo> all = consumer.partitionsFor(topic, TIMEOUT);
+      if (all.isEmpty()) {
+        refuse("has no topic '" + topic + "'");
+        return;
+      }
+      // A partition with no leader must not hide the others.
+      Map<TopicPartition, Long> offsets = new HashMap<>();
+      List<TopicPartition> led = new ArrayList<>();
+      for (PartitionInfo info : all) {
+        TopicPartition partition = new TopicPartition(topic, info.partition());
+        offsets.put(partition, ends.offsets.getOrDefault(partition, 0L));
+        if (info.leader() != null && !info.leader().isEmpty()) {
+          led.add(partition);
+        }
+      }
+      offsets.putAll(consumer.endOffsets(led, TIMEOUT));
+      ends = new Ends(Map.copyOf(offsets), nowMillis);
+      problem = led.size() == all.size() ? null : "some of the topic's partitions have no leader";
+    } catch (RetriableException | WakeupException e) {
+      problem = silence();
+    } catch (KafkaException e) {
+      refuse("can't be used: " + KafkaErrors.describe(e));
+    }
+  }
+
+  private String silence() {
+    return "Kafka does not answer at %s; check the brokers, 'bootstrap.servers' and 'security.protocol'"
+        .formatted(servers);
+  }
+
+  private void refuse(String why) {
+    refusal = "Kafka at " + servers + " " + why;
+    problem = refusal;
+  }
+
+  @Override
+  public void close() {
+    consumer.wakeup();
+    thread.execute(consumer::close);
+    thread.shutdown();
+  }
+}

@@ -1,0 +1,172 @@
+package throng.kafka.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import throng.client.input.ReportLayout;
+import throng.client.input.ReportLayout.Choices;
+import throng.kafka.format.Values.Slot;
+
+/**
+ * Reads a JSON object. Each record may have other members, and placing their names costs far more
+ * than reading it, so both each name and each set of names are remembered.
+ */
+final class JsonDecoder implements Decoder {
+  private static final int MAX_NAMES = 10_000;
+  private static final int MAX_SHAPES = 1024;
+  private static final int MAX_CAUTIONS = 10;
+  private static final int MAX_LISTED = 50;
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
+
+  private final Choices choices;
+  private final Values values;
+  private final Consumer<String> notes;
+  private final Set<String> cautioned = new HashSet<>();
+
+  /** The names that matter. A record's <i>shape</i> has a bit for each of them that it has. */
+  private final List<String> mattering = new ArrayList<>();
+
+  private final Map<Long, Mapping> shapes = new HashMap<>();
+  private final List<String> listed = new ArrayList<>();
+  private Member root = new Member("", 0, null, true);
+  private int known;
+  private long shape;
+
+  /**
+   * A name that some record has had.
+   *
+   * @param bit in a shape; 0 if the name does not matter
+   * @param entered whether a {@code --column} lies inside it
+   */
+  private record Member(
+      String path, long bit, @Nullable Slot slot, boolean entered, Map<String, Member> members) {
+    Member(String path, long bit, @Nullable Slot slot, boolean entered) {
+      this(path, bit, slot, entered, new HashMap<>());
+    }
+  }
+
+  JsonDecoder(Choices choices, Values values, Consumer<String> notes) {
+    this.choices = choices;
+    this.values = values;
+    this.notes = notes;
+  }
+
+  @Override
+  public void decode(byte[] bytes, int from) {
+    if (known > MAX_NAMES || mattering.size() > Long.SIZE / 2 || shapes.size() > MAX_SHAPES) {
+      root = new Member("", 0, null, true);
+      known = 0;
+      mattering.clear();
+      shapes.clear();
+    }
+    shape = 0;
+    listed.clear();
+    try (JsonParser json = JSON.createParser(bytes, from, bytes.length - from)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        values.fail("it is not a JSON object; a record holds one report");
+        return;
+      }
+      readObject(json, root);
+      if (json.nextToken() != null) {
+        values.fail("it has a second JSON value; a record holds one report");
+      }
+    } catch (IOException e) {
+      // Jackson's message quotes the record.
+      values.fail("it is not JSON; if the topic has another format, set 'format'");
+      return;
+    }
+    values.finish(shapes.computeIfAbsent(shape, this::map));
+  }
+
+  private void readObject(JsonParser json, Member parent) throws IOException {
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      json.nextToken();
+      read(json, member(parent, name));
+    }
+  }
+
+  private void read(JsonParser json, Member member) throws IOException {
+    JsonToken token = json.currentToken();
+    if (member.entered && token == JsonToken.START_OBJECT) {
+      readObject(json, member);
+    } else if (member.entered && token == JsonToken.START_ARRAY) {
+      for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
+        read(json, member(member, Integer.toString(index)));
+      }
+    } else {
+      if ((shape & member.bit) != 0 && member.slot != null) {
+        values.fail("it has " + ReportLayout.quoted(member.path) + " twice");
+      }
+      shape |= member.bit;
+      if (listed.size() < MAX_LISTED) {
+        listed.add(member.path);
+      }
+      if (member.slot != null) {
+        readValue(json, member.path, member.slot);
+      }
+      json.skipChildren();
+    }
+  }
+
+  private void readValue(JsonParser json, String path, Slot slot) throws IOException {
+    JsonToken token = json.currentToken();
+    if (token.isNumeric() && !slot.textual) {
+      slot.set(json.getDoubleValue());
+    } else if (token.isNumeric() || token == JsonToken.VALUE_STRING) {
+      slot.set(json.getText());
+    } else if (token != JsonToken.VALUE_NULL) {
+      values.fail(ReportLayout.quoted(path) + " is neither text nor a number");
+    }
+  }
+
+  private Member member(Member parent, String name) {
+    Member member = parent.members.get(name);
+    if (member == null) {
+      member = newMember(Mapping.path(parent.path, name));
+      parent.members.put(name, member);
+      known++;
+    }
+    return member;
+  }
+
+  private Member newMember(String path) {
+    boolean entered =
+        choices.names().values().stream()
+            .anyMatch(chosen -> chosen.regionMatches(true, 0, path + ".", 0, path.length() + 1));
+    if (!ReportLayout.matters(path, choices)) {
+      return new Member(path, 0, null, entered);
+    }
+    if (mattering.size() == Long.SIZE) {
+      values.fail("too many of its names resemble a report's");
+      return new Member(path, 0, null, entered);
+    }
+    mattering.add(path);
+    Slot slot = new Mapping(List.of(path), List.of(), choices).slot(path, values);
+    return new Member(path, 1L << (mattering.size() - 1), slot, entered);
+  }
+
+  private Mapping map(long bits) {
+    List<String> names =
+        BitSet.valueOf(new long[] {bits}).stream().mapToObj(mattering::get).toList();
+    Mapping mapping = new Mapping(names, listed, choices);
+    for (String caution : mapping.cautions) {
+      if (mapping.problem == null && cautioned.size() < MAX_CAUTIONS && cautioned.add(caution)) {
+        notes.accept("in some records, " + caution);
+      }
+    }
+    return mapping;
+  }
+}

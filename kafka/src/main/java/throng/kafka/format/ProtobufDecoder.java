@@ -1,0 +1,200 @@
+package throng.kafka.format;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
+import com.squareup.wire.schema.Field;
+import com.squareup.wire.schema.MessageType;
+import com.squareup.wire.schema.ProtoType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import throng.client.input.ReportLayout.Choices;
+import throng.kafka.format.Values.Slot;
+
+/** Reads the wanted fields of a Protocol Buffers message, and skips the others. */
+final class ProtobufDecoder implements Decoder {
+  private static final String TIMESTAMP = "google.protobuf.Timestamp";
+  private static final Pattern WRAPPER =
+      Pattern.compile("google\\.protobuf\\.(Double|Float|U?Int(32|64)|String|Bytes)Value");
+
+  /** A tag holds its field's number above three bits of type, and no field has the number 0. */
+  private static final int FIRST_TAG = 1 << 3;
+
+  private static final int SECOND_TAG = 2 << 3;
+
+  private final ProtoSchema schema;
+  private final Values values;
+  private final Mapping mapping;
+  private final List<String> wanted = new ArrayList<>();
+  private final Step root;
+
+  private interface Step {
+    void read(CodedInputStream in) throws IOException;
+  }
+
+  private record Reader(int wireType, Step step) {}
+
+  ProtobufDecoder(
+      Path file, @Nullable String message, Choices choices, Values values, Consumer<String> notes)
+      throws IOException {
+    this.values = values;
+    schema = ProtoSchema.load(file, message);
+    list(schema.message(), "", new HashSet<>());
+    mapping = Mapping.fixed(file.toString(), wanted, choices, notes);
+    wanted.removeIf(name -> mapping.slot(name, values) == null);
+    root = compile(schema.message(), "");
+  }
+
+  @Override
+  public void decode(byte[] bytes, int from) {
+    CodedInputStream in = CodedInputStream.newInstance(bytes, from, bytes.length - from);
+    try {
+      // Confluent's serializer follows the prefix with the message's place in its file.
+      if (from > 0 && from < bytes.length && Byte.toUnsignedInt(bytes[from]) < FIRST_TAG) {
+        for (int indexes = in.readSInt32(); indexes > 0; indexes--) {
+          in.readSInt32();
+        }
+      }
+      root.read(in);
+    } catch (IOException | ArithmeticException | DateTimeException e) {
+      values.fail("it is not a Protocol Buffers message of the type " + schema.message().getType());
+    }
+    values.finish(mapping);
+  }
+
+  private void list(MessageType message, String path, Set<ProtoType> around) {
+    if (!around.add(message.getType())) {
+      return;
+    }
+    for (Field field : singular(message)) {
+      MessageType inner = nested(field);
+      if (inner == null) {
+        wanted.add(path(message, path, field));
+      } else {
+        list(inner, path(message, path, field), around);
+      }
+    }
+    around.remove(message.getType());
+  }
+
+  private static List<Field> singular(MessageType message) {
+    return message.getFieldsAndOneOfFields().stream()
+        .filter(
+            field ->
+                !field.isRepeated() && !type(field).isMap() && !type(field).equals(ProtoType.BOOL))
+        .toList();
+  }
+
+  /** A wrapper's one value goes by the wrapper's own name. */
+  private static String path(MessageType message, String path, Field field) {
+    return WRAPPER.matcher(message.getType().toString()).matches()
+        ? path
+        : Mapping.path(path, field.getName());
+  }
+
+  private static ProtoType type(Field field) {
+    return Objects.requireNonNull(field.getType());
+  }
+
+  private @Nullable MessageType nested(Field field) {
+    return schema.types().getType(type(field)) instanceof MessageType inner
+            && !type(field).toString().equals(TIMESTAMP)
+        ? inner
+        : null;
+  }
+
+  private Step compile(MessageType message, String parent) {
+    Map<Integer, Reader> readers = new HashMap<>();
+    List<Slot> zeroed = new ArrayList<>();
+    for (Field field : singular(message)) {
+      String path = path(message, parent, field);
+      MessageType inner = nested(field);
+      Slot slot = mapping.slot(path, values);
+      if (inner != null
+          && (slot != null || wanted.stream().anyMatch(name -> name.startsWith(path + ".")))) {
+        readers.put(field.getTag(), delimited(compile(inner, path)));
+      } else if (slot != null) {
+        Reader reader = value(type(field), slot);
+        readers.put(field.getTag(), reader);
+        // Proto3 leaves out a number that is 0. A phone of 0 is one that was never set.
+        if (field.getEncodeMode() == Field.EncodeMode.OMIT_IDENTITY
+            && reader.wireType != WireFormat.WIRETYPE_LENGTH_DELIMITED
+            && !slot.textual) {
+          zeroed.add(slot);
+        }
+      }
+    }
+    return in -> {
+      zeroed.forEach(Slot::zeroIfUnset);
+      for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        Reader reader = readers.get(WireFormat.getTagFieldNumber(tag));
+        if (reader != null && reader.wireType == WireFormat.getTagWireType(tag)) {
+          reader.step.read(in);
+        } else if (reader != null || !in.skipField(tag)) {
+          throw new InvalidProtocolBufferException("a field has another type");
+        }
+      }
+    };
+  }
+
+  private static Reader delimited(Step content) {
+    return new Reader(
+        WireFormat.WIRETYPE_LENGTH_DELIMITED,
+        in -> {
+          int outer = in.pushLimit(in.readRawVarint32());
+          content.read(in);
+          in.popLimit(outer);
+        });
+  }
+
+  private static Reader value(ProtoType type, Slot slot) {
+    int varint = WireFormat.WIRETYPE_VARINT;
+    int four = WireFormat.WIRETYPE_FIXED32;
+    int eight = WireFormat.WIRETYPE_FIXED64;
+    int sized = WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    return switch (type.toString()) {
+      case "double" -> new Reader(eight, in -> slot.set(in.readDouble()));
+      case "float" -> new Reader(four, in -> slot.set(in.readFloat()));
+      case "int32" -> new Reader(varint, in -> slot.set((long) in.readInt32()));
+      case "int64", "uint32" -> new Reader(varint, in -> slot.set(in.readInt64()));
+      case "uint64" -> new Reader(varint, in -> slot.set(Long.toUnsignedString(in.readUInt64())));
+      case "sint32", "sint64" -> new Reader(varint, in -> slot.set(in.readSInt64()));
+      case "fixed32" -> new Reader(four, in -> slot.set(Integer.toUnsignedLong(in.readFixed32())));
+      case "fixed64" -> new Reader(eight, in -> slot.set(Long.toUnsignedString(in.readFixed64())));
+      case "sfixed32" -> new Reader(four, in -> slot.set((long) in.readSFixed32()));
+      case "sfixed64" -> new Reader(eight, in -> slot.set(in.readSFixed64()));
+      case "string" -> new Reader(sized, in -> slot.set(in.readString()));
+      case "bytes" -> new Reader(sized, in -> slot.setBytes(in.readByteArray()));
+      case TIMESTAMP -> delimited(in -> slot.set(timestampMillis(in)));
+      default ->
+          throw new IllegalArgumentException(
+              "the enum %s can't hold a report's value; read none with --column FIELD="
+                  .formatted(type));
+    };
+  }
+
+  private static long timestampMillis(CodedInputStream in) throws IOException {
+    long seconds = 0;
+    int nanos = 0;
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      switch (tag) {
+        case FIRST_TAG -> seconds = in.readInt64();
+        case SECOND_TAG -> nanos = in.readInt32();
+        default -> throw new InvalidProtocolBufferException("not a Timestamp");
+      }
+    }
+    return Instant.ofEpochSecond(seconds, nanos).toEpochMilli();
+  }
+}

@@ -1,0 +1,150 @@
+package throng.kafka.format;
+
+import java.math.BigDecimal;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import throng.client.input.ReportField;
+import throng.client.input.ReportLayout;
+import throng.client.input.ReportLayout.Choices;
+import throng.client.input.RowParser;
+
+/** The values that a {@link Decoder} found in one record. It is used again for the next. */
+final class Values implements RowParser.Fields {
+  private static final ReportLayout NO_LAYOUT = new ReportLayout(List.of(), Choices.NONE);
+
+  private final Map<ReportField, Slot> slots = new EnumMap<>(ReportField.class);
+  private final Slot[] all;
+  private long offset;
+  private @Nullable String problem;
+  private ReportLayout layout = NO_LAYOUT;
+
+  /** Takes one field's value, of whichever type the format gives. */
+  static final class Slot {
+    /** A phone or a time is judged by its digits, which a double may not hold. */
+    final boolean textual;
+
+    private @Nullable String text;
+    private double number = Double.NaN;
+
+    private Slot(ReportField field) {
+      textual = field == ReportField.PHONE || field == ReportField.TIME;
+    }
+
+    void clear() {
+      text = null;
+      number = Double.NaN;
+    }
+
+    void set(String value) {
+      text = value;
+      number = Double.NaN;
+    }
+
+    void set(long value) {
+      if (textual) {
+        set(Long.toString(value));
+      } else {
+        set((double) value);
+      }
+    }
+
+    /** A float that may have lost digits is written with an exponent, which the rules refuse. */
+    void set(float value) {
+      if (textual) {
+        set(Float.toString(value));
+      } else {
+        set((double) value);
+      }
+    }
+
+    void set(double value) {
+      if (!Double.isFinite(value)) {
+        set(Double.toString(value));
+      } else if (textual) {
+        BigDecimal exact = BigDecimal.valueOf(value);
+        set(exact.setScale(Math.max(1, exact.scale())).toPlainString());
+      } else {
+        text = null;
+        number = value;
+      }
+    }
+
+    void setBytes(byte[] value) {
+      set(value.length == 0 ? "" : "0x" + HexFormat.of().formatHex(value));
+    }
+
+    void zeroIfUnset() {
+      if (text == null && Double.isNaN(number)) {
+        number = 0;
+      }
+    }
+  }
+
+  Values() {
+    for (ReportField field : ReportField.values()) {
+      slots.put(field, new Slot(field));
+    }
+    all = slots.values().toArray(Slot[]::new);
+  }
+
+  void start(long recordOffset) {
+    offset = recordOffset;
+    problem = null;
+    for (Slot slot : all) {
+      slot.clear();
+    }
+  }
+
+  Slot slot(ReportField field) {
+    return Objects.requireNonNull(slots.get(field));
+  }
+
+  /** Ends a record whose names were those of a mapping. */
+  void finish(Mapping mapping) {
+    layout = mapping.layout;
+    problem = problem == null ? mapping.problem : problem;
+  }
+
+  void fail(String cause) {
+    problem = cause;
+  }
+
+  @Override
+  public long line() {
+    return offset;
+  }
+
+  @Override
+  public @Nullable String problem() {
+    return problem;
+  }
+
+  @Override
+  public ReportLayout layout() {
+    return layout;
+  }
+
+  @Override
+  public String text(ReportField field) {
+    Slot slot = slot(field);
+    if (slot.text != null) {
+      return slot.text;
+    }
+    return Double.isNaN(slot.number) ? "" : Double.toString(slot.number);
+  }
+
+  @Override
+  public double number(ReportField field) {
+    return slot(field).number;
+  }
+
+  /** A service's messages go to a log, where nothing about a phone may be. */
+  @Override
+  public String shown(ReportField field) {
+    return field.toString();
+  }
+}

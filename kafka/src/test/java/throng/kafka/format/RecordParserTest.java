@@ -1,0 +1,320 @@
+package throng.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import throng.client.Feed;
+import throng.client.PhoneNames;
+import throng.client.Report;
+import throng.client.input.ReportField;
+import throng.client.input.ReportLayout.Choices;
+import throng.client.input.RowParser;
+import throng.kafka.format.Format.Kind;
+
+/** Avro's records are written by Avro's own writer, and Protocol Buffers' by Wire's. */
+class RecordParserTest {
+  private static final long TIME = Instant.parse("2027-01-05T17:00:03.250Z").toEpochMilli();
+  private static final double NONE = Double.NaN;
+  private static final Report MOVING = new Report("15550100", TIME, 45.5, 10.25, 10, 90);
+  private static final Report BARE = new Report("15550100", TIME, 45.5, 10.25, NONE, NONE);
+  private static final byte[] PREFIX = {0, 0, 0, 0, 7};
+  private static final String NESTED = "lat=fix.lat lon=fix.lon";
+  private static final String PLAIN = "'phone':15550100,'time':" + TIME + ",'lat':45.5,'lon':10.25";
+
+  private static final String AVRO =
+      """
+      {"type": "record", "name": "Event", "fields": [
+        {"name": "note", "type": ["null", "string"]},
+        {"name": "tags", "type": {"type": "map", "values": {"type": "array", "items": "int"}}},
+        {"name": "phone", "type": "long"},
+        {"name": "time", "type": {"type": "long", "logicalType": "timestamp-micros"}},
+        {"name": "fix", "type": ["null", {"type": "record", "name": "Fix", "fields": [
+          {"name": "lat", "type": "float"},
+          {"name": "lon", "type": {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2}}]}]},
+        {"name": "speed_kmh", "type": ["null", "int"]},
+        {"name": "heading", "type": "double"},
+        {"name": "previous", "type": ["null", "Event"]}]}
+      """;
+
+  private static final String AVRO_RECORD =
+      "{'note':null,'tags':{'a':[1,2]},'phone':15550100,'time':%d000,'fix':{'Fix':{'lat':45.5,'lon':'\\u0004\\u0001'}},'speed_kmh':{'int':36},'heading':90,'previous':null}"
+          .formatted(TIME);
+
+  private static final String PROTO =
+      """
+      syntax = "proto3";
+      package net;
+      import "google/protobuf/timestamp.proto";
+      import "google/protobuf/wrappers.proto";
+      import "geo/fix.proto";
+      option java_package = "com.example";
+      message Event {
+        uint64 phone = 1;
+        google.protobuf.Timestamp time = 2;
+        oneof place { geo.Fix fix = 3; string cell = 4; }
+        google.protobuf.FloatValue speed = 5;
+        sint32 heading = 6;
+        optional double accuracy = 7;
+        map<string, string> tags = 8;
+        repeated int32 cells = 9;
+        Event previous = 10;
+      }
+      """;
+
+  @TempDir Path folder;
+  private final List<String> notes = new ArrayList<>();
+
+  @Test
+  void jsonHasTheRulesOfCsvAndMayBeNested() throws IOException {
+    RecordParser parser =
+        parser(Kind.JSON, null, "phone=who.MSISDN lon=at.coordinates.0 lat=at.coordinates.1");
+    byte[] value =
+        json(
+            "{'who':{'msisdn':'15550100'},'x':[{'lat':1}],'Timestamp':'2027-01-05 18:00:03.250','lat':3,'at':{'coordinates':[10.25,'45,5']},'speedKmh':36,'course':90}");
+
+    assertThat(read(parser, value)).isEqualTo(MOVING);
+    assertThat(read(parser, Bytes.concat(PREFIX, value))).isEqualTo(MOVING);
+    assertThat(notes).isEmpty();
+  }
+
+  @Test
+  void noValueOutlivesItsRecord() throws IOException {
+    RecordParser parser = parser(Kind.JSON, null, "speed=v");
+
+    assertThat(read(parser, json("{" + PLAIN + ",'v':10,'heading':90}"))).isEqualTo(MOVING);
+    assertThat(read(parser, json("{" + PLAIN + "}"))).isEqualTo(BARE);
+    assertThat(read(parser, json("{" + PLAIN + ",'v':null,'heading':'NULL'}"))).isEqualTo(BARE);
+  }
+
+  @Test
+  void otherFieldsAreIgnoredAndALookAlikeIsMentionedOnce() throws IOException {
+    RecordParser parser = parser(Kind.JSON, null, "");
+    for (int i = 0; i < 10_100; i++) {
+      assertThat(read(parser, json("{'k" + i + "':1,'radius':5," + PLAIN + "}"))).isEqualTo(BARE);
+    }
+    assertThat(notes).singleElement().asString().contains("'radius' may be the accuracy");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      p1,45.5 | it is not JSON
+      [{%s}] | not a JSON object
+      {%s} {} | a second JSON value
+      {%s | it is not JSON
+      {%s,'lat':1} | 'lat' twice
+      {%s,'latitude':1} | could each be the lat
+      {%s,'lat_dir':'S'} | may hold a hemisphere
+      {%s,'speed':true} | neither text nor a number
+      {%s,'speed':'45.5 or so'} | speed is not a number
+      {'id':1,'time':1,'lat':45.5,'lon':1} | lacks [phone], and has 'id', 'time', 'lat', 'lon'
+      {'phone':1.01E+12,'time':1,'lat':45.5,'lon':1} | may have lost digits
+      {'phone':'NULL','time':1,'lat':45.5,'lon':1} | placeholder
+      {'phone':1,'time':1799168403,'lat':145.5,'lon':1} | lat is not from -90 to 90
+      """)
+  void aBadRecordNamesItsCauseAndNoValue(String value, String cause) throws IOException {
+    RecordParser parser = parser(Kind.JSON, null, "");
+
+    assertThat(read(parser, json(value.formatted(PLAIN))))
+        .asString()
+        .contains(cause)
+        .doesNotContain("45.5", "1555");
+    assertThat(read(parser, null)).isEqualTo("it has no value");
+    assertThat(read(parser, json("{" + PLAIN + "}"))).isEqualTo(BARE);
+  }
+
+  @Test
+  void csvHasTheUsualColumnsOrThoseOfAHeader() throws IOException {
+    RecordParser usual = parser(Kind.CSV, null, "");
+    String line = "15550100," + TIME + ",45.5,10.25";
+    RecordParser own =
+        parser(
+            new Format(Kind.CSV, null, Map.of(), null, "lon; note; lat; id; time", null),
+            "phone=id");
+
+    assertThat(read(usual, json(line + "\r\n"))).isEqualTo(BARE);
+    assertThat(read(usual, json(line + ",10,90"))).isEqualTo(MOVING);
+    assertThat(read(usual, json(line + ",10"))).asString().contains("5 fields, not 4 or 6 or 7");
+    assertThat(read(usual, json(line + "\n" + line))).asString().contains("several lines");
+    assertThat(read(own, json("10,25; 'a;b' ;45,5;15550100;" + TIME))).isEqualTo(BARE);
+  }
+
+  @Test
+  void avroIsReadWithOrWithoutAPrefixThoughBothStartWithZero() throws IOException {
+    RecordParser parser = parser(Kind.AVRO, AVRO, NESTED);
+    byte[] value = avro(AVRO, AVRO_RECORD);
+
+    assertThat(value[0]).isZero();
+    for (byte[] each : List.of(value, Bytes.concat(PREFIX, value), value)) {
+      assertThat(read(parser, each)).isEqualTo(MOVING);
+    }
+    assertThat(read(parser, Arrays.copyOf(value, value.length + 1)))
+        .asString()
+        .contains("does not fit");
+  }
+
+  @Test
+  void eachRegistryIdMayHaveItsOwnSchema() throws IOException {
+    String next = AVRO.replace("\"double\"", "\"int\"");
+    Map<Integer, Path> schemas = Map.of(7, file("7.avsc", AVRO), 8, file("8.avsc", next));
+    RecordParser parser = parser(new Format(Kind.AVRO, null, schemas, null, null, null), NESTED);
+    byte[] value = avro(next, AVRO_RECORD);
+
+    assertThat(read(parser, Bytes.concat(PREFIX, avro(AVRO, AVRO_RECORD)))).isEqualTo(MOVING);
+    assertThat(read(parser, Bytes.concat(new byte[] {0, 0, 0, 0, 8}, value))).isEqualTo(MOVING);
+    assertThat(read(parser, Bytes.concat(new byte[] {0, 0, 0, 0, 9}, value)))
+        .asString()
+        .contains("'schema.9'");
+  }
+
+  @Test
+  void protobufIsReadWithEachKindOfPrefix() throws IOException {
+    RecordParser parser = parser(Kind.PROTOBUF, PROTO, NESTED);
+    byte[] value = protobuf(Map.of("speed", 10f, "heading", 90));
+
+    assertThat(read(parser, value)).isEqualTo(MOVING);
+    for (byte[] indexes : new byte[][] {{}, {0}, {4, 2, 10}}) {
+      assertThat(read(parser, Bytes.concat(PREFIX, indexes, value))).isEqualTo(MOVING);
+    }
+  }
+
+  @Test
+  void inProto3OnlyAPlainNumberIsZeroWhenUnset() throws IOException {
+    assertThat(read(parser(Kind.PROTOBUF, PROTO, NESTED), protobuf(Map.of())))
+        .isEqualTo(new Report("15550100", TIME, 45.5, 10.25, NONE, 0, NONE));
+  }
+
+  @Test
+  void aSchemaThatCanReadNoReportIsRefusedAtOnce() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parser(Kind.AVRO, AVRO, ""))
+        .withMessageContainingAll("lacks [lat, lon]", "'fix.lat'");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parser(Kind.AVRO, AVRO, NESTED + " accuracy=acc"))
+        .withMessageContaining("no field 'acc'");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parser(Kind.AVRO, PROTO, NESTED))
+        .withMessageContaining("not an Avro schema");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parser(Kind.PROTOBUF, AVRO, NESTED))
+        .withMessageContaining("as a .proto file");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parser(Kind.PROTOBUF, PROTO + "message Other {}", NESTED))
+        .withMessageContaining("[net.Event, net.Other]");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedBytesNeverThrowOrHarmTheNextRecord(Kind kind) throws IOException {
+    RecordParser parser =
+        parser(kind, kind == Kind.AVRO ? AVRO : PROTO, kind.needsSchema() ? NESTED : "");
+    byte[] good =
+        switch (kind) {
+          case JSON -> json("{" + PLAIN + ",'speed':10,'heading':90}");
+          case CSV -> json("15550100,2027-01-05T17:00:03.250Z,45.5,10.25,10,90");
+          case AVRO -> Bytes.concat(PREFIX, avro(AVRO, AVRO_RECORD));
+          case PROTOBUF -> protobuf(Map.of("speed", 10f, "heading", 90));
+        };
+    Random random = new Random(1);
+    for (int i = 0; i < 20_000; i++) {
+      byte[] bad =
+          Arrays.copyOf(
+              good, random.nextBoolean() ? good.length : 1 + random.nextInt(good.length + 9));
+      int at = random.nextInt(bad.length);
+      Arrays.fill(
+          bad, at, Math.min(bad.length, at + 1 + random.nextInt(5)), (byte) random.nextInt(256));
+      read(parser, bad);
+      assertThat(read(parser, good)).isEqualTo(MOVING);
+    }
+  }
+
+  private RecordParser parser(Kind kind, String schema, String columns) throws IOException {
+    file(
+        "geo/fix.proto",
+        "syntax = \"proto3\"; package geo; message Fix { double lat = 1; double lon = 2; }");
+    Path file = schema == null ? null : file("event.proto", schema);
+    return parser(new Format(kind, file, Map.of(), null, null, null), columns);
+  }
+
+  private RecordParser parser(Format format, String columns) throws IOException {
+    Map<ReportField, String> names = new HashMap<>();
+    Splitter.on(' ')
+        .omitEmptyStrings()
+        .withKeyValueSeparator('=')
+        .split(columns)
+        .forEach((field, name) -> names.put(ReportField.valueOf(Ascii.toUpperCase(field)), name));
+    return new RecordParser(format, new Choices(names, null), ZoneId.of("Europe/Rome"), notes::add);
+  }
+
+  private Path file(String name, String text) throws IOException {
+    Files.createDirectories(folder.resolve(name).getParent());
+    return Files.writeString(folder.resolve(name), text);
+  }
+
+  /** The report, or why there is none. */
+  private static Object read(RecordParser parser, byte[] value) {
+    RowParser.Parsed row =
+        parser.parse(0, value, name -> PhoneNames.problem(name).isPresent() ? Feed.NO_PHONE : 1);
+    return row instanceof RowParser.Valid valid
+        ? valid.report()
+        : ((RowParser.Invalid) row).cause();
+  }
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private static byte[] avro(String schemaText, String record) throws IOException {
+    Schema schema = new Schema.Parser().parse(schemaText);
+    Object datum =
+        new GenericDatumReader<>(schema)
+            .read(null, DecoderFactory.get().jsonDecoder(schema, record.replace('\'', '"')));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new GenericDatumWriter<>(schema)
+        .write(datum, EncoderFactory.get().directBinaryEncoder(out, null));
+    return out.toByteArray();
+  }
+
+  private byte[] protobuf(Map<String, Object> motion) throws IOException {
+    Map<String, Object> event = new TreeMap<>(motion);
+    event.put("phone", 15550100L);
+    event.put("time", Instant.ofEpochMilli(TIME));
+    event.put("fix", new TreeMap<>(Map.of("lat", 45.5, "lon", 10.25)));
+    event.put("cells", List.of(1, 2));
+    event.put("previous", Map.of("phone", 9L, "heading", 9));
+    return ProtoSchema.load(folder.resolve("event.proto"), "Event")
+        .types()
+        .protoAdapter("net.Event", false)
+        .encode(event);
+  }
+}
