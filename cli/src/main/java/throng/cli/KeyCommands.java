@@ -9,6 +9,7 @@ import picocli.CommandLine.Parameters;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.KeyAdmin;
 import throng.model.Json;
+import throng.model.KeyScope;
 import throng.model.PartnerKey;
 
 /** {@code throng key}. */
@@ -34,12 +35,19 @@ final class KeyCommands {
         description = "Work a second, in small counts, at each gateway. Default: ${DEFAULT-VALUE}.")
     private double cost = KeyAdmin.DEFAULT_COST_PER_SECOND;
 
+    @Mixin private ScopeOptions scope;
     @Mixin private OutputOption output;
 
     @Override
     public void run() throws IOException {
       try (AdminClient admin = AdminClient.open(dir())) {
-        KeyAdmin.Created key = new KeyAdmin(admin).create(name, rate, cost);
+        KeyAdmin.Created key =
+            new KeyAdmin(admin)
+                .create(
+                    name,
+                    rate,
+                    cost,
+                    scope.read(admin.parameters().epochs(), admin.catalog().places()));
         OutputOption.noteUnreached(key.unreached());
         output.print(
             Json.MAPPER.createObjectNode().put("name", name).put("key", key.secret()),
@@ -55,19 +63,24 @@ final class KeyCommands {
     @Override
     public void run() throws IOException {
       ArrayNode json = Json.MAPPER.createArrayNode();
-      Table table = new Table("KEY", "RATE", "COST", "STATE");
+      Table table = new Table("KEY", "RATE", "COST", "STATE", "SCOPE");
       try (AdminClient admin = AdminClient.open(dir())) {
         for (PartnerKey key : admin.catalog().keys()) {
+          KeyScope scope = key.scope();
+          boolean expired = scope.expiredAt(System.currentTimeMillis());
           json.addObject()
               .put("name", key.name())
               .put("rate", key.requestsPerSecond())
               .put("cost", key.costPerSecond())
-              .put("revoked", key.revoked());
+              .put("revoked", key.revoked())
+              .put("expired", expired)
+              .putPOJO("scope", scope.limits());
           table.add(
               key.name(),
               Values.text(key.requestsPerSecond()),
               Values.text(key.costPerSecond()),
-              key.revoked() ? "revoked" : "active");
+              key.revoked() ? "revoked" : expired ? "expired" : "active",
+              String.join(", ", scope.limits()));
         }
       }
       output.print(json, table.toString());

@@ -5,6 +5,7 @@ import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.AuditAdmin;
 import throng.model.Epochs;
 
 /** {@code throng reopen}. */
@@ -26,6 +27,7 @@ final class ReopenCommand extends ClusterCommand {
     try (AdminClient admin = AdminClient.open(dir())) {
       Epochs epochs = admin.parameters().epochs();
       long closed = admin.reopen(epochs.at(after.toEpochMilli()));
+      new AuditAdmin(admin).record("reopened the cluster from " + epochs.start(closed + 1));
       System.out.println("It takes reports from " + epochs.start(closed + 1) + " on.");
     }
   }

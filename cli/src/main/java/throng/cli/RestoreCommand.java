@@ -8,6 +8,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import throng.cluster.LocalCluster;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.AuditAdmin;
 import throng.cluster.backup.Restore;
 import throng.cluster.folder.ClusterFolder;
 import throng.model.ClockSource;
@@ -37,6 +38,8 @@ final class RestoreCommand extends ClusterCommand {
             "Nothing was changed. --partial restores the rest, and takes damaged manifests from storage if it has them");
       }
       Restore.Result result = withStorage(restore);
+      // A version that the proxies made now would be a rival of the backup's catalog.
+      AuditAdmin.recordLater(dir(), "restored a backup");
       OutputOption.noteUnreached(result.leftOut());
       if (!result.damage().isEmpty()) {
         throw damaged(

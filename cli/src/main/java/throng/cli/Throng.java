@@ -51,6 +51,7 @@ import throng.model.Durations;
       SourceCommands.class,
       PlaceCommands.class,
       KeyCommands.class,
+      AuditCommand.class,
       NodeCommands.class,
       GapCommands.class,
       CertCommands.class,

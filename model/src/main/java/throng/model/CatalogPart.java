@@ -35,8 +35,12 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
       new CatalogPart<>("exclusions", new TypeReference<>() {}, List.of());
 
+  /** The operators' changes, from the oldest. Only the proxy that takes a change adds to it. */
+  public static final CatalogPart<List<OperatorChange>> AUDIT =
+      new CatalogPart<>("audit", new TypeReference<>() {}, List.of());
+
   private static final List<CatalogPart<?>> ALL =
-      List.of(CLUSTER_VERSION, SOURCES, SUPERSEDED, TIME_ZONE, EXCLUSIONS);
+      List.of(AUDIT, CLUSTER_VERSION, SOURCES, SUPERSEDED, TIME_ZONE, EXCLUSIONS);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {

@@ -1,6 +1,8 @@
 package throng.model;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a partner's key may ask. It is made with the key and never changes, so no older catalog can
@@ -24,6 +26,9 @@ public record KeyScope(
     List<String> origins) {
   public static final KeyScope UNLIMITED = new KeyScope("", List.of(), 0, 0, 0, List.of());
 
+  /** How {@link #limits} names the area. */
+  public static final String AREA = "an area";
+
   public KeyScope {
     places = List.copyOf(places);
     origins = List.copyOf(origins);
@@ -31,6 +36,19 @@ public record KeyScope(
 
   public boolean limitsGround() {
     return !area.isEmpty() || !places.isEmpty();
+  }
+
+  /** Each limit in a few words, with the places last, since they may be many. */
+  public List<String> limits() {
+    return Stream.of(
+            area.isEmpty() ? "" : AREA,
+            historyMillis == 0 ? "" : "history " + Durations.text(historyMillis),
+            minStepMillis == 0 ? "" : "min-step " + Durations.text(minStepMillis),
+            expiresMillis == 0 ? "" : "expires " + Instant.ofEpochMilli(expiresMillis),
+            origins.isEmpty() ? "" : "origin " + String.join(",", origins),
+            places.isEmpty() ? "" : "places " + String.join(",", places))
+        .filter(limit -> !limit.isEmpty())
+        .toList();
   }
 
   public boolean expiredAt(long unixMillis) {

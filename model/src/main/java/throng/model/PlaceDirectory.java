@@ -37,6 +37,18 @@ public final class PlaceDirectory {
     return found.stream().map(place -> Iterables.getLast(drawings(place))).distinct().toList();
   }
 
+  /** As {@link #find}, but throws an {@link IllegalArgumentException} unless there is just one. */
+  public Place one(String idOrName) {
+    List<Place> found = find(idOrName);
+    if (found.size() != 1) {
+      throw new IllegalArgumentException(
+          found.isEmpty()
+              ? "there is no place named '" + idOrName + "'"
+              : "'" + idOrName + "': " + whichOf(found));
+    }
+    return found.get(0);
+  }
+
   /** All that have had a place's id, in order. */
   public List<Place> drawings(Place place) {
     return byId.get(place.publicId());

@@ -24,14 +24,25 @@ public final class AdminProtocol {
 
   /**
    * Proposes the next version, and answers once the ledger has decided that version. If the answer
-   * is not the proposal, another change came first: apply yours to it and propose again. A change
-   * that is not allowed fails as {@code INVALID}, with the reason.
+   * is not the proposal, but for its audit trail, another change came first: apply yours to it and
+   * propose again. A change that is not allowed fails as {@code INVALID}, with the reason.
    *
    * <p>Release 0.4.0 used id 21, which is now refused: its commands and proxies would drop a
    * catalog's parts without a word.
    */
   public static final RpcMethod<Catalog, Current> PROPOSE =
       RpcMethod.of(25, "propose-catalog", Catalog.class, Current.class, Role.OPERATOR);
+
+  /**
+   * An operator's act that changes nothing in the catalog.
+   *
+   * @param version of the catalog that is to record it
+   */
+  public record Note(long version, String what) {}
+
+  /** As {@link #PROPOSE}, for a version that only adds to the audit trail. */
+  public static final RpcMethod<Note, Current> NOTE =
+      RpcMethod.of(28, "note", Note.class, Current.class, Role.OPERATOR);
 
   /** This epoch, and all before it, take no reports. */
   public record Closed(long epoch) {}

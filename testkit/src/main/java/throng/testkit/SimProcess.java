@@ -19,6 +19,7 @@ import throng.net.rpc.Dispatcher.Reply;
 import throng.net.rpc.Frames;
 import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
+import throng.net.tls.Identity;
 import throng.testkit.SimLink.Connection;
 
 /** One run of a {@link SimMachine}: makes and answers calls as a real process would, in bytes. */
@@ -69,7 +70,8 @@ final class SimProcess implements Network {
       }
       callee
           .dispatcher
-          .dispatch(self.role(), method.id(), Unpooled.wrappedBuffer(request))
+          .dispatch(
+              new Identity(self.name(), self.role()), method.id(), Unpooled.wrappedBuffer(request))
           .thenApply(this::encodeReply)
           .whenComplete(
               (bytes, failure) -> {
@@ -177,7 +179,7 @@ final class SimProcess implements Network {
 
   private <Q, R> void callSelf(RpcMethod<Q, R> method, Q request, CompletableFuture<R> result) {
     dispatcher
-        .dispatch(self.role(), method, request)
+        .dispatch(new Identity(self.name(), self.role()), method, request)
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,7 +21,9 @@ import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.SignedCatalogFile;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Node;
+import throng.model.OperatorChange;
 import throng.model.Parameters;
 import throng.model.Revocations;
 import throng.model.Role;
@@ -30,6 +33,7 @@ import throng.net.rpc.RpcMethod;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Closed;
 import throng.protocol.AdminProtocol.Current;
+import throng.protocol.AdminProtocol.Note;
 
 /** An operator's client of a running cluster. Its methods block, and any thread may call them. */
 public final class AdminClient implements Closeable {
@@ -173,6 +177,7 @@ public final class AdminClient implements Closeable {
    * so an edit is never applied to its own result.
    */
   public Catalog change(Function<Current, CatalogDraft> edit) throws IOException {
+    new AuditAdmin(this).handOn();
     Current current = current();
     int redrafts = 0;
     while (true) {
@@ -187,10 +192,32 @@ public final class AdminClient implements Closeable {
           throw refused;
         }
       }
-      if (current.catalog().equals(proposal)) {
-        return proposal;
+      Catalog decided = current.catalog();
+      if (decided.equals(proposal.with(CatalogPart.AUDIT, decided.get(CatalogPart.AUDIT)))) {
+        return decided;
       }
     }
+  }
+
+  /** Adds an act to the audit trail, and returns once the ledger has it. */
+  void note(String what) throws IOException {
+    Catalog before = catalog();
+    while (true) {
+      Note note = new Note(before.version() + 1, what);
+      Catalog after =
+          learn(insist(proxy -> proxy.answer() != null, AdminProtocol.NOTE, note)).catalog();
+      List<OperatorChange> added = new ArrayList<>(after.get(CatalogPart.AUDIT));
+      added.removeAll(Set.copyOf(before.get(CatalogPart.AUDIT)));
+      if (added.stream()
+          .anyMatch(line -> line.equals(OperatorChange.of(line.timeMillis(), name(), what)))) {
+        return;
+      }
+      before = after;
+    }
+  }
+
+  Path dir() {
+    return dir;
   }
 
   private Current propose(Catalog proposal) throws IOException {

@@ -80,6 +80,7 @@ public final class CertificateAdmin {
       throw TopologyRules.nameTaken(name);
     }
     CertificateAuthority authority = folder.authority();
+    admin.note("issued a certificate to the " + role + " " + name);
     if (role == Role.OPERATOR) {
       String secret = KeyAdmin.newSecret();
       new KeyAdmin(admin).add(KeyAdmin.own(KeyAdmin.ofOperator(name), secret));
@@ -107,6 +108,12 @@ public final class CertificateAdmin {
         renewed.add(new Issued(old.name(), old.role(), expiry, false, old.folder()));
       }
     }
+    // Certificates that have run out are renewed too, so the cluster may not be reached.
+    AuditAdmin.recordLater(
+        folder.path(),
+        names.isEmpty()
+            ? "renewed all certificates"
+            : "renewed the certificates of " + String.join(", ", names));
     return renewed;
   }
 

@@ -37,6 +37,8 @@ public final class ClockAdmin {
     if (!Quorum.reached(times.size(), voters.size())) {
       throw new IOException("too few proxies took it:\n" + String.join("\n", failures));
     }
-    return Instant.ofEpochMilli(times.get(times.size() - 1));
+    Instant accepted = Instant.ofEpochMilli(times.get(times.size() - 1));
+    new AuditAdmin(admin).record("moved the cluster's time to " + accepted);
+    return accepted;
   }
 }

@@ -5,6 +5,7 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import throng.model.Catalog;
+import throng.model.KeyScope;
 import throng.model.PartnerKey;
 import throng.model.Role;
 
@@ -55,7 +56,7 @@ public final class KeyAdmin {
   }
 
   /** Returns once every gateway that answers accepts the key. */
-  public Created create(String name, double requestsPerSecond, double costPerSecond)
+  public Created create(String name, double requestsPerSecond, double costPerSecond, KeyScope scope)
       throws IOException {
     if (!(requestsPerSecond > 0 && costPerSecond > 0)
         || Double.isInfinite(requestsPerSecond + costPerSecond)) {
@@ -73,7 +74,8 @@ public final class KeyAdmin {
     }
     String secret = newSecret();
     PartnerKey key =
-        new PartnerKey(name, PartnerKey.hashOf(secret), requestsPerSecond, costPerSecond, false);
+        new PartnerKey(
+            name, PartnerKey.hashOf(secret), requestsPerSecond, costPerSecond, false, scope);
     return new Created(secret, add(key));
   }
 

@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import throng.model.FormatException;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.CallException.Code;
+import throng.net.tls.Identity;
 
 /**
  * A node's table of methods: checks the caller's role, decodes the request and runs the handler.
@@ -24,7 +26,8 @@ public final class Dispatcher implements Router {
     }
   }
 
-  private record Entry<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
+  private record Entry<Q, R>(
+      RpcMethod<Q, R> method, BiFunction<Identity, Q, CompletableFuture<R>> handler) {}
 
   private final Map<Integer, Entry<?, ?>> entries = new HashMap<>();
   private final Consumer<Throwable> onBug;
@@ -35,7 +38,8 @@ public final class Dispatcher implements Router {
   }
 
   @Override
-  public <Q, R> void on(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+  public <Q, R> void onCaller(
+      RpcMethod<Q, R> method, BiFunction<Identity, Q, CompletableFuture<R>> handler) {
     if (method.id() < 1 || method.id() > 255 || entries.containsKey(method.id())) {
       throw new IllegalStateException(method.name() + " can't have the id " + method.id());
     }
@@ -48,9 +52,9 @@ public final class Dispatcher implements Router {
   }
 
   /** Answers an encoded request. The role is checked before any byte of it is read. */
-  public CompletableFuture<Reply<?>> dispatch(Role caller, int method, ByteBuf request) {
+  public CompletableFuture<Reply<?>> dispatch(Identity caller, int method, ByteBuf request) {
     try {
-      return decodeAndRun(entry(caller, method), request);
+      return decodeAndRun(caller, entry(caller.role(), method), request);
     } catch (CallException refused) {
       return CompletableFuture.failedFuture(refused);
     }
@@ -58,9 +62,10 @@ public final class Dispatcher implements Router {
 
   /** Answers a node's call to itself. */
   @SuppressWarnings("unchecked") // An id has one method.
-  public <Q, R> CompletableFuture<R> dispatch(Role caller, RpcMethod<Q, R> method, Q request) {
+  public <Q, R> CompletableFuture<R> dispatch(Identity caller, RpcMethod<Q, R> method, Q request) {
     try {
-      return run((Entry<Q, R>) entry(caller, method.id()), request, response -> response);
+      return run(
+          caller, (Entry<Q, R>) entry(caller.role(), method.id()), request, response -> response);
     } catch (CallException refused) {
       return CompletableFuture.failedFuture(refused);
     }
@@ -95,7 +100,8 @@ public final class Dispatcher implements Router {
     return entry;
   }
 
-  private <Q, R> CompletableFuture<Reply<?>> decodeAndRun(Entry<Q, R> entry, ByteBuf bytes) {
+  private <Q, R> CompletableFuture<Reply<?>> decodeAndRun(
+      Identity caller, Entry<Q, R> entry, ByteBuf bytes) {
     Q request;
     try {
       request = entry.method.request().read(bytes);
@@ -103,14 +109,15 @@ public final class Dispatcher implements Router {
       String cause = e instanceof FormatException ? ": " + e.getMessage() : "";
       throw new CallException(Code.INVALID, "malformed " + entry.method.name() + cause);
     }
-    return run(entry, request, response -> new Reply<>(entry.method.response(), response));
+    return run(caller, entry, request, response -> new Reply<>(entry.method.response(), response));
   }
 
-  private <Q, R, T> CompletableFuture<T> run(Entry<Q, R> entry, Q request, Function<R, T> wrap) {
+  private <Q, R, T> CompletableFuture<T> run(
+      Identity caller, Entry<Q, R> entry, Q request, Function<R, T> wrap) {
     try {
       return entry
           .handler
-          .apply(request)
+          .apply(caller, request)
           .handle(
               (response, failure) -> {
                 if (failure != null) {

@@ -106,7 +106,7 @@ final class InboundLink extends Link {
     calls++;
     callBytes += length;
     dispatcher
-        .dispatch(role, method, body)
+        .dispatch(from, method, body)
         .whenComplete(
             (reply, failure) ->
                 loop.dispatch(

@@ -26,6 +26,7 @@ import throng.net.loop.Loop;
 import throng.net.loop.NettyLoop;
 import throng.net.loop.WatchedFuture;
 import throng.net.tls.Credentials;
+import throng.net.tls.Identity;
 import throng.net.tls.Tls;
 
 /** The real {@link Network}. Unlike a simulated one, it takes calls from any thread. */
@@ -211,7 +212,7 @@ public final class NetworkClient implements Network {
                 result.completeExceptionally(
                     new CallException(Code.LOST, "no answer to " + method.name() + " in time")));
     local
-        .dispatch(credentials.role(), method, request)
+        .dispatch(new Identity(credentials.name(), credentials.role()), method, request)
         .whenComplete(
             (response, failure) ->
                 loop.dispatch(

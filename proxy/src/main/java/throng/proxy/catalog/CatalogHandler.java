@@ -2,16 +2,23 @@ package throng.proxy.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Node;
+import throng.model.OperatorChange;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Router;
+import throng.net.tls.Identity;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Current;
 import throng.proxy.clock.ClusterClock;
@@ -52,7 +59,14 @@ public final class CatalogHandler {
 
   public void serve(Router router) {
     router.answer(AdminProtocol.READ, empty -> current());
-    router.on(AdminProtocol.PROPOSE, this::propose);
+    router.onCaller(
+        AdminProtocol.PROPOSE,
+        (operator, next) ->
+            propose(operator, next, old -> CatalogDiff.describe(parameters.epochs(), old, next)));
+    router.onCaller(
+        AdminProtocol.NOTE,
+        (operator, note) ->
+            propose(operator, current().catalog().withVersion(note.version()), old -> note.what()));
   }
 
   private Current current() {
@@ -68,7 +82,8 @@ public final class CatalogHandler {
     return new Current(ledgerClient.catalog(), slotAfter(EPOCHS_OF_NOTICE) + 1);
   }
 
-  private CompletableFuture<Current> propose(Catalog next) {
+  private CompletableFuture<Current> propose(
+      Identity operator, Catalog next, Function<Catalog, String> what) {
     Catalog catalog = current().catalog();
     if (next.version() <= catalog.version()) {
       return CompletableFuture.completedFuture(current());
@@ -87,9 +102,12 @@ public final class CatalogHandler {
     long slot = slotAfter(0);
     Parameters inForce =
         parameters.after(catalog.changeAt(parameters, ledgerClient.now().lastEpoch()));
+    long time = context.loop().wallMillis();
+    Supplier<Catalog> recorded =
+        () -> AuditTrail.extend(catalog, next, OperatorChange.of(time, operator.name(), what.apply(catalog)));
     return context
         .loop()
-        .offload(() -> allowed(inForce, catalog, next, slot))
+        .offload(() -> allowed(inForce, catalog, next, slot, recorded))
         .thenCompose(ledgerClient::append)
         .thenCompose(done -> ledgerClient.await(now -> decided(next), APPLY_MILLIS))
         .thenApply(
@@ -136,7 +154,8 @@ public final class CatalogHandler {
     }
   }
 
-  private LedgerEntry allowed(Parameters inForce, Catalog catalog, Catalog next, long slot) {
+  private LedgerEntry allowed(
+      Parameters inForce, Catalog catalog, Catalog next, long slot, Supplier<Catalog> recorded) {
     try {
       RuleChangeValidator.check(parameters, catalog.changes(), next.changes(), slot);
       CatalogValidator.checkChange(inForce, catalog, next, slot);
@@ -144,9 +163,10 @@ public final class CatalogHandler {
           catalog.withRulesOf(next).withVersion(next.version()).mayFollow(catalog, parameters),
           "this would undo an earlier 'throng set'; upgrade the throng command on this machine");
       long latest = (slot + 1) * parameters.epochs().perSlot() - 1;
+      Catalog whole = recorded.get();
       return changesRules(catalog, next)
-          ? new TimelyChange(new Change(next), latest)
-          : new Change(next);
+          ? new TimelyChange(new Change(whole), latest)
+          : new Change(whole);
     } catch (IllegalArgumentException e) {
       throw new CallException(CallException.Code.INVALID, String.valueOf(e.getMessage()));
     }

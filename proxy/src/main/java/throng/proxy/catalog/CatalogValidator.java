@@ -18,8 +18,10 @@ import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.util.AffineTransformation;
 import throng.model.Bounds;
 import throng.model.Catalog;
+import throng.model.KeyScope;
 import throng.model.Node;
 import throng.model.Parameters;
+import throng.model.PartnerKey;
 import throng.model.Place;
 import throng.model.Placement;
 import throng.model.Role;
@@ -32,7 +34,7 @@ import throng.proxy.places.PlaceShapes;
  */
 public final class CatalogValidator {
   /** Storage takes no longer one, so neither it nor any later revocation would reach a gateway. */
-  private static final int MAX_BYTES = 4 << 20;
+  static final int MAX_BYTES = 4 << 20;
 
   /** Those that are retired count only towards {@link #MAX_BYTES}. */
   private static final int MAX_PLACES = 10_000;
@@ -67,9 +69,7 @@ public final class CatalogValidator {
         catalog.nodes(Role.STORAGE).size() >= MIN_STORAGE,
         "a cluster needs at least " + MIN_STORAGE + " storage servers; add one first");
 
-    require(
-        catalog.encode().length < MAX_BYTES,
-        "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
+    checkSize(catalog);
 
     List<Place> places = catalog.places();
     require(
@@ -88,10 +88,17 @@ public final class CatalogValidator {
     shapes.forEachOverlap(CatalogValidator::checkDepth);
   }
 
+  static void checkSize(Catalog catalog) {
+    require(
+        catalog.encode().length < MAX_BYTES,
+        "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
+  }
+
   /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
   static void checkChange(Parameters parameters, Catalog current, Catalog next, long slot) {
     check(parameters, next, Maps.uniqueIndex(current.places(), Place::id).keySet());
     SourceValidator.checkChange(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
+    checkKeys(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     List<Place> before = current.places();
     int newest = before.stream().mapToInt(Place::id).max().orElse(0);
@@ -108,6 +115,19 @@ public final class CatalogValidator {
           quoted(place) + " needs a new id, and must start in a future slot");
     }
     checkNew(parameters, List.copyOf(added.values()));
+  }
+
+  /** A scope that could be narrowed would be widened again by an older catalog. */
+  private static void checkKeys(Bounds served, Catalog current, Catalog next) {
+    Map<String, KeyScope> scopes = new HashMap<>();
+    current.keys().forEach(key -> scopes.put(key.hash(), key.scope()));
+    for (PartnerKey key : next.keys()) {
+      KeyScope old = scopes.put(key.hash(), key.scope());
+      require(old == null || old.equals(key.scope()), "a key's scope can't be changed");
+      if (old == null && !key.scope().area().isEmpty()) {
+        AreaText.requireServed(served, key.name(), key.scope().area());
+      }
+    }
   }
 
   /** Checks a place that is to be added, by itself. */

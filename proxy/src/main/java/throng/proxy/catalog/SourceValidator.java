@@ -4,10 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.locationtech.jts.geom.Envelope;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.io.ParseException;
-import org.locationtech.jts.io.WKTReader;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.Source;
@@ -46,20 +42,7 @@ final class SourceValidator {
         "max-delay must be from 1s to 1h");
     checkArgument(source.minPhones() >= 0, "min-phones can't be negative");
     if (source.area() != null) {
-      Geometry area = read(source.area());
-      Envelope box = new Envelope(served.west(), served.east(), served.south(), served.north());
-      checkArgument(
-          area.getDimension() == 2 && area.intersects(area.getFactory().toGeometry(box)),
-          "the area of %s is not in the service area; GeoJSON has the longitude first",
-          source.name());
-    }
-  }
-
-  private static Geometry read(String area) {
-    try {
-      return new WKTReader().read(area);
-    } catch (ParseException e) {
-      throw new IllegalArgumentException("a source's area is not well-known text", e);
+      AreaText.requireServed(served, source.name(), source.area());
     }
   }
 }

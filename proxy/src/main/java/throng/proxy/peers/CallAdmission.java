@@ -2,7 +2,7 @@ package throng.proxy.peers;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import throng.ledger.Ledger;
 import throng.model.Role;
@@ -10,6 +10,7 @@ import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Router;
 import throng.net.rpc.RpcMethod;
+import throng.net.tls.Identity;
 import throng.proxy.publishing.LedgerReconciler;
 
 /**
@@ -62,14 +63,15 @@ public final class CallAdmission implements Router {
   }
 
   @Override
-  public <Q, R> void on(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+  public <Q, R> void onCaller(
+      RpcMethod<Q, R> method, BiFunction<Identity, Q, CompletableFuture<R>> handler) {
     outside
         .router()
-        .on(
+        .onCaller(
             method,
-            request -> {
+            (caller, request) -> {
               admit(method);
-              return handler.apply(request);
+              return handler.apply(caller, request);
             });
   }
 
