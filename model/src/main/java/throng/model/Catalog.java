@@ -93,6 +93,11 @@ public record Catalog(
         version, nodes, places, keys, revoked, gaps, changes, parts.with(part, value));
   }
 
+  /** What an operator proposes: all but the audit trail, which the proxies write. */
+  public Catalog withoutTrail() {
+    return with(CatalogPart.AUDIT, List.of());
+  }
+
   /** Whether this is a later version than the first. */
   public boolean wasChanged() {
     return version > FIRST_VERSION;

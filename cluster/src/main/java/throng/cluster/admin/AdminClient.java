@@ -193,7 +193,7 @@ public final class AdminClient implements Closeable {
         }
       }
       Catalog decided = current.catalog();
-      if (decided.equals(proposal.with(CatalogPart.AUDIT, decided.get(CatalogPart.AUDIT)))) {
+      if (decided.withoutTrail().equals(proposal.withoutTrail())) {
         return decided;
       }
     }

@@ -265,7 +265,7 @@ class RevocationTest {
     assertThatThrownBy(() -> propose(without)).hasMessageContaining("still needs the vote");
 
     cluster.ledger.voters().clear();
-    assertThat(propose(without)).isEqualTo(without);
+    assertThat(propose(without).withoutTrail()).isEqualTo(without);
   }
 
   private boolean letsIn(SimMachine<?> proxy, Network feed) {
@@ -280,12 +280,12 @@ class RevocationTest {
               cluster
                   .world
                   .await(operator.call(proxy.node(), AdminProtocol.READ, Empty.VALUE, 5000))
-                  .catalog())
-          .isEqualTo(expected);
+                  .catalog().withoutTrail())
+          .isEqualTo(expected.withoutTrail());
     }
     assertThat(cluster.storage)
-        .map(server -> Catalog.decode(cluster.archive.tip(server.name()).catalog().content()))
-        .containsOnly(expected);
+        .map(server -> Catalog.decode(cluster.archive.tip(server.name()).catalog().content()).withoutTrail())
+        .containsOnly(expected.withoutTrail());
   }
 
   private void claim(int servers, Catalog catalog) {

@@ -1,0 +1,77 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static throng.model.CatalogPart.AUDIT;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.ClockSource;
+import throng.model.KeyScope;
+import throng.model.OperatorChange;
+import throng.model.PartnerKey;
+import throng.model.Role;
+import throng.net.rpc.RpcMethod;
+import throng.protocol.AdminProtocol;
+
+class AuditTrailTest {
+  private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+  private final Catalog first = cluster.world.catalog();
+
+  @BeforeEach
+  void start() {
+    cluster.world.runFor(5000);
+  }
+
+  @Test
+  void theProxyWritesWhoDidWhatAndWhenWhateverTrailIsProposed() {
+    long start = cluster.world.nowMillis();
+    KeyScope scope = new KeyScope("", List.of("Square"), 86_400_000, 0, 0, List.of());
+    Catalog second = call("day-shift", AdminProtocol.PROPOSE, withKey(2, scope));
+    Catalog forged =
+        second.withVersion(3).with(CatalogPart.TIME_ZONE, "Europe/Rome")
+            .with(AUDIT, List.of(new OperatorChange(0, "nobody", "changed nothing")));
+    call("night-shift", AdminProtocol.PROPOSE, forged);
+    Catalog last = call("on-call", AdminProtocol.NOTE, new AdminProtocol.Note(4, "restored a backup"));
+
+    assertThat(last.get(AUDIT))
+        .allMatch(line -> line.timeMillis() >= start && line.timeMillis() <= cluster.world.nowMillis())
+        .extracting(OperatorChange::operator, OperatorChange::what)
+        .containsExactly(
+            tuple("day-shift", "added key transit (history 1d, places Square)"),
+            tuple("night-shift", "set timeZone to \"Europe/Rome\""),
+            tuple("on-call", "restored a backup"));
+  }
+
+  @Test
+  void aKeysScopeCannotBeChanged() {
+    call("one", AdminProtocol.PROPOSE, withKey(2, new KeyScope("", List.of(), 60_000, 0, 0, List.of())));
+
+    assertThatThrownBy(() -> call("two", AdminProtocol.PROPOSE, withKey(3, KeyScope.UNLIMITED)))
+        .hasMessageContaining("scope can't be changed");
+  }
+
+  @Test
+  void aLongTrailKeepsItsNewestLines() {
+    List<OperatorChange> trail = new ArrayList<>(Collections.nCopies(10_000, OperatorChange.of(1, "operator", "x".repeat(80))));
+    trail.add(OperatorChange.of(2, "operator", "y".repeat(5000)));
+
+    assertThat(OperatorChange.kept(trail)).hasSizeBetween(5000, 7000).last().extracting(OperatorChange::what).isEqualTo("y".repeat(1000) + "...");
+  }
+
+  private Catalog withKey(long version, KeyScope scope) {
+    PartnerKey key = new PartnerKey("transit", PartnerKey.hashOf("secret"), 1, 1, false, scope);
+    return new Catalog(version, first.nodes(), first.places(), List.of(key), List.of());
+  }
+
+  private <Q> Catalog call(String operator, RpcMethod<Q, AdminProtocol.Current> method, Q request) {
+    var network = cluster.world.client(operator, Role.OPERATOR).network();
+    return cluster.world.await(network.call(cluster.proxies.get(0).node(), method, request, 5000)).catalog();
+  }
+}
