@@ -35,13 +35,17 @@ class AuditTrailTest {
     KeyScope scope = new KeyScope("", List.of("Square"), 86_400_000, 0, 0, List.of());
     Catalog second = call("day-shift", AdminProtocol.PROPOSE, withKey(2, scope));
     Catalog forged =
-        second.withVersion(3).with(CatalogPart.TIME_ZONE, "Europe/Rome")
+        second
+            .withVersion(3)
+            .with(CatalogPart.TIME_ZONE, "Europe/Rome")
             .with(AUDIT, List.of(new OperatorChange(0, "nobody", "changed nothing")));
     call("night-shift", AdminProtocol.PROPOSE, forged);
-    Catalog last = call("on-call", AdminProtocol.NOTE, new AdminProtocol.Note(4, "restored a backup"));
+    Catalog last =
+        call("on-call", AdminProtocol.NOTE, new AdminProtocol.Note(4, "restored a backup"));
 
     assertThat(last.get(AUDIT))
-        .allMatch(line -> line.timeMillis() >= start && line.timeMillis() <= cluster.world.nowMillis())
+        .allMatch(
+            line -> line.timeMillis() >= start && line.timeMillis() <= cluster.world.nowMillis())
         .extracting(OperatorChange::operator, OperatorChange::what)
         .containsExactly(
             tuple("day-shift", "added key transit (history 1d, places Square)"),
@@ -51,7 +55,10 @@ class AuditTrailTest {
 
   @Test
   void aKeysScopeCannotBeChanged() {
-    call("one", AdminProtocol.PROPOSE, withKey(2, new KeyScope("", List.of(), 60_000, 0, 0, List.of())));
+    call(
+        "one",
+        AdminProtocol.PROPOSE,
+        withKey(2, new KeyScope("", List.of(), 60_000, 0, 0, List.of())));
 
     assertThatThrownBy(() -> call("two", AdminProtocol.PROPOSE, withKey(3, KeyScope.UNLIMITED)))
         .hasMessageContaining("scope can't be changed");
@@ -59,10 +66,16 @@ class AuditTrailTest {
 
   @Test
   void aLongTrailKeepsItsNewestLines() {
-    List<OperatorChange> trail = new ArrayList<>(Collections.nCopies(10_000, OperatorChange.of(1, "operator", "x".repeat(80))));
+    List<OperatorChange> trail =
+        new ArrayList<>(
+            Collections.nCopies(10_000, OperatorChange.of(1, "operator", "x".repeat(80))));
     trail.add(OperatorChange.of(2, "operator", "y".repeat(5000)));
 
-    assertThat(OperatorChange.kept(trail)).hasSizeBetween(5000, 7000).last().extracting(OperatorChange::what).isEqualTo("y".repeat(1000) + "...");
+    assertThat(OperatorChange.kept(trail))
+        .hasSizeBetween(5000, 7000)
+        .last()
+        .extracting(OperatorChange::what)
+        .isEqualTo("y".repeat(1000) + "...");
   }
 
   private Catalog withKey(long version, KeyScope scope) {
@@ -72,6 +85,9 @@ class AuditTrailTest {
 
   private <Q> Catalog call(String operator, RpcMethod<Q, AdminProtocol.Current> method, Q request) {
     var network = cluster.world.client(operator, Role.OPERATOR).network();
-    return cluster.world.await(network.call(cluster.proxies.get(0).node(), method, request, 5000)).catalog();
+    return cluster
+        .world
+        .await(network.call(cluster.proxies.get(0).node(), method, request, 5000))
+        .catalog();
   }
 }

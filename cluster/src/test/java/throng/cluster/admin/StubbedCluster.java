@@ -1,5 +1,7 @@
 package throng.cluster.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,9 +18,11 @@ import org.junit.jupiter.api.io.TempDir;
 import throng.cluster.LocalCluster;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.model.OperatorChange;
 import throng.model.Parameters;
 import throng.model.Signed;
 import throng.net.CallException;
@@ -84,6 +88,20 @@ abstract class StubbedCluster {
             (context, credentials, http) -> {
               context.router().answer(AdminProtocol.READ, request -> give(shown.get()));
               context.router().answer(AdminProtocol.PROPOSE, this::decide);
+              context
+                  .router()
+                  .onCaller(
+                      AdminProtocol.NOTE,
+                      (caller, note) ->
+                          completedFuture(
+                              decide(
+                                  shown
+                                      .get()
+                                      .withVersion(note.version())
+                                      .with(
+                                          CatalogPart.AUDIT,
+                                          List.of(
+                                              OperatorChange.of(0, caller.name(), note.what()))))));
               context.router().answer(AdminProtocol.REOPEN, fed -> fed);
               context.router().answer(BackupProtocol.TIP, request -> tipOf(shown.get()));
               context

@@ -22,7 +22,9 @@ final class AuditTrail {
     boolean grows = next.withVersion(current.version()).encode().length > current.encode().length;
     trail.add(change);
     next = next.with(AUDIT, OperatorChange.kept(trail));
-    while (!grows && next.get(AUDIT).size() > 1 && next.encode().length >= CatalogValidator.MAX_BYTES) {
+    while (!grows
+        && next.get(AUDIT).size() > 1
+        && next.encode().length >= CatalogValidator.MAX_BYTES) {
       next = next.with(AUDIT, next.get(AUDIT).stream().skip(1).toList());
     }
     CatalogValidator.checkSize(next);

@@ -2,13 +2,10 @@ package throng.proxy.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import throng.model.Catalog;
-import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.OperatorChange;
@@ -104,7 +101,9 @@ public final class CatalogHandler {
         parameters.after(catalog.changeAt(parameters, ledgerClient.now().lastEpoch()));
     long time = context.loop().wallMillis();
     Supplier<Catalog> recorded =
-        () -> AuditTrail.extend(catalog, next, OperatorChange.of(time, operator.name(), what.apply(catalog)));
+        () ->
+            AuditTrail.extend(
+                catalog, next, OperatorChange.of(time, operator.name(), what.apply(catalog)));
     return context
         .loop()
         .offload(() -> allowed(inForce, catalog, next, slot, recorded))

@@ -222,7 +222,8 @@ class ClosedPlacesTest {
             proxy ->
                 assertThat(String.join("; ", proxy.service().status().problems()))
                     .contains("can't tell", cluster.storage.get(0).name(), "data/"));
-    assertThat(Catalog.decode(tip(1).catalog().content()).withoutTrail()).isEqualTo(catalog(2, SQUARE));
+    assertThat(Catalog.decode(tip(1).catalog().content()).withoutTrail())
+        .isEqualTo(catalog(2, SQUARE));
     assertThatThrownBy(() -> propose(catalog(6, retired, "edge"))).hasMessageContaining("tell");
 
     if (othersStart) {
@@ -384,7 +385,8 @@ class ClosedPlacesTest {
   private void assertEverywhere(Catalog expected) {
     for (SimMachine<?> proxy : cluster.proxies) {
       var current = operator.call(proxy.node(), AdminProtocol.READ, Empty.VALUE, 5000);
-      assertThat(cluster.world.await(current).catalog().withoutTrail()).isEqualTo(expected.withoutTrail());
+      assertThat(cluster.world.await(current).catalog().withoutTrail())
+          .isEqualTo(expected.withoutTrail());
     }
   }
 

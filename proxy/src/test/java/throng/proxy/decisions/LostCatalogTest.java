@@ -199,7 +199,8 @@ class LostCatalogTest {
   private void assertEverywhere(Catalog expected) {
     for (SimMachine<?> proxy : cluster.proxies) {
       var current = operator.call(proxy.node(), AdminProtocol.READ, Empty.VALUE, 5000);
-      assertThat(cluster.world.await(current).catalog().withoutTrail()).isEqualTo(expected.withoutTrail());
+      assertThat(cluster.world.await(current).catalog().withoutTrail())
+          .isEqualTo(expected.withoutTrail());
       assertThat(String.join("; ", proxy.service().status().problems()))
           .doesNotContain("can't tell");
     }

@@ -280,11 +280,15 @@ class RevocationTest {
               cluster
                   .world
                   .await(operator.call(proxy.node(), AdminProtocol.READ, Empty.VALUE, 5000))
-                  .catalog().withoutTrail())
+                  .catalog()
+                  .withoutTrail())
           .isEqualTo(expected.withoutTrail());
     }
     assertThat(cluster.storage)
-        .map(server -> Catalog.decode(cluster.archive.tip(server.name()).catalog().content()).withoutTrail())
+        .map(
+            server ->
+                Catalog.decode(cluster.archive.tip(server.name()).catalog().content())
+                    .withoutTrail())
         .containsOnly(expected.withoutTrail());
   }
 
