@@ -9,11 +9,17 @@
 
 **Cause.** `Shortfall.reached` is one share for everywhere. But phones that still report are back at once, and those that fell silent never are, so what is missing is all in one town.
 
-In the second case `status` said that the town's source was `delayed`, though its feed had sent on time. Why it broke that rule is not known.
+In the second case `status` said that the town's source was `delayed`, though its feed had sent on time. The leader had nothing to do with it: a later run showed it with no kill.
+The last of the surge's first reports came an epoch late. They were too few for `not-standing`, and enough for `delayed`, which is a fault, and a source that has a fault and has grown has no coverage.
 
-**Why it is open.** No fix has been tried. The sample of phones that were never shed could be counted by patch, as a source's loss is.
+**Fix.** `Refill` counts the sample by patch. It leaves out the phones that have a new report, since those are in the tables whether they were shed or not, so a town that reports every epoch has no sampling error at all.
+A patch gets its own number only if it is three deviations from its neighbours' share; an even refill still stores one share and no patch. Giving every tile its own noisy number would, by arithmetic, put an even loss off by over 0.02 in about one area in ten.
 
-**Test.** None is marked. This fails its check C19, in about four minutes:
+Late newcomers are no longer `delayed` while the proxies shed.
+
+In virtual time, the healthy town had read 0.724 for 1.000, and the surge's 0.724 for 0.639. Both are now within 0.02.
+
+**Tests.** `LocalSurgeTest`. On real processes, this failed its check C19, in about four minutes:
 
 ```sh
 THRONG_PROXY_OPTS='-Xmx320m -Dthrong.proxy.maxReports=20000' checker/record/record.py --seed 4106 --scale 0.5 --spare 40000 \

@@ -121,8 +121,8 @@ Not covered: a source with a handful of phones shows by `complete` whether it is
 - An unnamed run that closes beside a newer one comes back as a missing part if the source loses 1% of its phones in the next carry. With a long carry, an evening's decline will do that. Named parts have no such rule.
 - A real hole, with a carry of an hour, keeps its source incomplete for the hour. It could be bounded by the rows that the hole held.
 - A source with over 1% of rows that have no fix is never complete, even if no phone is ever out for it. Such rows name their phones, so they could be judged by phone.
-- The least admitted share comes from the ledger's last 128 decisions, which is too few for a carry over 21 minutes.
-- [cover-26](bug-cover-26-a-small-town-of-seldom-phones.md) and [cover-27](bug-cover-27-a-tiny-seldom-source.md) are open.
+- The least admitted share came from the ledger's last 128 decisions, too few for five minutes of 2 s epochs. `SourceMemory` now keeps it.
+- [cover-26](bug-cover-26-a-small-town-of-seldom-phones.md) and [cover-27](bug-cover-27-a-tiny-seldom-source.md) were fixed later, by remembering all phones that run out, and not only the sample.
 
 ## The tests
 

@@ -2,9 +2,6 @@ package throng.cloak;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -134,24 +131,16 @@ public record CellTally(byte[] bytes) {
     }
   }
 
-  /** Adds its users to those of their tiles. */
-  public void addTo(Map<Integer, Integer> tiles, Grid grid) {
-    for (Cursor cursor = new Cursor(this); cursor.key != Cursor.END; ) {
-      int tile = tile(grid, cursor.key);
-      int users = 0;
-      for (; cursor.key != Cursor.END && tile(grid, cursor.key) == tile; cursor.advance()) {
-        users += cursor.users;
-      }
-      tiles.merge(tile, users, Integer::sum);
-    }
+  /** Takes the users of one cell and motion class. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visit(long cell, int motion, int users);
   }
 
-  /** Adds its users in some tiles to those of their cells. */
-  public void addCellsTo(Long2IntOpenHashMap cells, Grid grid, IntSet tiles) {
+  public void forEach(Visitor visitor) {
     for (Cursor cursor = new Cursor(this); cursor.key != Cursor.END; cursor.advance()) {
-      if (tiles.contains(tile(grid, cursor.key))) {
-        cells.addTo(cursor.key >>> Motions.BITS, cursor.users);
-      }
+      int motion = (int) cursor.key & ((1 << Motions.BITS) - 1);
+      visitor.visit(cursor.key >>> Motions.BITS, motion, cursor.users);
     }
   }
 

@@ -43,6 +43,12 @@ public record Completeness(
   /** An area that lacks more of its phones is not complete, whatever its sources are. */
   public static final double MOST_MISSING = 0.02;
 
+  /**
+   * Nor is one with more lapsed phones. The promise is 5% of 8,000, and this leaves three
+   * deviations of the holdback.
+   */
+  public static final double MOST_LAPSED = 0.04;
+
   /** What the sources that serve some ground are, from the best to the worst. */
   public enum State {
     COMPLETE,
@@ -59,16 +65,25 @@ public record Completeness(
   }
 
   /**
-   * The phones that were counted in a patch, and those that it lacks. Both are held back, and both
+   * The phones that were counted in a patch, and those that it lacks. All are held back, and
    * include its children's.
    *
+   * @param lapsed about how many more are between two reports that are over a carry apart
+   * @param spread of a tile: the deviation of the loss from place to place within it, in hundredths
    * @param state that of its <em>rest</em>: the ground that is in no listed child
    */
-  public record Patch(int id, long present, long missing, State state) {
+  public record Patch(int id, long present, long missing, long lapsed, int spread, State state) {
+    public static final int FULL_SPREAD = 100;
+
     public Patch {
-      if (id < 0 || present < 0 || missing < 0) {
+      if (id < 0 || present < 0 || missing < 0 || lapsed < 0 || spread < 0) {
         throw new IllegalArgumentException("a patch's numbers can't be negative");
       }
+    }
+
+    /** One with no lapsed phones, whose loss is even. */
+    public Patch(int id, long present, long missing, State state) {
+      this(id, present, missing, 0, 0, state);
     }
 
     /** The share of its phones that are missing. */
@@ -80,6 +95,8 @@ public record Completeness(
       out.unsigned(id - lastId)
           .unsigned(present)
           .unsigned(missing)
+          .unsigned(lapsed)
+          .unsigned(spread)
           .unsigned(STORED_STATES.indexOf(state));
     }
 
@@ -88,6 +105,8 @@ public record Completeness(
           lastId + in.upTo(Integer.MAX_VALUE - lastId),
           in.count(),
           in.count(),
+          in.count(),
+          in.upTo(FULL_SPREAD),
           STORED_STATES.get(in.upTo(STORED_STATES.size() - 1)));
     }
   }
@@ -130,7 +149,14 @@ public record Completeness(
     for (Patch each : Iterables.concat(districts, squares, tiles)) {
       worst = worst.worse(each.state);
     }
-    return of(worst, whole.loss());
+    boolean lapsing =
+        tooManyLapsed((double) whole.lapsed, (double) whole.present + (double) whole.missing);
+    return of(lapsing ? State.UNKNOWN : worst, whole.loss());
+  }
+
+  /** Whether so many lapsed phones leave the coverage of so many others unknown. */
+  public static boolean tooManyLapsed(double lapsed, double others) {
+    return lapsed > MOST_LAPSED * (lapsed + others);
   }
 
   /**

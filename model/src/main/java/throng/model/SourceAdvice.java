@@ -55,6 +55,10 @@ public final class SourceAdvice {
           "its phones report less often than carry allows for, so "
               + share
               + " of them are missing";
+      case LAPSED ->
+          "in some places its phones report less often than carry allows for, so up to "
+              + share
+              + " are missing there";
       case UNPLACED -> share + " of its phones have only fixes that are too coarse for an area";
       case MIN_PHONES -> "it has about " + source.phones() + " phones, which is too few";
       case SHED -> "the proxies are overloaded, and have shed some of its phones";
@@ -83,7 +87,7 @@ public final class SourceAdvice {
           "Wait a carry. If it sends in batches, raise carry and run " + set + " max-delay=TIME'.";
       case NOT_STANDING ->
           "That passes once every phone has reported. If it lasts, run 'throng set carry=TIME'.";
-      case CARRY_TOO_SHORT -> "Raise carry with 'throng set carry=TIME'.";
+      case CARRY_TOO_SHORT, LAPSED -> "Raise carry with 'throng set carry=TIME'.";
       case UNPLACED -> "Send finer fixes, or raise its feed's --max-error.";
       case MIN_PHONES -> "Look for a loss upstream, or run " + set + " min-phones=N'.";
       case SHED -> "Add proxies, or memory.";

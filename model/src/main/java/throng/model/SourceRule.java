@@ -18,6 +18,8 @@ public enum SourceRule {
   NOT_STANDING,
   /** Phones' reports run out before their next ones come. */
   CARRY_TOO_SHORT,
+  /** That is so only in some places. Other areas are complete. */
+  LAPSED,
   /** Too many of its phones have no usable position. The areas where they are lack them. */
   UNPLACED,
   /** The source has fewer phones than its {@code min-phones}. */

@@ -128,6 +128,19 @@ public final class ProxyCluster {
     return ofThree(seed, bounds, 1000);
   }
 
+  /** Three proxies, with the k, holdback and grid that a real cluster has. */
+  public static ProxyCluster lifeSize(long seed, Bounds bounds, long maxReports) {
+    return new ProxyCluster(
+        seed, "   ", Parameters.defaults(bounds, ClockSource.WALL), 1 << 26, maxReports);
+  }
+
+  /** Three proxies with the longest carry, and so many epochs in it. */
+  public static ProxyCluster withLongCarry(int epochs, long maxReports) {
+    long carry = Parameters.MAX_CARRY_MILLIS;
+    Parameters parameters = small(carry / epochs, ClockSource.WALL).withCarry(carry);
+    return new ProxyCluster(1, "   ", parameters.withHoldback(0.05), 1 << 26, maxReports);
+  }
+
   private static ProxyCluster ofThree(long seed, Bounds bounds, long graceMillis) {
     Parameters parameters =
         new Parameters(

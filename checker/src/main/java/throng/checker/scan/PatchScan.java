@@ -15,6 +15,7 @@ import throng.model.Grid;
 /** An area's {@code complete} and {@code coverage} in one epoch of version 5, tile by tile. */
 final class PatchScan {
   private static final double MOST_MISSING = 0.02;
+  private static final double MOST_LAPSED = 0.04;
   private static final double MOST_IF_SHORT = 0.9999;
   private static final double MOST_DOUBT = 0.025;
 
@@ -36,6 +37,7 @@ final class PatchScan {
     int children;
     double present;
     double missing;
+    double lapsed;
     double ground;
     double groundInArea;
     boolean met;
@@ -44,6 +46,7 @@ final class PatchScan {
       this.patch = patch;
       present = patch.present();
       missing = patch.missing();
+      lapsed = patch.lapsed();
     }
 
     double phones() {
@@ -87,6 +90,7 @@ final class PatchScan {
     }
     parent.present = Math.max(0, parent.present - patch.present());
     parent.missing = Math.max(0, parent.missing - patch.missing());
+    parent.lapsed = Math.max(0, parent.lapsed - patch.lapsed());
     parent.children++;
     Rest rest = new Rest(patch);
     level.put(patch.id(), rest);
@@ -112,7 +116,9 @@ final class PatchScan {
     List<Rest> peopled = rests.stream().filter(rest -> rest.met && rest.phones() > 0).toList();
     double loss = asWhole ? loss(whole.patch) : loss(peopled, met);
     double kept = (double) stored.admitted() * stored.reached() / Math.pow(Completeness.WHOLE, 2);
-    if (worst == State.UNKNOWN) {
+    double lapsed = asWhole ? whole.patch.lapsed() : inArea(rest -> rest.lapsed);
+    double others = asWhole ? whole.patch.present() + whole.patch.missing() : inArea(Rest::phones);
+    if (worst == State.UNKNOWN || lapsed > MOST_LAPSED * (lapsed + others)) {
       return new ScanCoverage(false, Double.NaN, 0);
     }
     if (worst == State.SHORT || kept < 1 || loss > MOST_MISSING) {
@@ -120,6 +126,10 @@ final class PatchScan {
           false, Math.min(MOST_IF_SHORT, kept * (1 - loss)), asWhole ? 0 : doubt(peopled, loss));
     }
     return new ScanCoverage(worst == State.UNDECLARED ? null : true, 1, 0);
+  }
+
+  private double inArea(ToDoubleFunction<Rest> phones) {
+    return sum(rests, rest -> rest.met ? rest.share() * phones.applyAsDouble(rest) : 0);
   }
 
   private static double loss(Patch patch) {
@@ -141,17 +151,15 @@ final class PatchScan {
   private double doubt(List<Rest> peopled, double loss) {
     double low = peopled.stream().mapToDouble(rest -> rest.loss() + noise(rest)).min().orElse(0);
     double high = peopled.stream().mapToDouble(rest -> rest.loss() - noise(rest)).max().orElse(0);
-    if (low >= high) {
-      return 0;
-    }
     double variance = 0;
     for (Rest rest : peopled) {
       double mixed = Math.max(0, rest.loss() - low) * Math.max(0, high - rest.loss());
+      double within = Math.pow(rest.patch.spread() / 100.0, 2);
       variance +=
           Math.pow(rest.phones(), 2)
               * rest.share()
               * (1 - rest.share())
-              * (Math.pow(rest.loss() - loss, 2) + mixed);
+              * (low >= high ? within : Math.pow(rest.loss() - loss, 2) + Math.max(mixed, within));
     }
     double phones = sum(peopled, rest -> rest.share() * rest.phones());
     return Math.sqrt(variance) / MOST_DOUBT / Math.max(ScanCoverage.FEWEST_PHONES, phones);

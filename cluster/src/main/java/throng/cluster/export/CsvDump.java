@@ -129,7 +129,9 @@ public final class CsvDump {
         "missing",
         "patch_phones",
         "patch",
-        "state");
+        "state",
+        "lapsed",
+        "spread");
     stored.summaries(first, last, this::writeDistricts);
     csv.flush();
   }
@@ -147,10 +149,21 @@ public final class CsvDump {
             number(district.missing()),
             "",
             "",
+            "",
+            "",
             "");
         for (EpochCoverage.Patch patch : district.patches()) {
           writeCoverage(
-              summary, grid, grid.patchBox(patch.patch()), "", "", number(patch.phones()), "", "");
+              summary,
+              grid,
+              grid.patchBox(patch.patch()),
+              "",
+              "",
+              number(patch.phones()),
+              "",
+              "",
+              "",
+              "");
         }
       }
     }
@@ -182,7 +195,9 @@ public final class CsvDump {
           number((double) patch.missing()),
           "",
           kind,
-          state);
+          state,
+          number((double) patch.lapsed()),
+          number((double) patch.spread() / Completeness.Patch.FULL_SPREAD));
     }
   }
 

@@ -2,6 +2,7 @@ package throng.index.area;
 
 import java.util.ArrayList;
 import java.util.List;
+import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
 import throng.model.HoldbackSpec;
@@ -20,14 +21,16 @@ final class LossSum {
   /**
    * @param inside the area's share of its ground
    * @param noise the deviation of its phones that the holdback causes
+   * @param spread the deviation of the loss within it, as far as the proxies saw
    */
-  private record Piece(double phones, double inside, double loss, double noise) {}
+  private record Piece(double phones, double inside, double loss, double noise, double spread) {}
 
   private final double noise;
   private final List<Piece> pieces = new ArrayList<>();
   private State worst = State.COMPLETE;
   private double phones;
   private double missing;
+  private double lapsed;
 
   /** The highest loss around the area's ground that is short, for an area that shows no phones. */
   private double lossAround;
@@ -42,8 +45,10 @@ final class LossSum {
     worst = worst.worse(patch.state());
     phones += inside * all;
     missing += inside * (double) patch.missing();
+    lapsed += inside * (double) patch.lapsed();
     if (all > 0) {
-      pieces.add(new Piece(all, inside, patch.loss(), noise * Math.sqrt(terms)));
+      double spread = (double) patch.spread() / Patch.FULL_SPREAD;
+      pieces.add(new Piece(all, inside, patch.loss(), noise * Math.sqrt(terms), spread));
     }
   }
 
@@ -56,7 +61,7 @@ final class LossSum {
   }
 
   State worst() {
-    return worst;
+    return Completeness.tooManyLapsed(lapsed, phones) ? State.UNKNOWN : worst;
   }
 
   /** The share of the area's phones that are missing. */
@@ -66,7 +71,8 @@ final class LossSum {
 
   /**
    * Whether {@link #loss} could be off by more than is promised. Nothing says where in a patch its
-   * phones stand, which matters where the area cuts patches whose losses differ.
+   * phones stand, which matters where the area cuts patches whose losses differ, or a tile whose
+   * own is uneven.
    */
   boolean isInDoubt() {
     double least = 1;
@@ -75,14 +81,14 @@ final class LossSum {
       least = Math.min(least, each.loss + CLEAR * each.noise / each.phones);
       most = Math.max(most, each.loss - CLEAR * each.noise / each.phones);
     }
-    if (least >= most) {
-      return false;
-    }
     double variance = 0;
     for (Piece each : pieces) {
-      // A loss between two others may be a mix of those.
-      double mixed = Math.max(0, each.loss - least) * Math.max(0, most - each.loss);
-      double spread = Math.pow(each.loss - loss(), 2) + mixed;
+      double spread = each.spread * each.spread;
+      if (least < most) {
+        // A loss between two others may be a mix of those.
+        double mixed = Math.max(0, each.loss - least) * Math.max(0, most - each.loss);
+        spread = Math.pow(each.loss - loss(), 2) + Math.max(spread, mixed);
+      }
       variance += each.phones * each.phones * each.inside * (1 - each.inside) * spread;
     }
     return Math.sqrt(variance) > MOST_DOUBT * Math.max(FEWEST_PHONES, phones);

@@ -61,6 +61,7 @@ public final class PatchCover {
     }
     long present = patch.present();
     long missing = patch.missing();
+    long lapsed = patch.lapsed();
     double restSize = 0;
     double restInside = 0;
     int listed = 0;
@@ -74,6 +75,7 @@ public final class PatchCover {
       listed++;
       present -= own.get().present();
       missing -= own.get().missing();
+      lapsed -= own.get().lapsed();
       if (child.share > 0) {
         add(child, own.get(), under.subList(1, under.size()), sum);
       }
@@ -84,7 +86,14 @@ public final class PatchCover {
     sum.addWithoutPhones(patch.state(), patch.loss());
     // What the service area has beyond its districts is mostly phones with no position.
     if (!ground.equals(serviceArea)) {
-      Patch rest = new Patch(patch.id(), Math.max(0, present), Math.max(0, missing), patch.state());
+      Patch rest =
+          new Patch(
+              patch.id(),
+              Math.max(0, present),
+              Math.max(0, missing),
+              Math.max(0, lapsed),
+              0,
+              patch.state());
       sum.add(rest, restInside / restSize, 1 + listed);
     }
   }

@@ -16,15 +16,13 @@ import throng.proxy.places.Visits;
  * 0  the phone's rank ({@link SortedReports#rank})
  * 1  latitude (high half), longitude (low half)
  * 2  source (high half), speed (16 bits), heading (16 bits)
- * 3  the time of that position (high half), and of its newest report with or without one,
- *    in milliseconds from the epoch's middle
+ * 3  the time of that position (high 25 bits), and of its newest report with or without one (25
+ *    bits), in milliseconds from the epoch's middle; for how many more seconds it is expected back
+ *    if it runs out (14 bits)
  * </pre>
  */
 public final class PhoneTable {
-  /**
-   * A phone that has run out is remembered for this long, if it is in the sample or its source
-   * fails.
-   */
+  /** A phone that has run out is remembered for at most this long. */
   public static final int MISSING_MILLIS = 3_600_000;
 
   static final int WORDS = 4;

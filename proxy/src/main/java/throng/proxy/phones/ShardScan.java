@@ -1,5 +1,9 @@
 package throng.proxy.phones;
 
+import static throng.proxy.phones.EntryTimes.GONE;
+import static throng.proxy.phones.EntryTimes.NO_FIX;
+import static throng.proxy.phones.EntryTimes.SAMPLED;
+import static throng.proxy.phones.EntryTimes.SILENT;
 import static throng.proxy.phones.PhoneTable.MISSING_MILLIS;
 import static throng.proxy.phones.PhoneTable.MOTION;
 import static throng.proxy.phones.PhoneTable.POSITION;
@@ -21,6 +25,7 @@ import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.VaguePhones;
 import throng.proxy.places.Visits;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -35,17 +40,14 @@ final class ShardScan {
   /** The position of a phone that is in the service area, and not even roughly anywhere. */
   private static final long NOWHERE = pack(Rows.NO_POSITION, 1);
 
-  /** In place of a position's time: no position stands, and the entry's is only a rough one. */
-  private static final int NO_FIX = Integer.MIN_VALUE;
-
-  /** In place of a position's time: it has run out, and is kept only as one of the sample. */
-  private static final int GONE = Integer.MIN_VALUE + 1;
-
-  /** In place of a position's time: it has run out, and its source may be to blame. */
-  private static final int SILENT = Integer.MIN_VALUE + 2;
-
-  /** One phone in so many is remembered after it has run out, to see whether it comes back. */
+  /** One phone in so many escapes {@link Eviction}. */
   private static final int SAMPLE = 16;
+
+  /** A phone that comes back after running out is expected again for so many such silences. */
+  private static final int EXPECTED_SILENCES = 4;
+
+  /** Each epoch in which it reports in good time leaves this share of that. */
+  private static final double STILL_EXPECTED = 0.75;
 
   private static final int NO_ROW = -1;
 
@@ -55,6 +57,7 @@ final class ShardScan {
   private final Motions motions;
   private final ScanWindow window;
   private final int[] failing;
+  private final Eviction eviction;
   private final RowOutcomes outcomes;
   private final SourceCounts sources;
   private final @Nullable LongArrayList keys;
@@ -72,6 +75,12 @@ final class ShardScan {
     int fixTime;
     int heardTime;
 
+    /** For so long, it is taken to be between two reports if it runs out, and not switched off. */
+    int expectedSeconds;
+
+    /** Its {@link EntryTimes} in the table before. */
+    long oldTimes;
+
     /** Whether the table before had a standing report of it. */
     boolean stood;
 
@@ -83,26 +92,38 @@ final class ShardScan {
 
     int winner;
 
+    /** Where it is counted, or last was; negative if in no cell. */
+    long cell;
+
+    boolean still;
+
     void clear() {
       position = NOWHERE;
       velocity = 0;
       source = 0;
       fixTime = NO_FIX;
       heardTime = Integer.MIN_VALUE;
+      expectedSeconds = 0;
       stood = false;
       firstTime = Integer.MAX_VALUE;
       rough = Rows.NOT_EVEN_ROUGHLY;
       winner = NO_ROW;
     }
 
-    void load(long[] table, int at, int ageMillis) {
-      long times = table[at + TIMES];
+    void load(long[] table, int at, int ageMillis, int ageSeconds) {
+      oldTimes = table[at + TIMES];
       position = table[at + POSITION];
       source = high(table[at + MOTION]);
       velocity = (int) table[at + MOTION];
-      fixTime = high(times) - (high(times) > SILENT ? ageMillis : 0);
-      heardTime = (int) times - ageMillis;
-      stood = fixTime != GONE && fixTime != SILENT;
+      fixTime = EntryTimes.fixTime(oldTimes);
+      stood = EntryTimes.stands(fixTime);
+      fixTime -= fixTime > SILENT ? ageMillis : 0;
+      heardTime = EntryTimes.heardTime(oldTimes) - ageMillis;
+      expectedSeconds = Math.max(0, EntryTimes.expectedSeconds(oldTimes) - ageSeconds);
+    }
+
+    long times(int fix) {
+      return EntryTimes.of(fix, heardTime, expectedSeconds);
     }
 
     boolean reported() {
@@ -131,6 +152,7 @@ final class ShardScan {
     long carryMillis = context.terms().rules().carryMillis();
     window = ScanWindow.of(context.terms(), context.epochs().lengthMillis(), context.past());
     failing = context.terms().failing();
+    eviction = base == null ? Eviction.NONE : Eviction.of(base);
     Visits before = base == null ? Visits.NONE : base.visits();
     visits = before.step(context.epoch(), context.geography().places(), carryMillis, window::sheds);
     if (failing.length > 0 || window.admitted() < Shedding.ALL) {
@@ -161,6 +183,8 @@ final class ShardScan {
 
   private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
     long[] table = old.words;
+    long now = context.epochs().startMillis(context.epoch());
+    int ageSeconds = (int) (now / 1000 - (now - ageMillis) / 1000);
     Phone phone = new Phone();
     int at = 0;
     for (long rank;
@@ -172,11 +196,11 @@ final class ShardScan {
       }
       phone.clear();
       if (table[old.at + RANK] == rank) {
-        phone.load(table, old.at, ageMillis);
+        phone.load(table, old.at, ageMillis, ageSeconds);
         old.advance();
       }
       if (reports[at + RANK] == rank) {
-        noteReturn(rank, phone);
+        noteReturn(phone);
         int from = phone.source;
         boolean followed = phone.stood || phone.fixTime == SILENT;
         for (; reports[at + RANK] == rank; at += WORDS) {
@@ -192,11 +216,19 @@ final class ShardScan {
   }
 
   /** An absence is put down to the source that the phone left, whichever it comes back through. */
-  private void noteReturn(long rank, Phone phone) {
-    if (!phone.stood && phone.heardTime != Integer.MIN_VALUE && sampled(rank)) {
+  private void noteReturn(Phone phone) {
+    if (phone.stood) {
+      phone.expectedSeconds = (int) (STILL_EXPECTED * phone.expectedSeconds);
+    } else if (phone.heardTime != Integer.MIN_VALUE) {
       SourceCounts.Counts counts = sources.of(phone.source);
-      counts.returned += SAMPLE;
-      counts.absentEpochs += (long) SAMPLE * window.epochsOut(phone.heardTime);
+      long weight = phone.fixTime == SAMPLED ? SAMPLE : 1;
+      counts.returned += weight;
+      counts.absentEpochs += weight * window.epochsOut(phone.heardTime);
+      // Its source's outage says nothing of how often a phone reports.
+      if (phone.expectedSeconds > 0 || !awaited(phone)) {
+        phone.expectedSeconds =
+            Math.max(phone.expectedSeconds, EXPECTED_SILENCES * -phone.heardTime / 1000);
+      }
     }
   }
 
@@ -229,13 +261,13 @@ final class ShardScan {
     long motion = pack(phone.source, phone.velocity);
     if (phone.fixTime >= window.oldest()) {
       boolean inside = locate(rank, phone);
-      next.add(rank, inside ? phone.position : LEFT, motion, pack(phone.fixTime, phone.heardTime));
+      next.add(rank, inside ? phone.position : LEFT, motion, phone.times(phone.fixTime));
     } else if (phone.heardTime >= window.oldest() && (phone.stood || phone.reported())) {
       long rough = roughPosition(phone);
-      int tile = nearestTile(rough);
-      count(rank, phone, tile).unplaced.addTo(tile, 1);
+      phone.cell = -1;
+      count(rank, phone, rough).unplaced.addTo(nearestTile(rough), 1);
       withoutPosition++;
-      next.add(rank, rough, motion, pack(NO_FIX, phone.heardTime));
+      next.add(rank, rough, motion, phone.times(NO_FIX));
     } else {
       runOut(rank, phone);
     }
@@ -267,7 +299,9 @@ final class ShardScan {
         cell = movedCell;
       }
     }
-    count(rank, phone, grid.tileOfCell(cell));
+    phone.cell = cell;
+    phone.still = motion == Motions.STILL;
+    count(rank, phone, position);
     withoutVelocity += velocity == Rows.NO_VELOCITY ? 1 : 0;
     if (row != NO_ROW) {
       outcomes.place(row, grid.tileOfCell(cell));
@@ -280,12 +314,12 @@ final class ShardScan {
   }
 
   /** Adds a phone to the epoch's total, and to its source's. */
-  private SourceCounts.Counts count(long rank, Phone phone, int tile) {
+  private SourceCounts.Counts count(long rank, Phone phone, long position) {
     phones++;
     SourceCounts.Counts counts = sources.of(phone.source);
     counts.phones++;
     if (context.terms().census()) {
-      counts.census.addTo(tile, 1);
+      addTo(counts.census, phone, position);
     }
     counts.neverShed += window.neverShed(rank) ? 1 : 0;
     if (phone.reported()) {
@@ -294,8 +328,18 @@ final class ShardScan {
         counts.newcomers++;
         counts.lateEpochs += window.epochsSince(phone.firstTime);
       }
+    } else if (window.leastAdmitted() < window.admitted()) {
+      addTo(window.neverShed(rank) ? counts.carriedUnshed : counts.carriedBack, phone, position);
     }
     return counts;
+  }
+
+  private void addTo(PlotCounts.Builder counts, Phone phone, long position) {
+    if (phone.cell < 0) {
+      counts.addToTile(nearestTile(position));
+    } else {
+      counts.add(grid, phone.cell, phone.still, 1);
+    }
   }
 
   /** Where a phone with no standing position last said that it was. */
@@ -313,28 +357,42 @@ final class ShardScan {
   }
 
   /**
-   * Remembers a phone for one epoch, and then for as long as its source is failing, since only the
-   * sealer knows whether it is, and only after the scan. Its stay at a place is kept open
+   * Takes a phone to be silent for one epoch, and then for as long as its source is failing, since
+   * only the sealer knows whether it is, and only after the scan. Its stay at a place is kept open
    * meanwhile.
    */
   private void runOut(long rank, Phone phone) {
     if (phone.position == LEFT || phone.heardTime < window.oldest() - MISSING_MILLIS) {
       return;
     }
-    long motion = pack(phone.source, 0);
-    if (phone.stood || (phone.fixTime == SILENT && isFailing(phone.source))) {
-      SourceCounts.Counts counts = sources.of(phone.source);
+    boolean silent = phone.stood || awaited(phone);
+    boolean evicted = !silent && (phone.fixTime == SAMPLED || eviction.evicts(phone.oldTimes));
+    if (evicted && !sampled(rank)) {
+      return;
+    }
+    SourceCounts.Counts counts = sources.of(phone.source);
+    counts.gone += evicted ? SAMPLE : 1;
+    boolean lapsed = phone.expectedSeconds > 0;
+    if (lapsed) {
+      counts.lapsed.addTo(nearestTile(phone.position), 1);
+    }
+    if (silent) {
       counts.ranOut += phone.stood ? 1 : 0;
-      counts.absent.addTo(nearestTile(phone.position), 1);
-      next.add(rank, phone.position, motion, pack(SILENT, phone.heardTime));
+      phone.cell = grid.cellAt((int) phone.position, high(phone.position));
+      phone.still =
+          motions.classify(phone.velocity >>> Short.SIZE, (char) phone.velocity) == Motions.STILL;
+      addTo(counts.absent, phone, phone.position);
+      next.add(rank, phone.position, pack(phone.source, phone.velocity), phone.times(SILENT));
       visits.await(rank);
-    } else if (sampled(rank)) {
-      next.add(rank, NOWHERE, motion, pack(GONE, phone.heardTime));
+    } else {
+      long times = phone.times(evicted ? SAMPLED : GONE);
+      next.add(rank, lapsed ? phone.position : NOWHERE, pack(phone.source, 0), times);
     }
   }
 
-  private boolean isFailing(int source) {
-    return Arrays.binarySearch(failing, source) >= 0;
+  /** Whether it has run out while its source is failing. */
+  private boolean awaited(Phone phone) {
+    return phone.fixTime == SILENT && Arrays.binarySearch(failing, phone.source) >= 0;
   }
 
   /** Shedding goes by a rank's high bits, so the two choices are independent. */

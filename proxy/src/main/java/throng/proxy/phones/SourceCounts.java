@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.TileCounts;
 
@@ -16,8 +17,11 @@ final class SourceCounts {
   /** One source's, with the meanings that {@link SourceCount} gives them. */
   static final class Counts {
     final Map<Long, SourceCount.Run> runs = new HashMap<>();
-    final Int2IntOpenHashMap census = new Int2IntOpenHashMap(0);
-    final Int2IntOpenHashMap absent = new Int2IntOpenHashMap(0);
+    final PlotCounts.Builder census = new PlotCounts.Builder();
+    final PlotCounts.Builder absent = new PlotCounts.Builder();
+    final PlotCounts.Builder carriedUnshed = new PlotCounts.Builder();
+    final PlotCounts.Builder carriedBack = new PlotCounts.Builder();
+    final Int2IntOpenHashMap lapsed = new Int2IntOpenHashMap(0);
     final Int2IntOpenHashMap unplaced = new Int2IntOpenHashMap(0);
     long phones;
     long neverShed;
@@ -25,6 +29,7 @@ final class SourceCounts {
     long newcomers;
     long lateEpochs;
     long ranOut;
+    long gone;
     long moved;
     long returned;
     long absentEpochs;
@@ -56,11 +61,15 @@ final class SourceCounts {
                   counts.newcomers,
                   counts.lateEpochs,
                   counts.ranOut,
+                  counts.gone,
                   counts.moved,
                   counts.returned,
                   counts.absentEpochs,
-                  TileCounts.of(counts.census),
-                  TileCounts.of(counts.absent),
+                  counts.census.build(),
+                  counts.absent.build(),
+                  counts.carriedUnshed.build(),
+                  counts.carriedBack.build(),
+                  TileCounts.of(counts.lapsed),
                   TileCounts.of(counts.unplaced));
             })
         .toList();

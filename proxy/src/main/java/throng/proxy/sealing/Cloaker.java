@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
 import throng.model.Block;
 import throng.model.Grid;
+import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Rules;
@@ -30,6 +30,7 @@ import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
 import throng.proxy.places.PlaceCloak;
 import throng.proxy.places.PlaceTally;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
@@ -139,7 +140,7 @@ public final class Cloaker {
     Grid grid = geography.grid();
     Holdback holdback = secret.holdback(rules);
     List<CloakedBlock> blocks = new ArrayList<>();
-    Map<Integer, Integer> tiles = new HashMap<>();
+    PlotCounts.Builder present = new PlotCounts.Builder();
     for (int partition : task.partitions()) {
       if (Partitions.holdsPlaces(partition)) {
         List<PlaceTally> places = tallies.get(partition).stream().map(PlaceTally::decode).toList();
@@ -171,8 +172,11 @@ public final class Cloaker {
               cloaked.weight(),
               cloaked.releasedTiles(),
               cloaked.denseTiles().toArray()));
-      cells.forEach(tally -> tally.addTo(tiles, grid));
+      for (CellTally tally : cells) {
+        tally.forEach(
+            (cell, motion, users) -> present.add(grid, cell, motion == Motions.STILL, users));
+      }
     }
-    return new Cloaked(blocks, tiles);
+    return new Cloaked(blocks, present.build());
   }
 }

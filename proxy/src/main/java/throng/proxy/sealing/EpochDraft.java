@@ -88,10 +88,7 @@ record EpochDraft(
   /** The least share that an epoch of the last carry admitted. */
   private int leastAdmitted() {
     long after = epoch - EpochFacts.carryEpochs(rules(), parameters.epochs());
-    return before.recent().stream()
-        .filter(decision -> decision.epoch() > after)
-        .mapToInt(Decision::admitted)
-        .reduce(admitted, Math::min);
+    return Math.min(admitted, before.sources().leastAdmittedAfter(after));
   }
 
   /** Holds the sources to their rule. */

@@ -6,7 +6,6 @@ import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -29,6 +28,7 @@ import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.sources.Shortfall;
 import throng.proxy.sources.SourceMemory;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
@@ -95,10 +95,8 @@ final class ReleaseBuilder {
 
   private CompletableFuture<Release> addRest(String proxy, List<Cloaked> cloaked) {
     SortedMap<Integer, CloakedBlock> blocks = new TreeMap<>();
-    Map<Integer, Integer> tiles = new HashMap<>();
     for (Cloaked some : cloaked) {
       some.blocks().forEach(block -> blocks.put(block.partition(), block));
-      tiles.putAll(some.tiles());
     }
     long weight = blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
     RestObject rest = RestObject.of(draft.rules().k(), tallied.phones(), weight);
@@ -117,15 +115,19 @@ final class ReleaseBuilder {
         .thenCompose(done -> shortfall)
         .thenCompose(
             found ->
-                state(found, tiles, stored(blocks, rest.weight()))
-                    .thenApply(stated -> release(blocks, rest.weight(), stated, found.memory())));
+                state(found, cloaked, stored(blocks, rest.weight()))
+                    .thenApply(
+                        stated ->
+                            release(
+                                blocks, rest.weight(), stated.completeness(), stated.memory())));
   }
 
-  private CompletableFuture<Completeness> state(
-      Shortfall found, Map<Integer, Integer> tiles, long stored) {
+  private CompletableFuture<Shortfall.Statement> state(
+      Shortfall found, List<Cloaked> cloaked, long stored) {
+    List<PlotCounts> present = cloaked.stream().map(Cloaked::present).toList();
     return found.uniform()
-        ? completedFuture(found.state(tiles, stored))
-        : loop.offload(() -> found.state(tiles, stored));
+        ? completedFuture(found.state(present, stored))
+        : loop.offload(() -> found.state(present, stored));
   }
 
   /** Not the phones that were tallied, since fewer than k in all are not stored. */

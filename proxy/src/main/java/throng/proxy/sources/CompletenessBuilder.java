@@ -17,7 +17,7 @@ import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shortfall.Served;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.TileCounts;
+import throng.proxy.wire.PlotCounts;
 
 /** Sums a {@link Shortfall} over its sources, and lists the patches that it touches. */
 final class CompletenessBuilder {
@@ -27,31 +27,39 @@ final class CompletenessBuilder {
   private final Shortfall shortfall;
   private final Patches patches;
   private final Completeness plain;
+  private final PlotCounts counted;
+  private final PlotCounts found;
   private final Map<PatchId, Double> present;
+
+  /** In place of {@link Completeness#reached}, where one share would not hold everywhere. */
+  private final Map<PatchId, Double> unreached;
+
+  private final int reached;
+  private final Map<PatchId, Double> lapsed = new HashMap<>();
   private final Map<PatchId, Double> missing = new HashMap<>();
   private final Map<PatchId, State> states = new HashMap<>();
 
   /** {@code plain} is what holds everywhere. */
   CompletenessBuilder(
-      Shortfall shortfall,
-      Patches patches,
-      Completeness plain,
-      Map<Integer, Integer> tiles,
-      long stored) {
+      Shortfall shortfall, Patches patches, Completeness plain, PlotCounts counted, long stored) {
     this.shortfall = shortfall;
     this.patches = patches;
     this.plain = plain;
+    this.counted = counted;
+    found = PlotCounts.sum(shortfall.losses.stream().map(Loss::plots).toList());
     present =
-        patches
-            .hold(Counted.PRESENT, Shortfall.ALL_SOURCES, patches.sum(TileCounts.of(tiles)))
-            .shown();
+        patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, patches.sum(counted.byTile())).shown();
     present.put(Patches.WHOLE, (double) stored);
+    unreached = shortfall.refill.ifUneven(present);
+    reached = unreached.isEmpty() ? plain.reached() : Completeness.WHOLE;
   }
 
-  Completeness build() {
+  Completeness build(Layer lapses) {
+    lapsed.putAll(patches.spread(lapses, present));
+    unreached.forEach(this::add);
     addLosses();
     addRefusedAndUnplaced();
-    Set<PatchId> touched = new HashSet<>(missing.keySet());
+    Set<PatchId> touched = new HashSet<>(Sets.union(missing.keySet(), lapsed.keySet()));
     shortfall.served.stream()
         .filter(each -> each.state().compareTo(plain.whole().state()) > 0)
         .forEach(each -> touched.addAll(each.ground()));
@@ -61,7 +69,7 @@ final class CompletenessBuilder {
     Set<PatchId> parents = touched.stream().flatMap(patches::upFrom).collect(Collectors.toSet());
     Set<PatchId> listed = new HashSet<>(parents);
     // Whoever weighs a loss against the phones beside it needs their numbers too.
-    if (!missing.isEmpty()) {
+    if (numbered()) {
       present.keySet().stream()
           .filter(key -> parents.contains(patches.parent(key)))
           .forEach(listed::add);
@@ -71,7 +79,7 @@ final class CompletenessBuilder {
     limit(PatchLevel.TILE, Completeness.MAX_TILES);
     return new Completeness(
         plain.admitted(),
-        plain.reached(),
+        reached,
         patch(Patches.WHOLE),
         list(PatchLevel.DISTRICT),
         list(PatchLevel.SQUARE),
@@ -83,8 +91,7 @@ final class CompletenessBuilder {
    * share of those that are there now is taken to be missing.
    */
   private void addLosses() {
-    double admitted =
-        (double) plain.admitted() * plain.reached() / Completeness.WHOLE / Completeness.WHOLE;
+    double admitted = (double) plain.admitted() * reached / Completeness.WHOLE / Completeness.WHOLE;
     Map<PatchId, Double> lost = new HashMap<>();
     Map<PatchId, Double> then = new HashMap<>();
     for (Loss loss : shortfall.losses) {
@@ -100,7 +107,10 @@ final class CompletenessBuilder {
           double left = then.getOrDefault(key, 0.0) - phones;
           if (key.level() == PatchLevel.TILE
               && left > Math.max(LEAST_LEFT * (left + phones), 2 * patches.noise().floor())) {
-            double now = present.getOrDefault(key, 0.0) + shortfall.unplaced.of(key);
+            double now =
+                present.getOrDefault(key, 0.0)
+                    + shortfall.unplaced.of(key)
+                    + unreached.getOrDefault(key, 0.0);
             double change = phones * (now / left - admitted);
             patches.upFrom(key).forEach(each -> add(each, change));
           }
@@ -177,8 +187,30 @@ final class CompletenessBuilder {
   private Patch patch(PatchId key) {
     return new Patch(
         key.id(),
-        missing.isEmpty() ? 0 : Math.round(present.getOrDefault(key, 0.0)),
+        numbered() ? Math.round(present.getOrDefault(key, 0.0)) : 0,
         Math.round(Math.max(0, missing.getOrDefault(key, 0.0))),
+        Math.round(lapsed.getOrDefault(key, 0.0)),
+        (int) Math.round(Patch.FULL_SPREAD * Math.min(1, spread(key))),
         requireNonNull(states.get(key)));
+  }
+
+  private boolean numbered() {
+    return !missing.isEmpty() || !lapsed.isEmpty();
+  }
+
+  /** How much a tile's loss differs within it. Several causes add up, at worst. */
+  private double spread(PatchId key) {
+    if (key.level() != PatchLevel.TILE
+        || !present.containsKey(key)
+        || missing.getOrDefault(key, 0.0) < patches.noise().floor()) {
+      return 0;
+    }
+    double[] here = patches.plots(Counted.PRESENT, Shortfall.ALL_SOURCES, counted, key);
+    double[] absent = patches.plots(Counted.ABSENT, Shortfall.ALL_SOURCES, found, key);
+    return Spread.of(absent, here, patches.noise())
+        + (unreached.isEmpty() ? 0 : shortfall.refill.spread(key, here))
+        + shortfall.losses.stream()
+            .mapToDouble(loss -> loss.share() * loss.spreads().getOrDefault(key, 0.0))
+            .sum();
   }
 }

@@ -1,6 +1,5 @@
 package throng.proxy.sources;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -13,20 +12,18 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.model.Catalog;
 import throng.model.Source;
 import throng.model.SourceNames;
-import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.wire.SourceCount;
-import throng.proxy.wire.TileCounts;
 
 /** Every source's standing in one epoch. It is a pure function of its arguments. */
 public final class Judgement {
   private final EpochFacts facts;
   private final Patches patches;
+  private final List<SourceMemory.Shed> shed;
   private final List<Judged> judged = new ArrayList<>();
   private final List<String> entering = new ArrayList<>();
 
@@ -36,16 +33,12 @@ public final class Judgement {
   public Judgement(SourceMemory memory, EpochFacts facts, Patches patches) {
     this.facts = facts;
     this.patches = patches;
+    shed = memory.shedThrough(facts);
     Catalog catalog = facts.catalog();
     SortedMap<String, List<Progress>> runs = Declarations.runsBySource(facts);
     Map<String, SourceState> remembered = Maps.uniqueIndex(memory.sources(), SourceState::name);
     ListMultimap<Integer, SourceCount> counts =
         Multimaps.index(facts.counts(), SourceCount::source);
-    Supplier<Map<PatchId, Double>> census =
-        Suppliers.memoize(
-            () ->
-                patches.sum(
-                    TileCounts.sum(facts.counts().stream().map(SourceCount::census).toList())));
     SortedSet<String> names = new TreeSet<>(Sets.union(remembered.keySet(), runs.keySet()));
     catalog.sources().forEach(source -> names.add(source.name()));
     for (String name : names) {
@@ -62,13 +55,14 @@ public final class Judgement {
                       limits,
                       declared,
                       SourceCount.sum(number, counts.get(number))))
-          .ifPresent(subject -> judge(subject, census));
+          .ifPresent(this::judge);
     }
   }
 
   /** What the next epoch starts from. */
   public SourceMemory memory() {
-    return new SourceMemory(judged.stream().map(Judged::state).toList(), List.copyOf(entering));
+    return new SourceMemory(
+        judged.stream().map(Judged::state).toList(), List.copyOf(entering), shed);
   }
 
   EpochFacts facts() {
@@ -101,11 +95,11 @@ public final class Judgement {
         : Optional.empty();
   }
 
-  private void judge(Subject subject, Supplier<Map<PatchId, Double>> census) {
+  private void judge(Subject subject) {
     Optional<Source> listed = facts.catalog().source(subject.before().name());
     boolean room = facts.catalog().sources().size() + entering.size() < Source.MAX_SOURCES;
     NextState next = new NextState(subject, new SourceJudge(subject));
-    next.state(listed.isPresent(), room, () -> Shares.take(subject, patches, census.get()))
+    next.state(listed.isPresent(), room, () -> Shares.take(subject, patches))
         .ifPresent(
             state -> {
               judged.add(new Judged(subject, state));

@@ -20,6 +20,11 @@ record Layer(Map<PatchId, Double> shown, @Nullable ToDoubleFunction<PatchId> fai
     return shown.getOrDefault(key, 0.0);
   }
 
+  /** A patch's count, whether it shows or not. */
+  double noisy(PatchId key) {
+    return faint == null || shown.containsKey(key) ? of(key) : faint.applyAsDouble(key);
+  }
+
   boolean isEmpty() {
     return shown.isEmpty();
   }

@@ -9,6 +9,7 @@ import throng.model.SourceRule;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shares.Share;
+import throng.proxy.wire.PlotCounts;
 
 /**
  * An estimate of the phones that an incomplete source lacks, as if none were shed. They are a share
@@ -17,8 +18,16 @@ import throng.proxy.sources.Shares.Share;
  * @param own its phones, when it was complete
  * @param everybody the phones of all sources, then
  * @param found missing phones that the tables know the last places of
+ * @param spreads how unevenly its own lay within each tile, then
+ * @param plots where within their tiles the found ones were, exactly
  */
-record Loss(double share, Layer own, Map<PatchId, Double> everybody, Layer found) {
+record Loss(
+    double share,
+    Layer own,
+    Map<PatchId, Double> everybody,
+    Layer found,
+    Map<PatchId, Double> spreads,
+    PlotCounts plots) {
   /** Until then, missing phones are still about where they last were. */
   private static final long FRESH_MILLIS = 180_000;
 
@@ -33,7 +42,8 @@ record Loss(double share, Layer own, Map<PatchId, Double> everybody, Layer found
 
   private static final double DEVIATIONS = 2.5;
 
-  private static final Loss NONE = new Loss(0, Layer.NONE, Map.of(), Layer.NONE);
+  private static final Loss NONE =
+      new Loss(0, Layer.NONE, Map.of(), Layer.NONE, Map.of(), PlotCounts.NONE);
 
   /**
    * Nothing if the loss can't be told.
@@ -65,7 +75,13 @@ record Loss(double share, Layer own, Map<PatchId, Double> everybody, Layer found
     Map<PatchId, Double> everybody = new HashMap<>(own);
     beside.forEach((key, phones) -> everybody.merge(key, phones * growth, Double::sum));
     Loss even =
-        new Loss(lost / Math.max(1, then.phones()), new Layer(own, null), everybody, Layer.NONE);
+        new Loss(
+            lost / Math.max(1, then.phones()),
+            new Layer(own, null),
+            everybody,
+            Layer.NONE,
+            then.shares().on(patches, facts, Share::spread),
+            PlotCounts.NONE);
     boolean fresh = facts.millisSince(then.epoch()) <= FRESH_MILLIS;
     if (!then.traced()) {
       return Optional.of(even);
@@ -75,7 +91,7 @@ record Loss(double share, Layer own, Map<PatchId, Double> everybody, Layer found
     double unaccounted = lost - absent.of(Patches.WHOLE);
     return unaccounted > patches.noise().floor() + TOLERANCE * (double) then.phones()
         ? Optional.empty()
-        : Optional.of(even.locate(absent, patches, fresh));
+        : Optional.of(even.locate(absent, subject.count().absent(), patches, fresh));
   }
 
   boolean isEmpty() {
@@ -113,7 +129,7 @@ record Loss(double share, Layer own, Map<PatchId, Double> everybody, Layer found
    * Goes by where the phones ran out, if that was lately, or if their loss is clearly uneven. An
    * even one is otherwise better told by shares, which stay right as crowds move.
    */
-  private Loss locate(Layer absent, Patches patches, boolean fresh) {
+  private Loss locate(Layer absent, PlotCounts exact, Patches patches, boolean fresh) {
     double lost = share * own.of(Patches.WHOLE);
     // Those beyond the loss have switched off, as they do everywhere.
     double off = Math.max(0, absent.of(Patches.WHOLE) - lost) / Math.max(1, own.of(Patches.WHOLE));
@@ -129,11 +145,12 @@ record Loss(double share, Layer own, Map<PatchId, Double> everybody, Layer found
     double contrast = lost * (1 - share);
     if (fresh
         || (contrast > 0 && excess.values().stream().anyMatch(each -> each > UNEVEN * contrast))) {
-      return new Loss(0, Layer.NONE, Map.of(), where);
+      return new Loss(0, Layer.NONE, Map.of(), where, Map.of(), exact);
     }
     // Its shares lack the ground that its phones had come to since they were taken.
     Map<PatchId, Double> strayed =
         Maps.filterKeys(where.shown(), key -> !own.shown().containsKey(key));
-    return new Loss(share, own, everybody, new Layer(Map.copyOf(strayed), null));
+    return new Loss(
+        share, own, everybody, new Layer(Map.copyOf(strayed), null), spreads, PlotCounts.NONE);
   }
 }

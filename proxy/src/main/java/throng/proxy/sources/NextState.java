@@ -32,6 +32,7 @@ final class NextState {
   private final SourceJudge judge;
   private final List<Failure> failures;
   private final long phones;
+  private final boolean sizeable;
 
   /** All its reports come as they should, whatever else it fails. */
   private final boolean sound;
@@ -44,8 +45,12 @@ final class NextState {
     failures = judge.findings().failures();
     boolean stand = judge.rhythm != null && !facts.carrySince(judge.rhythm.arrivalMillis());
     phones = !facts.gap() ? subject.heldPhones() : stand ? before.phones() : 0;
+    sizeable = before.marks().sizeable() || (!facts.gap() && subject.sizeable());
+    // A few phones that were sent once can pass every rule until they run out.
+    boolean proved = sizeable || before.listed() || judge.parts.stream().anyMatch(this::settled);
     sound =
-        !facts.gap()
+        proved
+            && !facts.gap()
             && !judge.findings().settling()
             && failures.stream().allMatch(each -> NOT_ITS_FLOW.contains(each.rule()));
   }
@@ -116,9 +121,7 @@ final class NextState {
     SourceCount count = subject.count();
     long awaited = last.awaitedThrough();
     boolean resumed = before.rhythm() == null || judge.findings().fails(SourceRule.HOLE);
-    if (resumed
-        && count.newcomers() >= MANY_PHONES
-        && count.absentEpochs() >= count.newcomers() / 2) {
+    if (resumed && count.newcomers() > 0 && 2 * count.absentEpochs() >= count.newcomers()) {
       long round = count.absentEpochs() / count.newcomers() + facts.carryEpochs() + 1;
       awaited = facts.epoch() + Math.min(2 * round, MOST_AWAITED_MILLIS / facts.epochMillis());
     }
@@ -126,7 +129,8 @@ final class NextState {
         phones < MANY_PHONES ? Long.MAX_VALUE : Math.min(last.largeSince(), facts.epoch()),
         judge.findings().settlingThrough(),
         judge.undeclaredThrough,
-        awaited);
+        awaited,
+        sizeable);
   }
 
   /** The one that it had, while a run still uses that. Else the catalog would change by turns. */

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import throng.model.Box;
 import throng.model.Grid;
 import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -35,8 +36,9 @@ public record Patches(Grid grid, SourceNoise noise) {
   /** A patch. A square goes by its south-west tile. */
   public record PatchId(PatchLevel level, int id) {}
 
+  /** Phones that are in no tile are only in the whole. */
   static PatchId tile(int tile) {
-    return new PatchId(PatchLevel.TILE, tile);
+    return tile == TileCounts.NO_TILE ? WHOLE : new PatchId(PatchLevel.TILE, tile);
   }
 
   PatchId parent(PatchId key) {
@@ -98,7 +100,7 @@ public record Patches(Grid grid, SourceNoise noise) {
     return shares;
   }
 
-  /** Exact sums. Phones that are in no tile are only in the whole. */
+  /** Exact sums. */
   Map<PatchId, Double> sum(TileCounts counts) {
     Map<PatchId, Double> sums = new HashMap<>();
     for (int i = 0; i < counts.tiles().length; i++) {
@@ -108,25 +110,36 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   void add(Map<PatchId, Double> sums, int tile, double phones) {
-    upFrom(tile == TileCounts.NO_TILE ? WHOLE : tile(tile))
-        .forEach(key -> sums.merge(key, phones, Double::sum));
+    for (PatchId key = tile(tile); key.level != PatchLevel.WHOLE; key = parent(key)) {
+      sums.merge(key, phones, Double::sum);
+    }
+    sums.merge(WHOLE, phones, Double::sum);
+  }
+
+  /** Each patch's count with its noise, which may leave it negative. */
+  ToDoubleFunction<PatchId> noisy(Counted kind, int source, Map<PatchId, Double> exact) {
+    return key -> noise.noisyIn(kind, source, key.level, ground(key), exact.getOrDefault(key, 0.0));
   }
 
   /** Held back. A patch is left out if it does not show, or its parent does not. */
   Layer hold(Counted kind, int source, Map<PatchId, Double> exact) {
-    ToDoubleFunction<PatchId> noisy =
-        key -> noise.noisyIn(kind, source, key.level, ground(key), exact.getOrDefault(key, 0.0));
+    ToDoubleFunction<PatchId> noisy = noisy(kind, source, exact);
     Map<PatchId, Double> shown = new HashMap<>();
     exact.forEach(
         (key, count) -> {
-          double phones = noisy.applyAsDouble(key);
-          if (noise.shows(count, phones)) {
+          double phones = noise.mayShow(count) ? noisy.applyAsDouble(key) : 0;
+          if (phones >= noise.floor()) {
             shown.put(key, phones);
           }
         });
     Set<PatchId> all = Set.copyOf(shown.keySet());
     shown.keySet().removeIf(key -> !upFrom(key).allMatch(all::contains));
     return new Layer(shown, noisy);
+  }
+
+  /** The still phones in each plot of a tile, with their noise. */
+  double[] plots(Counted kind, int source, PlotCounts counts, PatchId tile) {
+    return noise.noisyPlots(kind, source, ground(tile), counts.within(tile.id));
   }
 
   /**

@@ -1,10 +1,11 @@
 package throng.proxy.sources;
 
+import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 import throng.client.wire.Shedding;
 import throng.model.Completeness;
 import throng.model.Epochs;
@@ -12,6 +13,8 @@ import throng.model.Rules;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.PlotCounts;
+import throng.proxy.wire.SourceCount;
 
 /**
  * Where a source's phones were in one epoch in which it was complete. They are held back before
@@ -25,35 +28,55 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
 
   private static final double MOST_CHANGE = 0.05;
 
-  /** A patch's phones: the source's own, and all other sources' together. */
-  public record Share(PatchLevel level, int id, long own, long others) {}
+  /**
+   * A patch's phones: the source's own, and all other sources' together.
+   *
+   * @param spread of a tile: how unevenly the two are mixed within it
+   */
+  public record Share(PatchLevel level, int id, long own, long others, double spread) {}
 
-  /** {@code all} are the exact sums over every source. */
-  static Shares take(Subject subject, Patches patches, Map<PatchId, Double> all) {
+  static Shares take(Subject subject, Patches patches) {
     EpochFacts facts = subject.facts();
-    Map<PatchId, Double> exact = patches.sum(subject.count().census());
-    Map<PatchId, Double> own = patches.hold(Counted.PHONES, subject.number(), exact).shown();
-    Map<PatchId, Double> beside = new HashMap<>();
-    own.keySet()
-        .forEach(key -> beside.put(key, all.getOrDefault(key, 0.0) - exact.getOrDefault(key, 0.0)));
-    Map<PatchId, Double> others = patches.hold(Counted.OTHERS, subject.number(), beside).shown();
+    int source = subject.number();
+    PlotCounts census = subject.count().census();
+    PlotCounts beside =
+        PlotCounts.sum(
+            facts.counts().stream()
+                .filter(each -> each.source() != source)
+                .map(SourceCount::census)
+                .toList());
+    Layer own = patches.hold(Counted.PHONES, source, patches.sum(census.byTile()));
+    Layer others =
+        patches.hold(
+            Counted.OTHERS,
+            source,
+            Maps.filterKeys(patches.sum(beside.byTile()), own.shown()::containsKey));
+    ToDoubleFunction<PatchId> spread =
+        key ->
+            key.level() != PatchLevel.TILE || others.of(key) == 0
+                ? 0
+                : Spread.of(
+                    patches.plots(Counted.PHONES, source, census, key),
+                    patches.plots(Counted.OTHERS, source, beside, key),
+                    patches.noise());
     double scale = (double) Shedding.ALL / Math.max(1, facts.admitted());
     // A patch that is cut off here is still in its parent's count.
     List<Share> largest =
-        own.keySet().stream()
+        own.shown().keySet().stream()
+            .sorted(
+                Comparator.comparing(PatchId::level)
+                    .thenComparingDouble(own::of)
+                    .thenComparingInt(PatchId::id)
+                    .reversed())
+            .limit(MAX_PATCHES)
             .map(
                 key ->
                     new Share(
                         key.level(),
                         key.id(),
-                        Math.round(scale * own.getOrDefault(key, 0.0)),
-                        Math.round(scale * others.getOrDefault(key, 0.0))))
-            .sorted(
-                Comparator.comparing(Share::level)
-                    .thenComparingLong(Share::own)
-                    .thenComparingInt(Share::id)
-                    .reversed())
-            .limit(MAX_PATCHES)
+                        Math.round(scale * own.of(key)),
+                        Math.round(scale * others.of(key)),
+                        spread.applyAsDouble(key)))
             .toList();
     return new Shares(facts.epoch(), facts.rules(), largest);
   }
@@ -66,7 +89,7 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
   }
 
   /** One of each patch's numbers, on an epoch's grid. */
-  Map<PatchId, Double> on(Patches now, EpochFacts facts, ToLongFunction<Share> number) {
+  Map<PatchId, Double> on(Patches now, EpochFacts facts, ToDoubleFunction<Share> number) {
     boolean same = rules.bounds().equals(facts.rules().bounds());
     Patches then = same ? now : new Patches(facts.parameters().grid(rules), now.noise());
     Map<PatchId, Double> counts = new HashMap<>();
@@ -74,7 +97,7 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
       PatchId key = new PatchId(share.level, share.id);
       (same ? Map.of(key, 1.0) : now.moved(key, then))
           .forEach(
-              (each, part) -> counts.merge(each, part * number.applyAsLong(share), Double::sum));
+              (each, part) -> counts.merge(each, part * number.applyAsDouble(share), Double::sum));
     }
     return counts;
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import throng.client.wire.Account;
 import throng.model.Completeness;
@@ -16,6 +17,7 @@ import throng.proxy.sources.Judgement.Judged;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Shares.Share;
 import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.SourceNews.Refusals;
 import throng.proxy.wire.TileCounts;
@@ -48,6 +50,12 @@ public final class Shortfall {
   /** Those that are not even roughly anywhere. */
   final long nowhere;
 
+  final Refill refill;
+  private final Lapses lapses;
+
+  /** What storage is told, and what the next epoch starts from. */
+  public record Statement(Completeness completeness, SourceMemory memory) {}
+
   record Served(Set<PatchId> ground, State state) {}
 
   public Shortfall(Judgement judgement) {
@@ -56,12 +64,15 @@ public final class Shortfall {
     memory = judgement.memory();
     List<Judged> all = judgement.judged();
     double phones = all.stream().mapToLong(each -> each.state().phones()).sum();
+    refill = new Refill(facts, patches);
+    lapses = new Lapses(patches, all);
+    boolean onlySlight = all.stream().allMatch(Shortfall::slight);
+    Predicate<Judged> counts = each -> onlySlight || !slight(each);
     Map<PatchId, Double> refusing = new HashMap<>();
     for (Judged each : all) {
-      // Its loss is of the phones that it had. It may also refuse those of a town that is new to
-      // it.
+      // Its loss is of the phones that it had. It may also refuse a town that is new to it.
       Set<PatchId> lossy =
-          each.state().lacksPhones()
+          each.state().lacksPhones() && counts.test(each)
               ? addIncomplete(each, phones - each.state().phones())
               : Set.of();
       addRefused(each.subject(), lossy, refusing);
@@ -71,13 +82,14 @@ public final class Shortfall {
     boolean undeclaredRows =
         facts.counts().stream()
             .anyMatch(each -> !each.runs().isEmpty() && !known.contains(each.source()));
-    if (undeclaredRows || reachedSd() > MOST_SD) {
+    if (undeclaredRows || refill.deviation() > MOST_SD) {
       served.add(new Served(EVERYWHERE, State.UNKNOWN));
     }
-    if (all.stream().allMatch(each -> each.state().fails(SourceRule.UNDECLARED))) {
+    if (all.stream().filter(counts).allMatch(each -> each.state().fails(SourceRule.UNDECLARED))) {
       served.add(new Served(EVERYWHERE, State.UNDECLARED));
     } else {
       all.stream()
+          .filter(each -> each.state().listed() || counts.test(each))
           .filter(each -> each.state().fails(SourceRule.UNDECLARED))
           .forEach(each -> served.add(new Served(footprint(each), State.UNDECLARED)));
     }
@@ -93,32 +105,57 @@ public final class Shortfall {
     nowhere = patches.noise().shown(Counted.UNPLACED, ALL_SOURCES, noTile);
   }
 
-  /** What the next epoch starts from. */
-  public SourceMemory memory() {
-    return memory;
-  }
-
   /** Whether it is the same everywhere, so that stating it takes no work. */
   public boolean uniform() {
-    return everywhere() == State.UNKNOWN
-        || (losses.stream().allMatch(Loss::isEmpty)
-            && refused.isEmpty()
-            && unplaced.isEmpty()
-            && nowhere == 0
-            && served.stream().allMatch(each -> each.state().compareTo(everywhere()) <= 0));
+    return everywhere() == State.UNKNOWN || (onlyLapses() && lapses.layer.isEmpty());
+  }
+
+  private boolean onlyLapses() {
+    return losses.stream().allMatch(Loss::isEmpty)
+        && refused.isEmpty()
+        && unplaced.isEmpty()
+        && nowhere == 0
+        && refill.reached() == Completeness.WHOLE
+        && served.stream().allMatch(each -> each.state().compareTo(everywhere()) <= 0);
   }
 
   /**
-   * What storage is told.
+   * States it for each patch.
    *
-   * @param tiles the counted phones of each tile
+   * @param counted the phones that have a position, in parts
    * @param stored the epoch's total weight
    */
-  public Completeness state(Map<Integer, Integer> tiles, long stored) {
+  public Statement state(List<PlotCounts> counted, long stored) {
     Completeness.Patch whole = new Completeness.Patch(0, 0, 0, everywhere());
     Completeness plain =
-        new Completeness(facts.admitted(), reached(), whole, List.of(), List.of(), List.of());
-    return uniform() ? plain : new CompletenessBuilder(this, patches, plain, tiles, stored).build();
+        new Completeness(
+            facts.admitted(), refill.reached(), whole, List.of(), List.of(), List.of());
+    if (uniform()) {
+      return new Statement(plain, memory);
+    }
+    PlotCounts present = PlotCounts.sum(counted);
+    Map<PatchId, Double> lapsing = lapses.excessive(present.byTile());
+    // Some phones are always lapsed, so a healthy epoch ends here.
+    if (lapsing.isEmpty() && onlyLapses()) {
+      return new Statement(plain, memory);
+    }
+    return new Statement(
+        new CompletenessBuilder(this, patches, plain, present, stored)
+            .build(lapsing.isEmpty() ? Layer.NONE : lapses.layer),
+        lapses.blame(memory, lapsing));
+  }
+
+  /**
+   * Whether a source is too small to make any area short. One that is in the catalog is still
+   * waited for if it fails, unless it only pauses between rounds. One that the operator gave an
+   * area always counts there.
+   */
+  private static boolean slight(Judged source) {
+    SourceState state = source.state();
+    boolean inRounds = state.marks().awaitedThrough() >= source.subject().facts().epoch();
+    return (!state.listed() || !state.troubled() || inRounds)
+        && source.subject().limits().area() == null
+        && !state.marks().sizeable();
   }
 
   private State everywhere() {
@@ -126,29 +163,6 @@ public final class Shortfall {
         .filter(each -> each.ground().contains(Patches.WHOLE))
         .map(Served::state)
         .reduce(State.COMPLETE, State::worse);
-  }
-
-  /**
-   * The share of the admitted phones that the tables have again. Those that no recent epoch shed
-   * are a fair sample, and so tell how many there are in all.
-   */
-  private int reached() {
-    if (facts.leastAdmitted() == facts.admitted()) {
-      return Completeness.WHOLE;
-    }
-    long phones = facts.counts().stream().mapToLong(SourceCount::phones).sum();
-    long sample = facts.counts().stream().mapToLong(SourceCount::neverShed).sum();
-    double admitted = (double) sample * facts.admitted() / Math.max(1, facts.leastAdmitted());
-    return (int) Math.round(Completeness.WHOLE * Math.min(1, phones / Math.max(1, admitted)));
-  }
-
-  /** The deviation of the coverage that {@link #reached} gives, for being from a sample. */
-  private double reachedSd() {
-    double sampled = (double) facts.leastAdmitted() / Math.max(1, facts.admitted());
-    long sample = facts.counts().stream().mapToLong(SourceCount::neverShed).sum();
-    double coverage =
-        (double) facts.admitted() * reached() / Completeness.WHOLE / Completeness.WHOLE;
-    return coverage * Math.sqrt((1 - sampled) / Math.max(1, sample));
   }
 
   /** Gives the ground that the source serves. */
@@ -181,6 +195,7 @@ public final class Shortfall {
             .subject()
             .count()
             .absent()
+            .byTile()
             .only(
                 tile -> tile != TileCounts.NO_TILE && !patches.within(Patches.tile(tile), ground));
     return Sets.union(
@@ -193,11 +208,8 @@ public final class Shortfall {
 
   /** Turns rows into phones by the source's own ratio of the two. The sums are exact. */
   private void addRefused(Subject subject, Set<PatchId> except, Map<PatchId, Double> sums) {
-    List<Refusals> parts = List.copyOf(subject.declared().refusals());
-    double sent = parts.stream().mapToDouble(each -> each.received() - each.refused()).sum();
-    long counted = subject.count().phones();
-    double perRow = counted > 0 && sent > 0 ? counted / sent : 1.0 / facts.carryEpochs();
-    for (Refusals part : parts) {
+    double perRow = subject.phonesPerRow();
+    for (Refusals part : subject.declared().refusals()) {
       for (Account.Tile rows : part.tiles()) {
         int tile = patches.grid().nearestTileTo(rows.longitude(), rows.latitude());
         if (!patches.within(Patches.tile(tile), except)) {

@@ -187,7 +187,9 @@ final class SourceJudge {
     } else if (subject.over(
         Counted.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())) {
       findings.fail(whole(SourceRule.NOT_STANDING, (double) count.newcomers() / count.reporting()));
-    } else if (subject.over(Counted.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
+    } else if (!facts.shed()
+        && subject.over(Counted.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
+      // Under shedding they are a surge's stragglers, and no sign that the source has a fault.
       findings.fail(whole(SourceRule.DELAYED, Double.NaN));
     }
   }

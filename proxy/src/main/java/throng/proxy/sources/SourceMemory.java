@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import throng.client.wire.Shedding;
 import throng.model.Catalog;
+import throng.model.Parameters;
 import throng.model.Source;
 import throng.model.SourceNames;
 
@@ -16,9 +19,41 @@ import throng.model.SourceNames;
  * @param sources in order of their names
  * @param entering the names of those that enter the catalog with this decision, or whose
  *     certificate changes there
+ * @param shed the recent epochs that shed more than any since, oldest first
  */
-public record SourceMemory(List<SourceState> sources, List<String> entering) {
-  public static final SourceMemory NONE = new SourceMemory(List.of(), List.of());
+public record SourceMemory(List<SourceState> sources, List<String> entering, List<Shed> shed) {
+  public static final SourceMemory NONE = new SourceMemory(List.of(), List.of(), List.of());
+
+  /** An epoch, and the share of phones that it took. */
+  public record Shed(long epoch, int admitted) {}
+
+  /** The least share that was admitted after some epoch. */
+  public int leastAdmittedAfter(long epoch) {
+    return shed.stream()
+        .filter(each -> each.epoch > epoch)
+        .mapToInt(Shed::admitted)
+        .reduce(Shedding.ALL, Math::min);
+  }
+
+  /** What {@link #shed} is after one more epoch. It reaches as far back as any carry can. */
+  List<Shed> shedThrough(EpochFacts facts) {
+    int admitted = facts.gap() ? Shedding.ALL : facts.admitted();
+    Stream<Shed> earlier =
+        shed.stream()
+            .filter(each -> each.admitted < admitted)
+            .filter(each -> facts.millisSince(each.epoch) < Parameters.MAX_CARRY_MILLIS);
+    return Stream.concat(earlier, Stream.of(new Shed(facts.epoch(), admitted)))
+        .filter(each -> each.admitted < Shedding.ALL)
+        .toList();
+  }
+
+  /** With one source's state replaced. */
+  SourceMemory with(SourceState state) {
+    return new SourceMemory(
+        sources.stream().map(each -> each.name().equals(state.name()) ? state : each).toList(),
+        entering,
+        shed);
+  }
 
   /** The numbers of the sources that have a part whose recording has not ended. */
   public Set<Integer> open() {
@@ -36,7 +71,8 @@ public record SourceMemory(List<SourceState> sources, List<String> entering) {
         sources.stream()
             .map(each -> numbers.contains(SourceNames.number(each.name())) ? each.ended() : each)
             .toList(),
-        entering);
+        entering,
+        shed);
   }
 
   /** The next version of a catalog, if some sources enter it; else the same. */

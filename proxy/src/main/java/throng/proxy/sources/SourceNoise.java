@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import java.util.stream.IntStream;
 import throng.cloak.Holdback;
 import throng.cloak.SmoothNoise;
 import throng.model.HoldbackSpec;
@@ -19,6 +20,7 @@ public final class SourceNoise {
   private final int k;
   private final SmoothNoise counts;
   private final SmoothNoise patches;
+  private final SmoothNoise plots;
 
   /** What is counted. Each has draws of its own. */
   enum Counted {
@@ -35,13 +37,18 @@ public final class SourceNoise {
     NEWCOMERS,
     LATE,
     OUT,
-    FEWER
+    FEWER,
+    LAPSED,
+    HEARD,
+    CARRIED_UNSHED,
+    CARRIED_BACK
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {
     this.k = k;
     counts = holdback.noise(Holdback.Stream.SOURCE_COUNTS, HoldbackSpec.STILL, epoch);
     patches = holdback.noise(Holdback.Stream.SOURCE_PATCHES, OF_PATCH, epoch);
+    plots = holdback.noise(Holdback.Stream.COVERAGE_INNER, OF_PATCH, epoch);
   }
 
   /** A source's phones, with noise; 0 if they are fewer than k. */
@@ -70,9 +77,20 @@ public final class SourceNoise {
     return Math.round(count + patches.spec().mean()) - patches.draw(ground + STRIDE * source, part);
   }
 
-  /** Whether a patch's count shows, as {@link #shown} has it. */
-  boolean shows(double count, double noisy) {
-    return count >= k && noisy >= floor();
+  /** The counts of a tile's plots, with their noise. */
+  double[] noisyPlots(Counted kind, int source, long ground, int[] phones) {
+    return IntStream.range(0, phones.length)
+        .mapToDouble(
+            plot ->
+                phones[plot]
+                    + plots.spec().mean()
+                    - plots.draw(ground + STRIDE * source, kind.ordinal() * phones.length + plot))
+        .toArray();
+  }
+
+  /** Whether a patch has enough phones to show, if its noisy count then reaches the floor. */
+  boolean mayShow(double count) {
+    return count >= k;
   }
 
   /** The deviation of a patch's count. */

@@ -1,6 +1,7 @@
 package throng.proxy.sources;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
@@ -39,11 +40,16 @@ public record SourceState(
    * @param settlingThrough an earlier failure keeps it incomplete through this one
    * @param undeclaredThrough rows that nobody accounted for may stand through this one
    * @param awaitedThrough its phones report in rounds, and the next may come as late as this one
+   * @param sizeable it has had enough phones to show, at some time
    */
   public record Marks(
-      long largeSince, long settlingThrough, long undeclaredThrough, long awaitedThrough) {
+      long largeSince,
+      long settlingThrough,
+      long undeclaredThrough,
+      long awaitedThrough,
+      boolean sizeable) {
     static final Marks NONE =
-        new Marks(Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+        new Marks(Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, false);
   }
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
@@ -71,11 +77,18 @@ public record SourceState(
     return failures.isEmpty() ? true : null;
   }
 
-  /** Whether all the ground that it serves is incomplete. Unplaced phones have their own ground. */
+  /**
+   * Whether all the ground that it serves is incomplete. Unplaced and lapsed phones have their own
+   * ground.
+   */
   boolean lacksPhones() {
     return failures.stream()
         .map(Failure::rule)
-        .anyMatch(rule -> rule != SourceRule.UNDECLARED && rule != SourceRule.UNPLACED);
+        .anyMatch(
+            rule ->
+                rule != SourceRule.UNDECLARED
+                    && rule != SourceRule.UNPLACED
+                    && rule != SourceRule.LAPSED);
   }
 
   boolean fails(SourceRule rule) {
@@ -90,19 +103,26 @@ public record SourceState(
   /** Whether a failure loses reports, and is not about how often phones send them, or how well. */
   static boolean isFault(Failure failure) {
     return switch (failure.rule()) {
-      case NOT_STANDING, CARRY_TOO_SHORT, UNPLACED, UNDECLARED -> false;
+      case NOT_STANDING, CARRY_TOO_SHORT, LAPSED, UNPLACED, UNDECLARED -> false;
       default -> true;
     };
   }
 
   SourceState ended() {
-    List<Part> all = parts.stream().map(part -> part.withEnded(true)).toList();
+    return with(failures, parts.stream().map(part -> part.withEnded(true)).toList());
+  }
+
+  SourceState alsoFailing(Failure failure) {
+    return with(Stream.concat(failures.stream(), Stream.of(failure)).toList(), parts);
+  }
+
+  private SourceState with(List<Failure> broken, List<Part> all) {
     return new SourceState(
         name,
         certificate,
         listed,
         phones,
-        failures,
+        broken,
         failing,
         marks,
         all,

@@ -1,9 +1,12 @@
 package throng.proxy.sources;
 
+import throng.client.wire.Account;
 import throng.client.wire.Shedding;
 import throng.model.Source;
+import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SourceNews.Refusals;
 
 /** One source, with all that an epoch knows of it. */
 record Subject(
@@ -32,7 +35,24 @@ record Subject(
 
   /** Where its phones were that have run out, as held back. */
   Layer absent(Patches patches) {
-    return patches.hold(Counted.ABSENT, number(), patches.sum(count.absent()));
+    return patches.hold(Counted.ABSENT, number(), patches.sum(count.absent().byTile()));
+  }
+
+  /** Whether it has had enough phones in the last hour to show, with those that it keeps out. */
+  boolean sizeable() {
+    double rowsOut =
+        declared.refusals().stream().mapToDouble(Refusals::refused).sum()
+            + (double) Declared.sum(declared.all(), Account::delayed)
+            + (double) declared.lost(count);
+    double phones = unshedPhones() + (double) count.gone() + rowsOut * phonesPerRow();
+    return noise.shown(Counted.HEARD, number(), Math.round(phones)) > 0;
+  }
+
+  /** How many phones a row of the last carry stands for. */
+  double phonesPerRow() {
+    double sent =
+        declared.refusals().stream().mapToDouble(each -> each.received() - each.refused()).sum();
+    return count.phones() > 0 && sent > 0 ? count.phones() / sent : 1.0 / facts.carryEpochs();
   }
 
   boolean over(Counted kind, long some, double share, long total) {

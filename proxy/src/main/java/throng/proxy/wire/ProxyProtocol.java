@@ -198,7 +198,7 @@ public final class ProxyProtocol {
   public record CloakedBlock(
       int partition, byte[] bytes, long weight, int releasingTiles, int[] denseTiles) {}
 
-  public record Cloaked(List<CloakedBlock> blocks, Map<Integer, Integer> tiles) {}
+  public record Cloaked(List<CloakedBlock> blocks, PlotCounts present) {}
 
   public static final RpcMethod<CloakTask, Cloaked> CLOAK =
       cbor(124, "cloak", CloakTask.class, Cloaked.class);

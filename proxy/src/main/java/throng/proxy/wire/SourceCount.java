@@ -15,11 +15,17 @@ import java.util.function.ToLongFunction;
  * @param newcomers those of the reporting that had no standing report
  * @param lateEpochs the earlier epochs that newcomers would have counted in, had they been on time
  * @param ranOut the phones that the table before counted, and whose reports no longer stand
+ * @param gone those that have run out in the last hour and not come back, partly by a sample
  * @param moved those that it has passed to other sources, less those that it has taken from them
- * @param returned the phones that have come back after running out, by a sample
+ * @param returned the phones that have come back after running out, partly by a sample
  * @param absentEpochs for how many epochs those were out, in all
  * @param census where the counted phones are, at least roughly, if the sealer asked for that
  * @param absent where phones were that have run out, just now or while the source had a fault
+ * @param carriedUnshed while shedding eases, where the counted phones are that have no new report
+ *     and were not shed in the last carry
+ * @param carriedBack the same, for those that were
+ * @param lapsed where phones were that have run out and are expected back, since they came back
+ *     from such a silence before
  * @param unplaced roughly where the counted phones are that have no position
  */
 public record SourceCount(
@@ -31,11 +37,15 @@ public record SourceCount(
     long newcomers,
     long lateEpochs,
     long ranOut,
+    long gone,
     long moved,
     long returned,
     long absentEpochs,
-    TileCounts census,
-    TileCounts absent,
+    PlotCounts census,
+    PlotCounts absent,
+    PlotCounts carriedUnshed,
+    PlotCounts carriedBack,
+    TileCounts lapsed,
     TileCounts unplaced) {
 
   /** One run's rows, and the time of about the newest, in Unix milliseconds. */
@@ -57,11 +67,15 @@ public record SourceCount(
         sum(some, SourceCount::newcomers),
         sum(some, SourceCount::lateEpochs),
         sum(some, SourceCount::ranOut),
+        sum(some, SourceCount::gone),
         sum(some, SourceCount::moved),
         sum(some, SourceCount::returned),
         sum(some, SourceCount::absentEpochs),
-        TileCounts.sum(some.stream().map(SourceCount::census).toList()),
-        TileCounts.sum(some.stream().map(SourceCount::absent).toList()),
+        PlotCounts.sum(some.stream().map(SourceCount::census).toList()),
+        PlotCounts.sum(some.stream().map(SourceCount::absent).toList()),
+        PlotCounts.sum(some.stream().map(SourceCount::carriedUnshed).toList()),
+        PlotCounts.sum(some.stream().map(SourceCount::carriedBack).toList()),
+        TileCounts.sum(some.stream().map(SourceCount::lapsed).toList()),
         TileCounts.sum(some.stream().map(SourceCount::unplaced).toList()));
   }
 

@@ -20,6 +20,9 @@ public record TileCounts(int[] tiles, int[] counts) {
   }
 
   public static TileCounts sum(List<TileCounts> some) {
+    if (some.size() == 1) {
+      return some.get(0);
+    }
     Int2IntOpenHashMap sums = new Int2IntOpenHashMap();
     for (TileCounts each : some) {
       for (int i = 0; i < each.tiles.length; i++) {

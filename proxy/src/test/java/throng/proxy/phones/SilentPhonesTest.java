@@ -112,6 +112,6 @@ class SilentPhonesTest {
     table = output.shards().get(0).table();
     return new Found(
         output.shards().get(0).phones(),
-        SourceCount.sum(SOURCE, output.sources()).absent().total());
+        SourceCount.sum(SOURCE, output.sources()).absent().byTile().total());
   }
 }

@@ -9,8 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Report;
+import throng.model.Completeness;
 import throng.model.Coverage;
 import throng.model.Source;
 import throng.model.SourceRule;
@@ -234,17 +234,40 @@ class BadRowsTest extends TwoTowns {
     assertThat(sinceEverywhere()).allMatch(each -> !each.whole() && !each.numbered());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "cover-26: a town whose phones seldom report is unseen in a large source",
-      withExceptions = AssertionError.class)
-  void norIfTheyAreOneSmallTown() {
+  @ParameterizedTest
+  @ValueSource(ints = {40_000, 60_000, 360_000})
+  void norIfTheyAreOneSmallTown(long periodMillis) {
     west = town(Town.WEST, 10 * PHONES, cluster.feed("west"));
-    east = town(Town.EAST, 200, west.feed);
-    east.periodMillis = 60_000;
-    run(180_000);
+    east = town(Town.EAST, 150, west.feed);
+    east.periodMillis = periodMillis;
+    run(periodMillis * 6 / 5 + 50_000);
+    before = released().size();
+    run(periodMillis);
+    assertThat(since(east)).allMatch(each -> !each.whole() && !each.numbered());
+    assertThat(failed("west")).containsExactly(SourceRule.LAPSED);
+    unseen = lastEpochs(released().size());
+    east.periodMillis = 20_000;
+    run(40_000);
 
-    assertThat(now(east).whole()).isFalse();
+    assertCompleteThroughout(west);
+    assertWholeThroughout();
+    assertThat(newest().totals().completeness()).contains(Completeness.COMPLETE);
+    assertThat(failed("west")).isEmpty();
+  }
+
+  @Test
+  void thatTownIsRememberedWhileHalfOfItsSourceSwitchesOff() {
+    west = town(Town.WEST, 10 * PHONES, cluster.feed("west"));
+    east = town(Town.EAST, 70, west.feed);
+    east.periodMillis = 90_000;
+    run(180_000);
+    before = released().size();
+    unseen = lastEpochs(before);
+    west.phones /= 2;
+    run(120_000);
+
+    assertThat(since(east)).noneMatch(Reading::whole);
+    assertCompleteThroughout(west);
   }
 
   @Test

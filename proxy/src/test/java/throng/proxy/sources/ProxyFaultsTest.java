@@ -7,8 +7,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
 import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
+import throng.proxy.decisions.LedgerState;
 import throng.proxy.sources.Scenario.Reading;
 
 /** The proxies lose their tables or their ledger, or shed, with or without a dead feed. */
@@ -147,6 +149,19 @@ class ProxyFaultsTest extends TwoTowns {
     run(50_000);
 
     assertWholeNow();
+  }
+
+  @Test
+  void sheddingIsRememberedForACarryOfMoreEpochsThanTheLedgerKeeps() {
+    use(ProxyCluster.withLongCarry(150, 500));
+    long epoch = cluster.parameters.epochMillis();
+    Feed feed = cluster.feed("west");
+    for (int each = 0; each < LedgerState.RECENT + 20; each++) {
+      cluster.sendCrowd(feed, each < 3 ? 2000 : 20, cluster.world.nowMillis());
+      run(epoch);
+    }
+
+    assertThat(failed("west")).contains(SourceRule.SHED);
   }
 
   @ParameterizedTest

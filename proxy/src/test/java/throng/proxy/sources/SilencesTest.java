@@ -7,9 +7,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
+import throng.client.Report;
 import throng.model.SourceRule;
 import throng.proxy.sources.Scenario.Reading;
 
@@ -259,19 +259,44 @@ class SilencesTest extends TwoTowns {
     assertWholeNow();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "cover-27: a few phones that are seldom sent make every area incomplete",
-      withExceptions = AssertionError.class)
-  void aFewPhonesThatAreSentOnceAMinuteLeaveOtherTownsComplete() {
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void aFewPhonesThatAreSentOnceAMinuteLeaveOtherTownsComplete(boolean library, boolean polled) {
     west = town(Town.WEST, PHONES, cluster.feed("west"));
     settle();
-    east = town(Town.EAST, 3, cluster.mute("east"));
-    east.polled = true;
+    east = town(Town.EAST, 3, eastern(library));
+    east.polled = polled;
+    east.periodMillis = 60_000;
+    run(140_000);
+    for (int epoch = 0; epoch < 12; epoch++) {
+      assertThat(cluster.sources()).as("what the operator sees").hasSize(2);
+      run(10_000);
+    }
+
+    assertCompleteThroughout(west);
+  }
+
+  @Test
+  void aloneTheyAreNeverComplete() {
+    east = town(Town.EAST, 5, cluster.feed("east"));
     east.periodMillis = 60_000;
     run(180_000);
 
-    assertCompleteThroughout(west);
+    assertThat(sinceEverywhere()).isNotEmpty().noneMatch(Reading::whole);
+  }
+
+  @Test
+  void norAreManyThatComeAFewAtATime() {
+    west = town(Town.WEST, PHONES, cluster.feed("west"));
+    settle();
+    Feed trickle = cluster.feed("east");
+    for (int phone = 0; phone < 20; phone++) {
+      long now = cluster.world.nowMillis();
+      cluster.send(trickle, new Report("t" + phone, now, Town.LATITUDE, Town.EAST, 0, 0));
+      run(10_000);
+    }
+
+    assertThat(scenario.inTile(newest(), Town.EAST).whole()).isFalse();
   }
 
   @Test

@@ -111,6 +111,20 @@ class SwitchedOffPhonesTest extends TwoTowns {
   }
 
   @Test
+  void evenIfATownThatWasOffBeforeSwitchesOffAgain() {
+    west = town(Town.WEST, 3 * PHONES, cluster.feed("west"));
+    east = town(Town.EAST, 60, west.feed);
+    east.periodMillis = 10_000;
+    settle();
+    for (int phones : new int[] {0, 60, 0}) {
+      east.phones = phones;
+      run(120_000);
+    }
+
+    assertCompleteThroughout(east);
+  }
+
+  @Test
   void evenIfTheyHadNoPosition() {
     start(cluster.feed("east"));
     Town poor = town(Town.EAST + 1e-5, PHONES, east.feed);

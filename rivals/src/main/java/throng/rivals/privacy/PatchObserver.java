@@ -25,6 +25,7 @@ import throng.proxy.sources.Patches;
 import throng.proxy.sources.Shortfall;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.TileCounts;
 
@@ -131,7 +132,24 @@ final class PatchObserver {
     TileCounts poor = TileCounts.of(Map.of(tile, OWN_PHONES + (view == View.MISSING ? more : 0)));
     SourceCount count =
         new SourceCount(
-            1, Map.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, TileCounts.NONE, TileCounts.NONE, poor);
+            1,
+            Map.of(),
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            PlotCounts.NONE,
+            PlotCounts.NONE,
+            PlotCounts.NONE,
+            PlotCounts.NONE,
+            TileCounts.NONE,
+            poor);
     EpochFacts facts =
         new EpochFacts(
             epoch,
@@ -146,7 +164,9 @@ final class PatchObserver {
             false,
             EpochFacts.Tally.WHOLE);
     Patches patches = new Patches(phones.grid, new SourceNoise(noise, rules.k(), epoch));
+    TileCounts placed = TileCounts.of(Map.of(tile, OWN_PHONES + (view == View.MISSING ? 0 : more)));
     return new Shortfall(new Judgement(SourceMemory.NONE, facts, patches))
-        .state(Map.of(tile, OWN_PHONES + (view == View.MISSING ? 0 : more)), 2 * OWN_PHONES + 1);
+        .state(List.of(new PlotCounts(placed, TileCounts.NONE)), 2 * OWN_PHONES + 1)
+        .completeness();
   }
 }

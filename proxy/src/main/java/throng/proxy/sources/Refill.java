@@ -1,0 +1,148 @@
+package throng.proxy.sources;
+
+import static throng.proxy.sources.Shortfall.ALL_SOURCES;
+
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import throng.model.Completeness;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.PlotCounts;
+import throng.proxy.wire.SourceCount;
+
+/**
+ * The phones that are admitted again as shedding eases, and that the tables lack because they have
+ * not reported since. Those that no recent epoch shed are a fair sample, and so tell how many there
+ * are, and where.
+ */
+final class Refill {
+  /** A patch lacks another share than its neighbours only beyond so many deviations. */
+  private static final double CLEAR = 3;
+
+  private final EpochFacts facts;
+  private final Patches patches;
+  private final long phones;
+  private final PlotCounts unshed;
+  private final PlotCounts back;
+
+  Refill(EpochFacts facts, Patches patches) {
+    this.facts = facts;
+    this.patches = patches;
+    phones = facts.counts().stream().mapToLong(SourceCount::phones).sum();
+    unshed = PlotCounts.sum(facts.counts().stream().map(SourceCount::carriedUnshed).toList());
+    back = PlotCounts.sum(facts.counts().stream().map(SourceCount::carriedBack).toList());
+  }
+
+  /** The share of the admitted phones that the tables have, of {@link Completeness#WHOLE}. */
+  int reached() {
+    double lacking = lacking();
+    return (int) Math.round(Completeness.WHOLE * (1 - lacking / Math.max(1, phones + lacking)));
+  }
+
+  /** The deviation of the coverage that this gives, for being from a sample. */
+  double deviation() {
+    double coverage =
+        (double) facts.admitted() * reached() / Completeness.WHOLE / Completeness.WHOLE;
+    double variance = weight() * (1 + weight()) * (double) unshed.byTile().total();
+    return coverage * Math.sqrt(variance) / Math.max(1, (double) phones + lacking());
+  }
+
+  /** How many each patch lacks; nothing if all lack about the same share. */
+  Map<PatchId, Double> ifUneven(Map<PatchId, Double> present) {
+    if (lacking() == 0) {
+      return Map.of();
+    }
+    Placing placing = new Placing(present);
+    placing.place(Patches.WHOLE, lacking());
+    return placing.uneven ? placing.lacking : Map.of();
+  }
+
+  /** How unevenly the phones that a tile lacks lie within it. */
+  double spread(PatchId tile, double[] present) {
+    double[] some = patches.plots(Counted.CARRIED_UNSHED, ALL_SOURCES, unshed, tile);
+    double[] returned = patches.plots(Counted.CARRIED_BACK, ALL_SOURCES, back, tile);
+    double[] others = new double[some.length];
+    // Counting in units of the sample keeps its chance and its noise from passing for a spread.
+    double unit = 1 + weight();
+    for (int plot = 0; plot < some.length; plot++) {
+      some[plot] = (weight() * some[plot] - returned[plot]) / unit;
+      others[plot] = present[plot] / unit;
+    }
+    return Spread.of(some, others, patches.noise());
+  }
+
+  /** A phone with a new report is in the tables whether it was shed or not, and so is left out. */
+  private double lacking() {
+    return Math.max(
+        0, weight() * (double) unshed.byTile().total() - (double) back.byTile().total());
+  }
+
+  /** How many phones were admitted again for each that was never shed. */
+  private double weight() {
+    return (double) (facts.admitted() - facts.leastAdmitted()) / Math.max(1, facts.leastAdmitted());
+  }
+
+  /** A patch's counted phones, and its own noisy word on those that it lacks. */
+  private record Reading(PatchId key, double present, double lacking, double variance) {
+    double deviations(double perPresent) {
+      return Math.abs(lacking - perPresent * present) / Math.sqrt(variance + perPresent * present);
+    }
+  }
+
+  /** Shares a patch's number out by the phones that are there, but for children that stand out. */
+  private final class Placing {
+    private final Map<PatchId, Double> present;
+    private final ListMultimap<PatchId, PatchId> children;
+    private final Layer heldUnshed =
+        patches.hold(Counted.CARRIED_UNSHED, ALL_SOURCES, patches.sum(unshed.byTile()));
+    private final Layer heldBack =
+        patches.hold(Counted.CARRIED_BACK, ALL_SOURCES, patches.sum(back.byTile()));
+    final Map<PatchId, Double> lacking = new HashMap<>();
+    boolean uneven;
+
+    Placing(Map<PatchId, Double> present) {
+      this.present = present;
+      children = patches.byParent(present.keySet());
+    }
+
+    void place(PatchId key, double all) {
+      lacking.put(key, all);
+      List<Reading> alike = new ArrayList<>(children.get(key).stream().map(this::read).toList());
+      alike.sort(Comparator.comparingInt(each -> each.key.id()));
+      double left = all;
+      double people = present.getOrDefault(key, 0.0);
+      while (!alike.isEmpty()) {
+        double perPresent =
+            Math.max(0, left)
+                / Math.max(people, alike.stream().mapToDouble(Reading::present).sum());
+        Reading odd =
+            Collections.max(alike, Comparator.comparingDouble(each -> each.deviations(perPresent)));
+        if (odd.deviations(perPresent) <= CLEAR) {
+          alike.forEach(each -> place(each.key, perPresent * each.present));
+          return;
+        }
+        uneven = true;
+        alike.remove(odd);
+        place(odd.key, Math.max(0, odd.lacking));
+        left -= Math.max(0, odd.lacking);
+        people -= odd.present;
+      }
+    }
+
+    private Reading read(PatchId key) {
+      double some = heldUnshed.noisy(key);
+      double returned = heldBack.noisy(key);
+      double noise = 1 + Math.pow(patches.noise().patchSd(), 2);
+      return new Reading(
+          key,
+          present.getOrDefault(key, 0.0),
+          weight() * some - returned,
+          weight() * weight() * (Math.max(0, some) + noise) + Math.max(0, returned) + noise);
+    }
+  }
+}

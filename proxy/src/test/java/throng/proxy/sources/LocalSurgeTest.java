@@ -1,0 +1,72 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.Bounds;
+import throng.proxy.ProxyCluster;
+import throng.proxy.sources.Scenario.Reading;
+import throng.testkit.SimMachine;
+
+/** One town's surge is shed, with the default k and holdback. */
+class LocalSurgeTest extends TwoTowns {
+  private static final int TOWN = 8000;
+
+  /** The others' phones are back at once, and those of the surge never are. */
+  @ParameterizedTest
+  @CsvSource({"10000, 12000", "10000, 18000", "20000, 7000"})
+  void whatIsMissingAsItEndsIsInThatTown(long periodMillis, long maxReports) {
+    surge(periodMillis, maxReports);
+    run(30_000);
+    east.phones = TOWN;
+    run(90_000);
+
+    assertShortAndNumbered();
+    assertThat(since(west)).allMatch(Reading::numbered);
+    assertWholeNow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 11_000})
+  void everyEpochHasACoverageThoughTheLeaderDies(long afterMillis) {
+    surge(10_000, 12_000);
+    run(afterMillis);
+    SimMachine<?> leader =
+        cluster.proxies.stream()
+            .filter(proxy -> proxy.service().status().leader())
+            .findFirst()
+            .orElseThrow();
+    leader.crash();
+    run(12_000);
+    leader.start();
+    run(20_000);
+
+    assertShortAndNumbered();
+  }
+
+  @Test
+  void orSomeOfTheSurgesFirstReportsComeAnEpochLate() {
+    surge(10_000, 12_000);
+    Town late = town(east.longitude + 1e-5, 1200, east.feed);
+    late.periodMillis = 10_000;
+    late.heldUntil = cluster.world.nowMillis() + 12_000;
+    run(40_000);
+    // In the first epoch, none of their reports has come.
+    unseen = Set.of(afterFault().get(1).epoch());
+
+    assertShortAndNumbered();
+  }
+
+  private void surge(long periodMillis, long maxReports) {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.05), maxReports));
+    west = town(Town.WEST, TOWN, cluster.feed("west"));
+    east = town(10.15, TOWN, cluster.feed("east"));
+    scenario.towns.forEach(each -> each.periodMillis = periodMillis);
+    settle();
+    east.phones = TOWN + 20_000;
+  }
+}
