@@ -96,7 +96,7 @@ public final class ChaosRun {
         TestBed testBed =
             new TestBed(
                 folder,
-                spec.withPlaces(PlaceDefinition.byName(City.HALVERN.places())).withSites(sites),
+                spec.withPlaces(PlaceDefinition.byId(City.HALVERN.places())).withSites(sites),
                 clock,
                 old,
                 schedule,

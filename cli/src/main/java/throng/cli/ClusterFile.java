@@ -1,5 +1,7 @@
 package throng.cli;
 
+import throng.cli.places.PlaceFile;
+import throng.cli.places.PlaceOptions;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
@@ -157,7 +159,7 @@ final class ClusterFile {
   private Map<String, PlaceDefinition> places(
       String name, Duration minStay, Parameters parameters) {
     try {
-      return PlaceFile.read(file.resolveSibling(name), minStay, parameters, List.of());
+      return PlaceFile.read(file.resolveSibling(name), PlaceOptions.withMinStay(minStay), parameters, List.of());
     } catch (IOException e) {
       throw new IllegalArgumentException(ErrorMessages.describe(e), e);
     }

@@ -30,8 +30,13 @@ public final class Inputs {
     return new FileInputStream(file.toFile());
   }
 
-  static byte[] document(Path file) throws IOException {
-    try (InputStream in = open(file)) {
+  public static byte[] document(Path file) throws IOException {
+    return document(file, open(file));
+  }
+
+  /** Reads and closes a stream that comes from a file. */
+  public static byte[] document(Path file, InputStream in) throws IOException {
+    try (in) {
       byte[] bytes = in.readNBytes(MAX_DOCUMENT_BYTES + 1);
       if (bytes.length > MAX_DOCUMENT_BYTES) {
         throw new IllegalArgumentException(
@@ -43,7 +48,10 @@ public final class Inputs {
 
   /** The GeoJSON in a file. Several values, in an array or one a line, make one collection. */
   static JsonNode json(Path file) throws IOException {
-    byte[] bytes = document(file);
+    return json(file, document(file));
+  }
+
+  public static JsonNode json(Path file, byte[] bytes) {
     List<JsonNode> values;
     try {
       values = JSON.readAll(bytes);

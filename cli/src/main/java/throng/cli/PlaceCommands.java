@@ -1,5 +1,8 @@
 package throng.cli;
 
+import throng.cli.places.PlaceFile;
+import throng.cli.places.PlaceOptions;
+import throng.proxy.catalog.CatalogValidator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,15 +32,13 @@ import throng.model.Place;
 final class PlaceCommands {
   @Command(name = "add", description = "Count new places, from the next free 5-minute slot.")
   static final class Add extends ClusterCommand {
-    @Parameters(paramLabel = "FILE", description = "GeoJSON Features, each with a name property.")
+    @Parameters(paramLabel = "FILE", description = "GeoJSON Features with names, CSV with name, lat and lon, or a GTFS feed.")
     private Path file;
 
-    @Option(
-        names = "--min-stay",
-        paramLabel = "TIME",
-        description =
-            "Count only phones that stay this long, unless a Feature has a min_stay. Default: 0s.")
-    private Duration minStay = Duration.ZERO;
+    @Mixin private PlaceOptions options;
+
+    @Option(names = "--dry-run", description = "Show what would be added, and change nothing.")
+    private boolean dryRun;
 
     @Mixin private OutputOption output;
 
@@ -45,21 +46,20 @@ final class PlaceCommands {
     public void run() throws IOException {
       try (AdminClient admin = AdminClient.open(dir())) {
         Catalog catalog = admin.catalog();
-        List<String> taken =
-            catalog.places().stream()
-                .filter(place -> place.untilSlot() == Place.FOREVER)
-                .map(place -> Place.normalName(place.name()))
-                .toList();
         Map<String, PlaceDefinition> places =
-            PlaceFile.read(file, minStay, PlaceFile.newest(admin.parameters(), catalog), taken);
-        print(output, new PlaceAdmin(admin).add(places));
+            PlaceFile.read(file, options, PlaceFile.newest(admin.parameters(), catalog), catalog.places());
+        PlaceAdmin change = new PlaceAdmin(admin);
+        print(output, dryRun ? change.tryOut(places, CatalogValidator::checkSize) : change.add(places));
+        if (dryRun) {
+          OutputOption.note("Nothing was changed. Without --dry-run, this adds " + places.size() + ".");
+        }
       }
     }
   }
 
   @Command(name = "retire", description = "Stop counting a place. Its past counts stay.")
   static final class Retire extends ClusterCommand {
-    @Parameters(paramLabel = "NAME", description = "The place.")
+    @Parameters(paramLabel = "NAME", description = "The place's name or id.")
     private String name;
 
     @Mixin private OutputOption output;
@@ -86,17 +86,18 @@ final class PlaceCommands {
 
   private static void print(OutputOption output, List<Place> places) {
     ArrayNode json = Json.MAPPER.createArrayNode();
-    Table table = new Table("PLACE", "FROM", "UNTIL", "MIN STAY");
+    Table table = new Table("PLACE", "FROM", "UNTIL", "MIN STAY", "ID");
     for (Place place : places) {
       Optional<String> from = start(place.fromSlot());
       Optional<String> until = start(place.untilSlot());
       String minStay = Durations.text(place.minStayMillis());
       json.addObject()
+          .put("id", place.publicId())
           .put("name", place.name())
           .put("from", from.orElse(null))
           .put("until", until.orElse(null))
           .put("min_stay", minStay);
-      table.add(place.name(), from.orElse("the start"), until.orElse("-"), minStay);
+      table.add(place.name(), from.orElse("the start"), until.orElse("-"), minStay, place.code());
     }
     output.print(json, table.toString());
   }

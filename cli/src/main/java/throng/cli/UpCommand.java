@@ -1,5 +1,8 @@
 package throng.cli;
 
+import java.util.Set;
+import throng.cli.places.PlaceFile;
+import throng.cli.places.PlaceOptions;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
@@ -176,7 +179,7 @@ final class UpCommand extends ClusterCommand {
     }
     return places == null
         ? Map.of()
-        : PlaceFile.read(places, requireNonNullElse(minStay, Duration.ZERO), parameters, List.of());
+        : PlaceFile.read(places, PlaceOptions.withMinStay(requireNonNullElse(minStay, Duration.ZERO)), parameters, List.of());
   }
 
   private void checkAgainst(Parameters fixed, Catalog catalog) throws IOException {
@@ -211,9 +214,8 @@ final class UpCommand extends ClusterCommand {
         time);
     check("--time-zone", timeZone, catalog.timeZone(), ZoneId::getId);
     check("--clock", clock, fixed.clock(), source -> Ascii.toLowerCase(source.name()));
-    if (!PlaceDefinition.byName(catalog.places())
-        .entrySet()
-        .containsAll(places(PlaceFile.newest(fixed, catalog)).entrySet())) {
+    if (!Set.copyOf(PlaceDefinition.byId(catalog.places()).values())
+        .containsAll(places(PlaceFile.newest(fixed, catalog)).values())) {
       contradictions.add(
           "--places: the cluster lacks some of these, or has another min_stay; use 'throng place add'");
     }

@@ -1,5 +1,8 @@
 package throng.cli;
 
+import throng.cli.places.PlaceFile;
+import throng.cli.places.PlaceOptions;
+import throng.model.Place;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -40,9 +43,9 @@ class InputsTest {
   private static Map<String, PlaceDefinition> places(Path file) throws IOException {
     return PlaceFile.read(
         file,
-        Duration.ofMinutes(1),
+PlaceOptions.withMinStay(Duration.ofMinutes(1)),
         Parameters.defaults(new Bounds(9, 44, 11, 46), ClockSource.FEED),
-        List.of("Quay"));
+        List.of(new Place(1, "Quay", "POLYGON ((9 44, 9.1 44, 9 44.1, 9 44))", 0, Place.FOREVER)));
   }
 
   private Map<String, PlaceDefinition> withProperties(String properties) throws IOException {
@@ -163,7 +166,7 @@ class InputsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> places(file(COLLECTION + features + "]}")))
         .withMessageContainingAll(
-            "features[1].geometry.type is Point",
+            "features[1]: '12' is a Point",
             "features[2].properties.name",
             "features[3]: \"12\" covers",
             "features[4]: two places are named 'Süd Hall': this, and features[0]",

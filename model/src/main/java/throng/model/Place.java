@@ -72,19 +72,6 @@ public record Place(
         .trimAndCollapseFrom(Accents.compose(INVISIBLE.removeFrom(name)), ' ');
   }
 
-  /** How a name is spelled among some places, or the name itself if none has it. */
-  public static String spelling(String name, List<Place> places) {
-    if (places.stream().anyMatch(place -> place.name.equals(name))) {
-      return name;
-    }
-    String normal = normalName(name);
-    return places.stream()
-        .map(Place::name)
-        .filter(known -> normalName(known).equals(normal))
-        .findFirst()
-        .orElse(name);
-  }
-
   /** The same place, no longer counted from a slot on. */
   public Place retiredAt(long slot) {
     return new Place(id, name, shape, fromSlot, slot, minStayMillis, code);

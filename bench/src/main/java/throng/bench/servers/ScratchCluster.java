@@ -38,7 +38,7 @@ public final class ScratchCluster implements Closeable {
   /** The smallest cluster for a city, with default settings and its landmarks as named places. */
   public static ClusterSpec specFor(City city, ClockSource clock) {
     return ClusterSpec.of(Parameters.defaults(city.bounds(), clock))
-        .withPlaces(PlaceDefinition.byName(city.places()));
+        .withPlaces(PlaceDefinition.byId(city.places()));
   }
 
   public LocalCluster cluster() {

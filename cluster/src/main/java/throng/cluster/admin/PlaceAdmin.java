@@ -1,5 +1,8 @@
 package throng.cluster.admin;
 
+import java.util.function.Consumer;
+import throng.model.PlaceDirectory;
+import throng.protocol.AdminProtocol.Current;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
@@ -20,27 +23,33 @@ public final class PlaceAdmin {
     this.admin = admin;
   }
 
-  /** Adds all of these places, given by name, or none. */
+  /** Adds all of these places, given by id, or none. */
   public List<Place> add(Map<String, PlaceDefinition> places) throws IOException {
-    Catalog catalog =
-        admin.change(
-            current -> {
-              CatalogDraft draft = CatalogDraft.after(current.catalog());
-              long slot = Math.max(Place.ALWAYS, current.firstFreeSlot());
-              List<Place> known = current.catalog().places();
-              ListMultimap<String, Place> alike =
-                  Multimaps.index(known, place -> Place.normalName(place.name()));
-              int id = known.stream().mapToInt(Place::id).max().orElse(0);
-              for (var place : places.entrySet()) {
-                String name = place.getKey();
-                String spelled = Place.spelling(name, alike.get(Place.normalName(name)));
-                draft.places().add(place.getValue().toPlace(++id, spelled, slot));
-              }
-              return draft;
-            });
+    Catalog catalog = admin.change(current -> draft(current, places));
     admin.awaitSpread(catalog, CONCERNED);
+    return last(catalog, places.size());
+  }
+
+  /** What {@link #add} would give, once {@code check} has passed the catalog. Nothing is changed. */
+  public List<Place> tryOut(Map<String, PlaceDefinition> places, Consumer<Catalog> check) throws IOException {
+    Catalog catalog = draft(admin.current(), places).build();
+    check.accept(catalog);
+    return last(catalog, places.size());
+  }
+
+  private static CatalogDraft draft(Current current, Map<String, PlaceDefinition> places) {
+    CatalogDraft draft = CatalogDraft.after(current.catalog());
+    long slot = Math.max(Place.ALWAYS, current.firstFreeSlot());
+    int number = draft.places().stream().mapToInt(Place::id).max().orElse(0);
+    for (var place : places.entrySet()) {
+      draft.places().add(place.getValue().toPlace(++number, place.getKey(), slot));
+    }
+    return draft;
+  }
+
+  private static List<Place> last(Catalog catalog, int count) {
     int all = catalog.places().size();
-    return catalog.places().subList(all - places.size(), all);
+    return catalog.places().subList(all - count, all);
   }
 
   /** Stops counting a place. What was counted can still be asked for. */
@@ -63,10 +72,6 @@ public final class PlaceAdmin {
   }
 
   private static Place newest(Catalog catalog, String name) {
-    String spelled = Place.spelling(name, catalog.places());
-    return catalog.places().stream()
-        .filter(place -> place.name().equals(spelled))
-        .reduce((earlier, later) -> later)
-        .orElseThrow(() -> new IllegalArgumentException("there is no place named '" + name + "'"));
+    return new PlaceDirectory(catalog.places()).one(name);
   }
 }

@@ -1,5 +1,6 @@
 package throng.cluster.export;
 
+import throng.model.PlaceDirectory;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -213,22 +214,18 @@ public final class CsvDump {
   }
 
   /**
-   * The counts of named places in these epochs.
+   * The counts of named places in these epochs. Places that share a name go by their ids.
    *
-   * @param name only those of the places that have had this one
+   * @param name only those of the place with this name or id
    */
   public void places(StoredEpochs stored, long first, long last, Optional<String> name)
       throws IOException {
     List<Place> all = stored.catalog().places();
-    Optional<String> spelled = name.map(given -> Place.spelling(given, all));
+    PlaceDirectory directory = new PlaceDirectory(all);
     Map<Integer, String> names = new HashMap<>();
-    for (Place place : all) {
-      if (spelled.map(place.name()::equals).orElse(true)) {
-        names.put(place.id(), FormulaEscaper.asText(place.name()));
-      }
-    }
-    if (name.isPresent() && names.isEmpty()) {
-      throw new IllegalArgumentException("there is no place named '" + name.get() + "'");
+    for (Place place : name.map(directory::one).map(directory::drawings).orElse(all)) {
+      boolean shared = !directory.find(place.name()).equals(directory.find(place.publicId()));
+      names.put(place.id(), FormulaEscaper.asText(shared ? place.publicId() : place.name()));
     }
     Set<Integer> partitions =
         names.keySet().stream().map(Partitions::ofPlace).collect(Collectors.toSet());

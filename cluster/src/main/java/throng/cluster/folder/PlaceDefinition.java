@@ -6,24 +6,26 @@ import java.util.Map;
 import throng.model.Place;
 
 /**
- * What an operator says of a named place, beside its name.
+ * What an operator says of a named place, beside its id.
  *
  * @param shape well-known text
  */
-public record PlaceDefinition(String shape, long minStayMillis) {
-  /** The newest place of each name, by its {@link Place#normalName}. */
-  public static Map<String, PlaceDefinition> byName(List<Place> places) {
+public record PlaceDefinition(String name, String shape, long minStayMillis) {
+  /** The newest place of each {@link Place#publicId}. Ids and names are in their normal spelling. */
+  public static Map<String, PlaceDefinition> byId(List<Place> places) {
     Map<String, PlaceDefinition> definitions = new LinkedHashMap<>();
     for (Place place : places) {
       definitions.put(
-          Place.normalName(place.name()),
-          new PlaceDefinition(place.shape(), place.minStayMillis()));
+          Place.normalName(place.publicId()),
+          new PlaceDefinition(Place.normalName(place.name()), place.shape(), place.minStayMillis()));
     }
     return definitions;
   }
 
   /** The place, counted from a slot on. */
-  public Place toPlace(int id, String name, long fromSlot) {
-    return new Place(id, name, shape, fromSlot, Place.FOREVER, minStayMillis);
+  public Place toPlace(int number, String publicId, long fromSlot) {
+    return Place.normalName(publicId).equals(name)
+        ? new Place(number, publicId, shape, fromSlot, Place.FOREVER, minStayMillis)
+        : new Place(number, name, shape, fromSlot, Place.FOREVER, minStayMillis, publicId);
   }
 }

@@ -332,20 +332,19 @@ class AreaTest {
   void placesAreReadByNameAndWrittenBack() {
     String feature = "{'type':'Feature','properties':{'name':%s},'geometry':" + CLEAN + "}";
     String collection = "{'type':'FeatureCollection','features':[%s]}";
-    List<GeoJson.Named> places =
-        GeoJson.places(
-            json(collection.formatted(feature.formatted("'Quay Station'"))),
-            skipped -> {},
-            fault -> {});
-    assertThat(places).extracting(GeoJson.Named::name).containsExactly("Quay Station");
+    List<String> faults = new ArrayList<>();
+    PlaceFeatures features = new PlaceFeatures(null, skipped -> {}, faults::add);
+    features.add("", json(collection.formatted(feature.formatted("'Quay Station'"))));
+    List<PlaceFeatures.Named> places = features.all();
+    assertThat(places).extracting(PlaceFeatures.Named::name).containsExactly("Quay Station");
 
     Place place = new Place(1, "Quay Station", places.get(0).shape().toText(), 0, 1);
     JsonNode written = GeoJson.write(Area.of(HALVERN, place).geometry());
     assertThat(Area.read(HALVERN, written, "area").encode()).isEqualTo(read(CLEAN).encode());
 
     JsonNode nameless = json(collection.formatted(feature.formatted("null")));
-    List<String> faults = new ArrayList<>();
-    assertThat(GeoJson.places(nameless, skipped -> {}, faults::add)).isEmpty();
+    features.add("", nameless);
+    assertThat(features.all()).hasSize(1);
     assertThat(faults).singleElement().asString().startsWith("features[0].properties.name");
   }
 

@@ -1,5 +1,6 @@
 package throng.proxy.catalog;
 
+import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
@@ -72,9 +73,6 @@ public final class CatalogValidator {
     checkSize(catalog);
 
     List<Place> places = catalog.places();
-    require(
-        places.stream().filter(place -> place.untilSlot() == Place.FOREVER).count() <= MAX_PLACES,
-        "there can be at most " + MAX_PLACES + " places that are not retired");
     PlaceShapes shapes = new PlaceShapes(places);
     Set<Integer> ids = new HashSet<>();
     for (PlaceShapes.Shape shape : shapes.all()) {
@@ -84,11 +82,15 @@ public final class CatalogValidator {
       checkAlone(parameters, shape.place(), shape.outline());
       require(ids.add(shape.place().id()), "two places have the id " + shape.place().id());
     }
-    Multimaps.index(places, Place::name).asMap().values().forEach(CatalogValidator::checkNamesakes);
+    Multimaps.index(places, Place::publicId).asMap().values().forEach(CatalogValidator::checkNamesakes);
     shapes.forEachOverlap(CatalogValidator::checkDepth);
   }
 
-  static void checkSize(Catalog catalog) {
+  /** Checks the number of places, and the bytes. */
+  public static void checkSize(Catalog catalog) {
+    require(
+        catalog.places().stream().filter(place -> place.untilSlot() == Place.FOREVER).count() <= MAX_PLACES,
+        "there can be at most " + MAX_PLACES + " places that are not retired");
     require(
         catalog.encode().length < MAX_BYTES,
         "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
@@ -152,7 +154,7 @@ public final class CatalogValidator {
     require(
         place.minStayMillis() >= 0 && place.minStayMillis() <= Place.MAX_MIN_STAY_MILLIS,
         "the min_stay of " + quoted(place) + " must be from 0s to 24h");
-    requireMinimumArea(parameters, quoted(place), inMetres(shape));
+    refuse(areaProblem(parameters, quoted(place), inMetres(shape)));
   }
 
   private static void requireServed(Bounds bounds, PlaceShapes.Shape shape) {
@@ -168,25 +170,33 @@ public final class CatalogValidator {
    * be removed, so they would stop every change.
    */
   public static void checkNew(Parameters parameters, List<Place> places) {
-    double leastWidth = parameters.minCell() * MIN_WIDTH_IN_CELLS;
     for (PlaceShapes.Shape shape : new PlaceShapes(places).all()) {
-      Geometry whole = inMetres(shape.outline());
-      for (int i = 0; i < whole.getNumGeometries(); i++) {
-        Geometry part = whole.getGeometryN(i);
-        String name =
-            (whole.getNumGeometries() > 1 ? "a separate part of " : "") + quoted(shape.place());
-        requireMinimumArea(parameters, name, part);
-        double width = 2 * part.getArea() / part.getLength();
-        require(
-            width >= leastWidth,
-            String.format(
-                Locale.ROOT,
-                "%s is %.1f m wide on average, and the least is %.1f m",
-                name,
-                width,
-                leastWidth));
+      refuse(sizeProblem(parameters, quoted(shape.place()), shape.outline()));
+    }
+  }
+
+  /** Why a new place's outline, in degrees, is too small or too thin. */
+  public static Optional<String> sizeProblem(Parameters parameters, String place, Geometry outline) {
+    double leastWidth = parameters.minCell() * MIN_WIDTH_IN_CELLS;
+    Geometry whole = inMetres(outline);
+    for (int i = 0; i < whole.getNumGeometries(); i++) {
+      Geometry part = whole.getGeometryN(i);
+      String name = (whole.getNumGeometries() > 1 ? "a separate part of " : "") + place;
+      Optional<String> small = areaProblem(parameters, name, part);
+      if (small.isPresent()) {
+        return small;
+      }
+      double width = 2 * part.getArea() / part.getLength();
+      if (width < leastWidth) {
+        return Optional.of(String.format(Locale.ROOT, "%s is %.1f m wide on average, and the least is %.1f m", name, width, leastWidth));
       }
     }
+    return Optional.empty();
+  }
+
+  /** Checks that few enough of some places share any point. */
+  public static void checkOverlaps(List<Place> places) {
+    new PlaceShapes(places).forEachOverlap(CatalogValidator::checkDepth);
   }
 
   private static Geometry inMetres(Geometry shape) {
@@ -197,12 +207,15 @@ public final class CatalogValidator {
         .transform(shape);
   }
 
-  private static void requireMinimumArea(Parameters parameters, String name, Geometry metres) {
+  private static Optional<String> areaProblem(Parameters parameters, String name, Geometry metres) {
     long minimum = (long) parameters.minCell() * parameters.minCell();
-    require(
-        metres.getArea() >= minimum,
-        "%s covers %d square metres, and the minimum area is %d"
-            .formatted(name, (long) metres.getArea(), minimum));
+    return metres.getArea() >= minimum
+        ? Optional.empty()
+        : Optional.of("%s covers %d square metres, and the minimum area is %d".formatted(name, (long) metres.getArea(), minimum));
+  }
+
+  private static void refuse(Optional<String> problem) {
+    require(problem.isEmpty(), problem.orElse(""));
   }
 
   private static void checkNamesakes(Collection<Place> places) {
